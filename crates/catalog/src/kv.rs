@@ -1,0 +1,66 @@
+//! What Sheaf needs of a key-value store.
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+
+/// Changes whenever a key is written. A key that exists never has the same version twice.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version(pub u64);
+
+impl Version {
+    /// The version of a key that does not exist.
+    pub const ABSENT: Self = Self(0);
+}
+
+/// A key that exists.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    /// The key.
+    pub key: String,
+    /// Its value.
+    pub value: Vec<u8>,
+    /// Its version.
+    pub version: Version,
+}
+
+/// Which keys to read.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Selector {
+    /// This one.
+    Key(String),
+    /// All that start with this.
+    Prefix(String),
+}
+
+/// A compare-and-swap over several keys.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Swap {
+    /// Nothing is written unless all these keys have these versions.
+    pub expect: Vec<(String, Version)>,
+    /// New values for distinct keys. `None` removes a key.
+    pub write: Vec<(String, Option<Vec<u8>>)>,
+}
+
+/// The catalog gave no answer. A swap may have happened, and may even happen later.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Unknown {
+    /// It does not accept this process's key.
+    #[error("the catalog does not accept this key")]
+    Denied,
+    /// It could not be reached, had no quorum, or ran out of time.
+    #[error("the catalog does not answer: {0}")]
+    Unreachable(String),
+}
+
+/// A linearizable key-value store. Every call ends within a few seconds, one way or the other.
+#[async_trait]
+pub trait Catalog: Send + Sync {
+    /// The selected keys, all as they were at one moment during the call.
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown>;
+
+    /// Applies all of `swap`, durably, or none of it, and says which.
+    ///
+    /// `false` says only that the expectations do not hold now. An implementation may have sent
+    /// the swap twice, so it can be this very swap that changed the versions.
+    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown>;
+}

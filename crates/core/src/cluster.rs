@@ -1,0 +1,222 @@
+//! The cluster file: who is where, and the few settings that every process must share.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AggregatorId, Failure, ServerId, Status};
+
+/// The contents of `cluster.toml`. Addresses are `host:port`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Cluster {
+    /// Made with the cluster and stamped on its disks, so that one cluster cannot adopt another's.
+    pub id: String,
+    /// How many checkpoints of each file are kept.
+    pub keep: u32,
+    /// Parity stripes in a group: one or two.
+    pub parity: u8,
+    /// The costs that storage servers add to their real ones.
+    pub model: Model,
+    /// Whether bulk data is encrypted. Everything else always is.
+    pub encrypt: bool,
+    /// The ports on which node leaders may listen. By default the system chooses.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub node_ports: Option<RangeInclusive<u16>>,
+    /// Seconds of silence after which a server or an aggregator is worked around.
+    pub suspect_after: f64,
+    /// Seconds for which a server may be down before its stripes are rebuilt on others.
+    pub repair_after: f64,
+    /// Seconds in which each server checks all that it holds against its checksums.
+    pub scrub_every: f64,
+    /// The catalog and its members.
+    pub catalog: Catalog,
+    /// The storage servers.
+    pub servers: Vec<Server>,
+    /// The aggregators.
+    pub aggregators: Vec<Aggregator>,
+    /// Bytes in a stripe. Always 1 MiB, except in simulations, where smaller is quicker.
+    #[serde(skip)]
+    pub stripe: u64,
+}
+
+/// The cost model of the storage servers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Model {
+    /// Only what the real disk costs.
+    #[default]
+    None,
+    /// A disk-based parallel file system.
+    Pfs,
+}
+
+/// Where outcomes are decided.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Catalog {
+    /// Which program the members run.
+    pub kind: CatalogKind,
+    /// One if embedded, three for etcd.
+    pub members: Vec<CatalogMember>,
+}
+
+/// The programs that can be the catalog.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CatalogKind {
+    /// One process, which does not survive the loss of its disk.
+    #[default]
+    Embedded,
+    /// An etcd cluster.
+    Etcd,
+}
+
+/// One process of the catalog.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CatalogMember {
+    /// Its number.
+    pub id: u16,
+    /// Where clients reach it.
+    pub address: String,
+    /// Where other etcd members reach it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer_address: Option<String>,
+    /// Its data folder. A relative path starts at the cluster file's folder.
+    pub dir: PathBuf,
+}
+
+/// One storage server.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Server {
+    /// Its number, which checkpoints record and which must therefore never change.
+    pub id: ServerId,
+    /// Where it listens.
+    pub address: String,
+    /// Its data folder. A relative path starts at the cluster file's folder.
+    pub dir: PathBuf,
+    /// Servers that can fail together share a name here. By default each stands alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure_domain: Option<String>,
+    /// A retired server takes no new stripes, and repair moves those that it has.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retired: bool,
+}
+
+/// One aggregator.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Aggregator {
+    /// Its number.
+    pub id: AggregatorId,
+    /// Where it listens.
+    pub address: String,
+    /// The name of the node that it runs on.
+    pub node: String,
+    /// The limit on its resident size, in MB.
+    #[serde(default = "Aggregator::default_memory_mb")]
+    pub memory_mb: u64,
+}
+
+impl Aggregator {
+    /// The contract's limit.
+    pub const fn default_memory_mb() -> u64 {
+        256
+    }
+}
+
+impl Default for Cluster {
+    fn default() -> Self {
+        Self {
+            id: String::new(),
+            keep: 2,
+            parity: 1,
+            model: Model::None,
+            encrypt: false,
+            node_ports: None,
+            suspect_after: 4.0,
+            repair_after: 30.0,
+            scrub_every: 86_400.0,
+            catalog: Catalog::default(),
+            servers: Vec::new(),
+            aggregators: Vec::new(),
+            stripe: 1 << 20,
+        }
+    }
+}
+
+impl Cluster {
+    /// The most data stripes that a group has.
+    pub const MAX_WIDTH: usize = 8;
+
+    /// Reads and checks the text of a cluster file.
+    pub fn parse(text: &str) -> Result<Self, Failure> {
+        let invalid = |flaw: &str| Status::Invalid.because(format!("bad cluster file: {flaw}"));
+        let cluster: Self = toml::from_str(text).map_err(|error| invalid(&error.to_string()))?;
+        cluster.flaw().map_or(Ok(cluster), |flaw| Err(invalid(flaw)))
+    }
+
+    /// The text of the cluster file.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a cluster is made of tables, numbers and text")
+    }
+
+    fn flaw(&self) -> Option<&'static str> {
+        fn distinct<T: Ord>(mut ids: impl Iterator<Item = T>) -> bool {
+            let mut seen = BTreeSet::new();
+            ids.all(|id| seen.insert(id))
+        }
+        let times = [self.suspect_after, self.repair_after, self.scrub_every];
+        let rules = [
+            (!self.id.is_empty(), "it needs an id"),
+            (self.keep >= 1, "keep must be at least 1"),
+            (matches!(self.parity, 1 | 2), "parity must be 1 or 2"),
+            (times.iter().all(|time| (0.001..1e9).contains(time)), "times must be positive"),
+            (!self.catalog.members.is_empty(), "the catalog needs a member"),
+            (distinct(self.catalog.members.iter().map(|m| m.id)), "catalog members share an id"),
+            (distinct(self.servers.iter().map(|s| s.id)), "servers share an id"),
+            (distinct(self.servers.iter().map(|s| &s.address)), "servers share an address"),
+            (distinct(self.aggregators.iter().map(|a| a.id)), "aggregators share an id"),
+            (self.aggregators.iter().all(|a| a.memory_mb >= 128), "an aggregator needs 128 MB"),
+        ];
+        rules.into_iter().find_map(|(holds, flaw)| (!holds).then_some(flaw))
+    }
+
+    /// The server with this number.
+    pub fn server(&self, id: ServerId) -> Option<&Server> {
+        self.servers.iter().find(|server| server.id == id)
+    }
+
+    /// The aggregator with this number.
+    pub fn aggregator(&self, id: AggregatorId) -> Option<&Aggregator> {
+        self.aggregators.iter().find(|aggregator| aggregator.id == id)
+    }
+
+    /// Data stripes in a full group: eight, or fewer if that would leave no failure domain spare.
+    pub fn width(&self) -> usize {
+        let in_service = self.servers.iter().filter(|server| !server.retired);
+        let domains: BTreeSet<_> =
+            in_service.map(|server| server.failure_domain.as_ref().ok_or(server.id)).collect();
+        domains.len().saturating_sub(usize::from(self.parity) + 1).clamp(1, Self::MAX_WIDTH)
+    }
+
+    /// Bytes of data in a full group, which is also the most that a window holds.
+    pub fn group_bytes(&self) -> u64 {
+        self.stripe * self.width() as u64
+    }
+
+    /// How long a server or an aggregator may be silent before it is worked around.
+    pub fn suspicion(&self) -> Duration {
+        Duration::from_secs_f64(self.suspect_after)
+    }
+
+    /// How long a server may trust what the catalog last told it about an attempt.
+    pub fn fence_lease(&self) -> Duration {
+        self.suspicion() / 2
+    }
+}

@@ -1,0 +1,45 @@
+//! Everything that one process asks of another. Bulk data travels beside these, not inside them.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub mod server;
+
+/// Raised whenever a message changes. Processes that differ in it refuse each other.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// A question, and the type of its answer.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Tells it from other requests on the wire.
+    const KIND: u8;
+    /// The answer.
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Gives requests their kinds and replies: `16: Write => Result<Boot, Refusal>;`
+#[macro_export]
+macro_rules! requests {
+    ($($kind:literal: $request:ty => $reply:ty;)*) => {$(
+        impl $crate::message::Request for $request {
+            const KIND: u8 = $kind;
+            type Reply = $reply;
+        }
+    )*};
+}
+
+/// Asks any role of the cluster who it is.
+#[derive(Debug, Clone, Serialize, serde::Deserialize)]
+pub struct Identify;
+
+/// A process, as it sees itself.
+#[derive(Debug, Clone, Default, Serialize, serde::Deserialize)]
+pub struct Identity {
+    /// Its process id, on its own machine.
+    pub pid: u32,
+    /// Its peak resident size in bytes, according to the operating system.
+    pub peak_memory: u64,
+}
+
+requests! {
+    1: Identify => Identity;
+}

@@ -1,0 +1,154 @@
+//! What a storage server is asked.
+//!
+//! An object is *open* from its first write, and *sealed* by a sync. Only a sealed object is
+//! durable, never changes again, and outlives the server's process.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::image::Part;
+use crate::{AttemptId, Boot, Commits, Epoch, ObjectId, requests};
+
+/// The most objects or parts that one message names.
+pub const MAX_BATCH: usize = 16_384;
+
+/// Writes the bulk data, at most a stripe's worth, into an open object.
+///
+/// The library writes each stripe once, from its start. Anything else is allowed, and counted.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Write {
+    /// Created if it is new.
+    pub object: ObjectId,
+    /// In bytes.
+    pub offset: u64,
+    /// Who takes the locks on the stripes that this touches.
+    pub client: u64,
+}
+
+/// Reads from within one stripe of an open or sealed object, checked against its checksums.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Read {
+    /// The object.
+    pub object: ObjectId,
+    /// In bytes.
+    pub offset: u64,
+    /// In bytes. Exactly this many come back.
+    pub length: u32,
+    /// What the reader knows the whole stripe's checksum to be, if it does.
+    pub checksum: Option<u32>,
+}
+
+/// Seals the objects that are open and have had no other boot, and names those that are not then
+/// sealed. Asking twice is harmless.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Seal(pub Vec<Part>);
+
+/// Looks at the disk afresh, and names the parts that are not there, sealed and undamaged.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Confirm(pub Vec<Part>);
+
+/// Reads these objects against their checksums now, and names those that are missing or damaged.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Scrub(pub Vec<ObjectId>);
+
+/// Refuses all further writes of these epochs, which the catalog has already recorded as fenced.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Fence {
+    /// The attempt that granted them.
+    pub attempt: AttemptId,
+    /// The epochs.
+    pub epochs: BTreeSet<Epoch>,
+}
+
+/// Remembers on disk how far the catalog has come, so that a rolled-back one is noticed.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Witness {
+    /// The server keeps the highest that it has been told.
+    pub commits: Commits,
+    /// An attempt that has its outcome, and so may write no more.
+    pub decided: Option<AttemptId>,
+}
+
+/// Lists up to [`MAX_BATCH`] objects, open or sealed, in order.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Inventory {
+    /// The last of the previous batch.
+    pub after: Option<ObjectId>,
+}
+
+/// Removes objects, and answers once their space is free.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Delete(pub Vec<ObjectId>);
+
+/// Asks how the server is. Answered at once, however busy the disk.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Probe;
+
+/// How a server is.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// This life of its process.
+    pub boot: Boot,
+    /// The highest that it has witnessed.
+    pub commits: Commits,
+    /// How many times it has found an object damaged or gone since it started.
+    pub damage_found: u64,
+    /// What it has done since it started.
+    pub counters: Counters,
+}
+
+/// What a server has done since it started.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Reads and writes.
+    pub requests: u64,
+    /// Bytes taken in writes.
+    pub bytes_written: u64,
+    /// Bytes given in reads.
+    pub bytes_read: u64,
+    /// Writes to part of a stripe that had to be read and written whole.
+    pub partial_stripe_writes: u64,
+    /// Locks taken from another client.
+    pub lock_revocations: u64,
+    /// Objects sealed.
+    pub syncs: u64,
+    /// Writes refused because their epoch was fenced or their attempt was over.
+    pub fenced_writes: u64,
+}
+
+/// Why a server did not do as it was asked.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The epoch has been revoked, or the attempt is not open.
+    #[error("the writer has been fenced")]
+    Fenced,
+    /// The server cannot tell whether the epoch is fenced.
+    #[error("the server is out of touch with the catalog")]
+    OutOfTouch,
+    /// The disk is full.
+    #[error("the disk is full")]
+    NoSpace,
+    /// The server has no such object, or no such bytes in it.
+    #[error("no such object")]
+    Missing,
+    /// The bytes do not match their checksum.
+    #[error("the bytes do not match their checksum")]
+    Damaged,
+    /// The request makes no sense, or the disk failed.
+    #[error("{0}")]
+    Failed(String),
+}
+
+requests! {
+    16: Write => Result<Boot, Refusal>;
+    17: Read => Result<(), Refusal>;
+    18: Seal => Vec<(ObjectId, Refusal)>;
+    19: Confirm => Vec<(ObjectId, Refusal)>;
+    20: Scrub => Vec<(ObjectId, Refusal)>;
+    21: Fence => ();
+    22: Witness => Result<(), Refusal>;
+    23: Inventory => Result<Vec<ObjectId>, Refusal>;
+    24: Delete => Result<(), Refusal>;
+    25: Probe => Health;
+}

@@ -1,0 +1,80 @@
+//! Ranges of bytes: as an application declares them, and once they have been checked.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The size of the largest file.
+pub const MAX_FILE_SIZE: u64 = 1 << 60;
+
+/// Some bytes of a file, as an application declares them. Nothing about it has been checked.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(C)]
+pub struct Piece {
+    /// Where it starts in the file.
+    pub offset: u64,
+    /// How many bytes it has.
+    pub length: u64,
+}
+
+impl fmt::Display for Piece {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}+{}", self.offset, self.length)
+    }
+}
+
+/// The bytes from `start` up to, but without, `end`. Empty unless `start < end`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ByteRange {
+    /// The first byte.
+    pub start: u64,
+    /// The first byte after it.
+    pub end: u64,
+}
+
+impl ByteRange {
+    /// Every byte that a file can have.
+    pub const ALL: Self = Self::new(0, MAX_FILE_SIZE);
+
+    /// The bytes `start..end`.
+    pub const fn new(start: u64, end: u64) -> Self {
+        Self { start, end }
+    }
+
+    /// `length` bytes from `start`.
+    pub const fn at(start: u64, length: u64) -> Self {
+        Self::new(start, start.saturating_add(length))
+    }
+
+    /// How many bytes it has.
+    pub const fn len(self) -> u64 {
+        self.end.saturating_sub(self.start)
+    }
+
+    /// Whether it has none.
+    pub const fn is_empty(self) -> bool {
+        self.start >= self.end
+    }
+
+    /// The bytes that are in both, if there are any.
+    pub fn intersect(self, other: Self) -> Option<Self> {
+        let common = Self::new(self.start.max(other.start), self.end.min(other.end));
+        (!common.is_empty()).then_some(common)
+    }
+
+    /// The same bytes, counted from `origin`, which must not be past the start.
+    pub const fn relative_to(self, origin: u64) -> Self {
+        Self::new(self.start - origin, self.end - origin)
+    }
+
+    /// For indexing a slice.
+    pub const fn indices(self) -> std::ops::Range<usize> {
+        self.start as usize..self.end as usize
+    }
+}
+
+impl fmt::Display for ByteRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Piece { offset: self.start, length: self.len() }.fmt(formatter)
+    }
+}

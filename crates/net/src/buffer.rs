@@ -1,0 +1,173 @@
+//! Memory for bulk data: budgets that bound it, and buffers that are used again.
+//!
+//! The first touch of fresh memory is slower than the network, and an allocator may keep what it
+//! is given back. So large buffers come straight from the kernel, and are recycled here.
+
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use memmap2::{Advice, MmapMut};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Buffers shorter than this come from the allocator.
+const SMALL: usize = 32 << 10;
+
+static SHELF: Mutex<Shelf> = Mutex::new(Shelf { idle: BTreeMap::new(), mapped: 0, limit: 0 });
+
+/// Lets this process keep idle buffers while all its buffers together take at most `bytes`.
+/// The limit only ever rises.
+pub fn retain_buffers(bytes: usize) {
+    let mut shelf = SHELF.lock();
+    shelf.limit = shelf.limit.max(bytes);
+}
+
+struct Shelf {
+    /// By size.
+    idle: BTreeMap<usize, Vec<MmapMut>>,
+    /// Bytes in idle and busy buffers together.
+    mapped: usize,
+    limit: usize,
+}
+
+impl Shelf {
+    fn take(size: usize) -> MmapMut {
+        let mut evicted = Vec::new();
+        let mut shelf = SHELF.lock();
+        if let Some(map) = shelf.idle.get_mut(&size).and_then(Vec::pop) {
+            return map;
+        }
+        shelf.mapped += size;
+        while shelf.mapped > shelf.limit {
+            let fullest = shelf.idle.iter_mut().max_by_key(|(size, maps)| *size * maps.len());
+            let Some(map) = fullest.and_then(|(_, maps)| maps.pop()) else { break };
+            shelf.mapped -= map.len();
+            evicted.push(map);
+        }
+        drop((shelf, evicted));
+        let map = MmapMut::map_anon(size).expect("out of memory");
+        // Only a hint: without huge pages the buffer is slower to touch, and as good.
+        map.advise(Advice::HugePage).ok();
+        map
+    }
+
+    fn give_back(map: MmapMut) {
+        let mut shelf = SHELF.lock();
+        if shelf.mapped <= shelf.limit {
+            shelf.idle.entry(map.len()).or_default().push(map);
+        } else {
+            shelf.mapped -= map.len();
+        }
+    }
+}
+
+/// Bytes to fill. **It starts out with whatever its last user left in it.**
+///
+/// A buffer of 32 KiB or more starts on a page boundary, as direct I/O needs.
+pub struct Buffer {
+    memory: Memory,
+    length: usize,
+    permit: Option<Permit>,
+}
+
+enum Memory {
+    Small(Vec<u8>),
+    Large(MmapMut),
+}
+
+impl Buffer {
+    /// A buffer that no budget knows of. The caller should hold a permit that covers it.
+    pub fn new(length: usize) -> Self {
+        let memory = match length {
+            ..SMALL => Memory::Small(vec![0; length]),
+            _ => Memory::Large(Shelf::take(Self::footprint(length))),
+        };
+        Self { memory, length, permit: None }
+    }
+
+    /// The memory that a buffer of `length` bytes takes.
+    pub fn footprint(length: usize) -> usize {
+        if length < SMALL { length } else { length.next_power_of_two() }
+    }
+
+    /// Keeps `permit` until the buffer, and every share of it, is gone.
+    pub fn holding(mut self, permit: Permit) -> Self {
+        self.permit = Some(permit);
+        self
+    }
+
+    /// Makes it read-only and shareable, without a copy.
+    pub fn freeze(self) -> Bytes {
+        Bytes::from_owner(self)
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match &self.memory {
+            Memory::Small(bytes) => bytes,
+            Memory::Large(map) => &map[..self.length],
+        }
+    }
+}
+
+impl DerefMut for Buffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        match &mut self.memory {
+            Memory::Small(bytes) => bytes,
+            Memory::Large(map) => &mut map[..self.length],
+        }
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        if let Memory::Large(map) = std::mem::replace(&mut self.memory, Memory::Small(Vec::new())) {
+            Shelf::give_back(map);
+        }
+    }
+}
+
+/// A number of bytes, lent first come, first served.
+///
+/// Whoever holds a permit must not wait for another from the same budget.
+#[derive(Clone)]
+pub struct Budget {
+    free: Arc<Semaphore>,
+    total: usize,
+}
+
+/// Bytes borrowed from a [`Budget`], and returned when this is dropped.
+pub struct Permit {
+    _bytes: OwnedSemaphorePermit,
+}
+
+impl Budget {
+    /// A budget of `total` bytes.
+    pub fn new(total: usize) -> Self {
+        let total = total.min(u32::MAX as usize);
+        Self { free: Arc::new(Semaphore::new(total)), total }
+    }
+
+    /// Waits for `bytes`. Asking for more than there is waits for all of it.
+    pub async fn reserve(&self, bytes: usize) -> Permit {
+        let permit = self.free.clone().acquire_many_owned(bytes.min(self.total) as u32).await;
+        Permit { _bytes: permit.expect("a budget is never closed") }
+    }
+
+    /// Waits for room, and gives a buffer that is charged to this budget for as long as it lives.
+    pub async fn buffer(&self, length: usize) -> Buffer {
+        let permit = self.reserve(Buffer::footprint(length)).await;
+        Buffer::new(length).holding(permit)
+    }
+}

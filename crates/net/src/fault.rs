@@ -1,0 +1,80 @@
+//! Hooks for the fault tests. A release build ignores both kinds.
+
+/// A moment in the protocol at which a test can make a process fail.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Step {
+    /// A rank has described its pieces, and is about to enter the call.
+    RankEntering,
+    /// A rank is about to copy bytes from or to its buffer.
+    RankCopying,
+    /// A node leader knows the outcome, and has told none of its children.
+    LeaderAnnouncing,
+    /// The attempt is open, and no work has been granted.
+    Opened,
+    /// All work is done, and nothing has been synced.
+    Written,
+    /// Everything is synced, and nothing confirmed.
+    Sealed,
+    /// Everything is confirmed, and the commit has not been sent.
+    Confirmed,
+    /// The catalog has the outcome, and only the coordinator knows.
+    Decided,
+    /// An aggregator has filled a window, and is about to write or deliver it.
+    WindowFilled,
+    /// An aggregator has finished a task, and has not said so.
+    TaskDone,
+    /// A server is about to write a stripe.
+    ServerWriting,
+    /// A server is about to seal objects.
+    ServerSealing,
+    /// The keeper has chosen objects to delete, and has deleted none.
+    Reclaiming,
+}
+
+impl Step {
+    /// Every step.
+    pub const ALL: [Self; 13] = [
+        Self::RankEntering,
+        Self::RankCopying,
+        Self::LeaderAnnouncing,
+        Self::Opened,
+        Self::Written,
+        Self::Sealed,
+        Self::Confirmed,
+        Self::Decided,
+        Self::WindowFilled,
+        Self::TaskDone,
+        Self::ServerWriting,
+        Self::ServerSealing,
+        Self::Reclaiming,
+    ];
+}
+
+/// A deliberate bug, there to show that the checks would catch it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Flaw {
+    /// Servers take writes from any epoch.
+    NoFence,
+    /// Servers seal objects without syncing their bytes.
+    NoDataSync,
+    /// Servers seal objects without syncing their folder.
+    NoFolderSync,
+    /// The coordinator commits first, and syncs afterwards.
+    CommitBeforeSync,
+    /// The coordinator commits although a server has lost its parts.
+    NoRewrite,
+    /// A rank that loses touch assumes that the call failed.
+    RankGuesses,
+}
+
+impl Flaw {
+    /// Every flaw.
+    pub const ALL: [Self; 6] = [
+        Self::NoFence,
+        Self::NoDataSync,
+        Self::NoFolderSync,
+        Self::CommitBeforeSync,
+        Self::NoRewrite,
+        Self::RankGuesses,
+    ];
+}

@@ -1,0 +1,153 @@
+//! The machine that a process runs on, real or simulated.
+
+use std::future::Future;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, RemoteHandle};
+use sheaf_core::message::Identity;
+use tokio::sync::oneshot;
+
+use crate::{Address, Flaw, Listener, Pipe, Step};
+
+/// What a machine must provide. Roles use it through [`Host`].
+pub trait Machine: Send + Sync + 'static {
+    /// Time since some fixed moment. It never runs backwards.
+    fn now(&self) -> Duration;
+    /// Seconds since 1970, for display and for housekeeping. No promise rests on it.
+    fn date(&self) -> u64;
+    /// A number that no other process will draw.
+    fn random(&self) -> u64;
+    /// Completes after `duration`.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    /// Runs a task until it ends or the process does.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs work that blocks, without holding up tasks.
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// Connects. Fails with `PermissionDenied` if the two ends' keys differ, and with
+    /// `Unsupported` if their protocols do. It has no time limit of its own.
+    fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>>;
+    /// Listens. Fails with `AddrInUse` if another does.
+    fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>>;
+    /// Listens on some free port, at an address that the cluster's other machines can reach.
+    fn listen_anywhere(&self) -> io::Result<Box<dyn Listener>>;
+    /// The same machine with more threads, for a process that finds it has more to do.
+    fn widen(self: Arc<Self>) -> Arc<dyn Machine>;
+    /// This process.
+    fn identity(&self) -> Identity;
+    /// Lets a test strike at a named moment.
+    fn reach(&self, step: Step) -> BoxFuture<'static, ()>;
+    /// Whether a test has asked for this bug.
+    fn has_flaw(&self, flaw: Flaw) -> bool;
+}
+
+/// A handle to the machine.
+#[derive(Clone)]
+pub struct Host(Arc<dyn Machine>);
+
+impl Host {
+    /// A handle to `machine`.
+    pub fn new(machine: Arc<dyn Machine>) -> Self {
+        Self(machine)
+    }
+
+    /// Runs `future` until it ends or the returned handle is dropped.
+    pub fn task<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (remote, handle) = future.remote_handle();
+        self.spawn(remote.boxed());
+        Task(handle)
+    }
+
+    /// Runs work that blocks. Once this has been polled, the work runs even if it is dropped.
+    pub async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn_blocking(Box::new(move || drop(sender.send(work()))));
+        match receiver.await {
+            Ok(value) => value,
+            // The work was dropped unrun, which means that the process is on its way out.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// The output of `future`, unless it takes longer than `limit`.
+    pub async fn timeout<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = self.sleep(limit) => None,
+        }
+    }
+
+    /// See [`Machine::widen`].
+    pub fn widened(&self) -> Self {
+        Self(self.0.clone().widen())
+    }
+
+    /// Marks a moment at which a test may strike.
+    pub async fn step(&self, step: Step) {
+        if cfg!(debug_assertions) {
+            self.reach(step).await;
+        }
+    }
+
+    /// Whether to misbehave. Never in a release build.
+    pub fn flawed(&self, flaw: Flaw) -> bool {
+        cfg!(debug_assertions) && self.has_flaw(flaw)
+    }
+}
+
+impl std::ops::Deref for Host {
+    type Target = dyn Machine;
+
+    fn deref(&self) -> &Self::Target {
+        &*self.0
+    }
+}
+
+/// A running task. Awaiting it gives its output, and dropping it stops it.
+#[must_use = "a task stops when its handle is dropped"]
+pub struct Task<T>(RemoteHandle<T>);
+
+impl<T: 'static> Task<T> {
+    /// Lets the task run on by itself.
+    pub fn detach(self) {
+        self.0.forget();
+    }
+}
+
+impl<T: 'static> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        self.0.poll_unpin(context)
+    }
+}
+
+/// Pauses between tries, each about twice the last.
+pub struct Backoff {
+    next: Duration,
+    longest: Duration,
+}
+
+impl Backoff {
+    /// Starts at two milliseconds, and grows to `longest`.
+    pub fn up_to(longest: Duration) -> Self {
+        Self { next: Duration::from_millis(2), longest }
+    }
+
+    /// Waits, for a time uneven enough that many who failed together do not retry together.
+    pub async fn wait(&mut self, host: &Host) {
+        host.sleep(self.next.mul_f64(0.5 + (host.random() % 512) as f64 / 1024.0)).await;
+        self.next = (self.next * 2).min(self.longest);
+    }
+}

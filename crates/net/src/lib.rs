@@ -1,0 +1,24 @@
+//! What a Sheaf process needs from its machine: time, tasks, buffers and authenticated links.
+//!
+//! Every role is written against [`Host`], and reads no clock and opens no socket of its own. The
+//! operating system is one [`Machine`] and the simulator is another, so the simulator runs the
+//! code that ships. For a simulation to replay, that code keeps to three rules: `select!` is
+//! always `biased`, nothing iterates over a hash map, and all randomness comes from the host.
+
+mod buffer;
+mod fault;
+mod host;
+mod link;
+mod peer;
+mod pipe;
+mod service;
+mod watched;
+
+pub use buffer::{Budget, Buffer, Permit, retain_buffers};
+pub use fault::{Flaw, Step};
+pub use host::{Backoff, Host, Machine, Task};
+pub use link::{Link, LinkError, Vigil};
+pub use peer::Peer;
+pub use pipe::{Address, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
+pub use service::{Answer, Incoming, Router, Service, serve};
+pub use watched::Watched;

@@ -1,0 +1,82 @@
+//! A process that may come and go.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use sheaf_core::message::Request;
+
+use crate::{Address, Host, Link, LinkError, Service};
+
+type Dialing = Shared<BoxFuture<'static, Result<Link, LinkError>>>;
+
+/// A link that is dialled when it is first needed, and again after it breaks.
+///
+/// A request is sent at most once: whether to repeat it is for the caller to say.
+pub struct Peer {
+    host: Host,
+    address: Address,
+    silence: Duration,
+    dialing: Mutex<Option<Dialing>>,
+}
+
+impl Peer {
+    /// The process at `host:port`, which is given up on after `silence`.
+    pub fn new(host: &Host, address: &str, silence: Duration) -> Self {
+        let address = Address::Network(address.to_owned());
+        Self { host: host.clone(), address, silence, dialing: Mutex::default() }
+    }
+
+    /// See [`Link::call`].
+    pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, LinkError> {
+        self.link().await?.call(request).await
+    }
+
+    /// See [`Link::exchange`].
+    pub async fn exchange<R: Request>(
+        &self,
+        request: &R,
+        bulk: Vec<Bytes>,
+    ) -> Result<(R::Reply, Bytes), LinkError> {
+        self.link().await?.exchange(request, bulk).await
+    }
+
+    /// The open link, or the result of one dial that all who ask meanwhile share.
+    pub fn link(&self) -> impl Future<Output = Result<Link, LinkError>> + use<> {
+        let mut dialing = self.dialing.lock();
+        dialing.take_if(|dialing| match dialing.clone().now_or_never() {
+            Some(dialled) => dialled.map_or(true, |link| link.is_closed()),
+            None => false,
+        });
+        dialing.get_or_insert_with(|| self.dial()).clone()
+    }
+
+    fn dial(&self) -> Dialing {
+        let (host, address, silence) = (self.host.clone(), self.address.clone(), self.silence);
+        let dial = async move { Link::dial(&host, &address, Service::default(), silence).await };
+        self.host.task(dial).boxed().shared()
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        if let Some(Ok(link)) = self.dialing.get_mut().take().and_then(FutureExt::now_or_never) {
+            link.close();
+        }
+    }
+}
+
+impl Link {
+    /// Connects within `silence`, and opens a link as [`Link::open`] does.
+    pub async fn dial(
+        host: &Host,
+        address: &Address,
+        service: Service,
+        silence: Duration,
+    ) -> Result<Self, LinkError> {
+        let pipe = host.timeout(silence, host.dial(address)).await;
+        Ok(Self::open(host, pipe.ok_or(LinkError::Silent(silence))??, service, silence))
+    }
+}

@@ -1,0 +1,83 @@
+//! An ordered, authenticated stream of frames between two processes, as a machine provides it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::{fmt, io};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// The longest head that a frame may have.
+pub const MAX_HEAD: usize = 8 << 20;
+/// The most bulk data that a frame may have.
+pub const MAX_BULK: usize = 2 << 20;
+
+/// Where a process listens.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Address {
+    /// `host:port`. A listener may leave the choice of port to the machine by asking for zero.
+    Network(String),
+    /// A name of at most 100 bytes that only processes on the same machine can reach. It has one
+    /// listener at a time, and is free again as soon as that one is dropped or dies.
+    Local(String),
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self::Network(text) | Self::Local(text)) = self;
+        text.fmt(formatter)
+    }
+}
+
+/// One message.
+#[derive(Debug, Clone, Default)]
+pub struct Frame {
+    /// What it says.
+    pub head: Vec<u8>,
+    /// The bytes that it carries, which arrive as one string.
+    pub bulk: Vec<Bytes>,
+}
+
+impl Frame {
+    /// How many bytes it carries.
+    pub fn bulk_len(&self) -> usize {
+        self.bulk.iter().map(Bytes::len).sum()
+    }
+}
+
+/// A connection to a process that holds the cluster's key. Dropping both halves closes it.
+pub struct Pipe {
+    /// The half that sends.
+    pub sender: Box<dyn Sender>,
+    /// The half that receives.
+    pub receiver: Box<dyn Receiver>,
+    /// Rises whenever the receiver takes bytes in, so that a slow frame is not taken for silence.
+    pub progress: Arc<AtomicU64>,
+}
+
+/// The sending half of a [`Pipe`]. After an error or a cancelled call it is of no more use.
+#[async_trait]
+pub trait Sender: Send {
+    /// Sends frames in order, waiting while the other end is not taking them.
+    async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()>;
+}
+
+/// The receiving half of a [`Pipe`]. After an error or a cancelled call it is of no more use.
+#[async_trait]
+pub trait Receiver: Send {
+    /// The next frame's head, and the length of its bulk. Both are within their limits.
+    async fn head(&mut self) -> io::Result<(Vec<u8>, usize)>;
+
+    /// That frame's bulk, intact. Must be called next, with that length, unless it is zero.
+    async fn bulk(&mut self, into: &mut [u8]) -> io::Result<()>;
+}
+
+/// Takes connections until it is dropped.
+#[async_trait]
+pub trait Listener: Send {
+    /// Where others can dial it.
+    fn address(&self) -> Address;
+
+    /// The next connection that has shown the cluster's key. May be cancelled without loss.
+    async fn accept(&mut self) -> Pipe;
+}

@@ -1,0 +1,145 @@
+//! The answering side of a link.
+
+use std::collections::BTreeMap;
+use std::future::Future;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::{FuturesUnordered, StreamExt};
+use sheaf_core::codec::{Malformed, decode, encode};
+use sheaf_core::message::{Identify, Request};
+
+use crate::{Budget, Frame, Host, Link, Listener, Permit};
+
+/// A request that has arrived.
+///
+/// Its handler is dropped, at any `await`, if the caller gives up or the link closes.
+pub struct Incoming<R> {
+    /// What is asked.
+    pub request: R,
+    /// The bulk data that came with it.
+    pub bulk: Bytes,
+    /// Who asks.
+    pub link: Link,
+}
+
+/// A reply, and the bulk data that goes with it. A bare reply converts into one.
+pub struct Answer<T> {
+    /// The reply.
+    pub reply: T,
+    /// At most [`crate::MAX_BULK`] bytes.
+    pub bulk: Vec<Bytes>,
+    /// Held until the answer has been sent.
+    pub permit: Option<Permit>,
+}
+
+impl<T> Answer<T> {
+    /// A reply with bulk data.
+    pub fn with_bulk(reply: T, bulk: Bytes) -> Self {
+        Self { reply, bulk: vec![bulk], permit: None }
+    }
+}
+
+impl<T> From<T> for Answer<T> {
+    fn from(reply: T) -> Self {
+        Self { reply, bulk: Vec::new(), permit: None }
+    }
+}
+
+pub(crate) type Answering = BoxFuture<'static, (Frame, Option<Permit>)>;
+type Handler = Box<dyn Fn(&[u8], Bytes, Link) -> Result<Answering, Malformed> + Send + Sync>;
+
+/// The requests that a process answers. The default answers none.
+#[derive(Clone, Default)]
+pub struct Service {
+    handlers: Arc<BTreeMap<u8, Handler>>,
+    /// Bulk data waits in the socket until this has room for it.
+    pub(crate) admission: Option<Budget>,
+}
+
+impl Service {
+    pub(crate) fn answer(
+        &self,
+        kind: u8,
+        request: &[u8],
+        bulk: Bytes,
+        link: Link,
+    ) -> Result<Answering, Malformed> {
+        self.handlers.get(&kind).ok_or(Malformed("kind of request"))?(request, bulk, link)
+    }
+}
+
+/// Builds a [`Service`] from the methods of `S`.
+pub struct Router<S> {
+    state: Arc<S>,
+    handlers: BTreeMap<u8, Handler>,
+    admission: Option<Budget>,
+}
+
+impl<S: Send + Sync + 'static> Router<S> {
+    /// Answers nothing yet.
+    pub fn new(state: Arc<S>) -> Self {
+        Self { state, handlers: BTreeMap::new(), admission: None }
+    }
+
+    /// Answers requests of one kind with `handler`.
+    pub fn on<R, F, A>(
+        mut self,
+        handler: impl Fn(Arc<S>, Incoming<R>) -> F + Send + Sync + 'static,
+    ) -> Self
+    where
+        R: Request,
+        F: Future<Output = A> + Send + 'static,
+        A: Into<Answer<R::Reply>> + 'static,
+    {
+        let state = self.state.clone();
+        let handler = move |request: &[u8], bulk, link| {
+            let answer = handler(state.clone(), Incoming { request: decode(request)?, bulk, link });
+            let framed = answer.map(|answer| {
+                let Answer { reply, bulk, permit } = answer.into();
+                (Frame { head: encode(&reply), bulk }, permit)
+            });
+            Ok(framed.boxed())
+        };
+        self.handlers.insert(R::KIND, Box::new(handler));
+        self
+    }
+
+    /// Answers [`Identify`], as every role of the cluster does.
+    pub fn identifying(self, host: &Host) -> Self {
+        let host = host.clone();
+        self.on(move |_, _: Incoming<Identify>| std::future::ready(host.identity()))
+    }
+
+    /// Takes in a request's bulk data only when `budget` has room, and charges it while it lives.
+    pub fn admitting(self, budget: Budget) -> Self {
+        Self { admission: Some(budget), ..self }
+    }
+
+    /// The service.
+    pub fn build(self) -> Service {
+        Service { handlers: Arc::new(self.handlers), admission: self.admission }
+    }
+}
+
+/// Answers everyone who connects, for ever. Dropping this closes all their links.
+pub async fn serve(
+    host: &Host,
+    mut listener: Box<dyn Listener>,
+    service: Service,
+    silence: Duration,
+) -> std::convert::Infallible {
+    let mut links = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(_) = links.next() => {}
+            pipe = listener.accept() => {
+                links.push(Link::open(host, pipe, service.clone(), silence).hold());
+            }
+        }
+    }
+}
