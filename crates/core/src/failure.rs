@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The ways in which a call can fail. The values are those of the C interface.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Status {
     /// An overlap, a piece past the file's size, ranks that disagree, or bad settings.
     Invalid = 1,
@@ -33,7 +33,7 @@ impl Status {
 }
 
 /// A status, with what failed and where.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Failure {
     /// What a program should act on.

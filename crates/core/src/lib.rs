@@ -9,6 +9,7 @@ pub mod image;
 pub mod message;
 mod range;
 pub mod records;
+mod report;
 
 pub use cluster::Cluster;
 pub use failure::{Failure, Status};
@@ -17,3 +18,4 @@ pub use ids::{
     Rank, RunId, ServerId,
 };
 pub use range::{ByteRange, MAX_FILE_SIZE, Piece};
+pub use report::{Outcome, Phases, Report, Traffic};

@@ -1,9 +1,101 @@
-//! What the catalog holds.
+//! What the catalog holds, and the rules by which it changes.
+//!
+//! Each rule is a function of the records as they were read. It is applied by compare-and-swap,
+//! and applied again whenever the result of that is unknown, so each must be safe to repeat.
+//!
+//! An attempt's outcome is written once: either the coordinator decides it, or someone declares
+//! the run lost, and whichever comes second finds the first and changes nothing.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::image::Root;
-use crate::{AttemptId, Checkpoint};
+use crate::{AttemptId, Call, Checkpoint, Epoch, Failure, FileName, Outcome, RunId, Status};
+
+/// Where the ranks of a job find their coordinator while they join.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rendezvous {
+    /// The run that is gathering. It may be long dead.
+    pub run: RunId,
+    /// Where its coordinator listens.
+    pub address: String,
+}
+
+/// What has become of a run's calls.
+///
+/// One outcome is enough to keep: a call is decided only once every rank has entered it, and so
+/// has returned from the call before.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fate {
+    /// The last call that the coordinator decided.
+    pub decided: Option<(Call, Outcome)>,
+    /// Why no further call can succeed, if none can.
+    pub lost: Option<String>,
+}
+
+impl Fate {
+    /// What every rank must return from `call`, if that is settled.
+    pub fn outcome(&self, call: Call) -> Option<Outcome> {
+        match (&self.decided, &self.lost) {
+            (Some((decided, outcome)), _) if *decided == call => Some(outcome.clone()),
+            (_, Some(reason)) => Some(Err(Status::PeerLost.because(reason))),
+            _ => None,
+        }
+    }
+
+    /// Settles `call` with what `outcome` gives, unless it is settled already.
+    pub fn decide(&mut self, call: Call, outcome: impl FnOnce() -> Outcome) -> Outcome {
+        self.outcome(call).unwrap_or_else(|| self.decided.insert((call, outcome())).1.clone())
+    }
+
+    /// Fails every call that is not yet decided.
+    pub fn give_up(&mut self, reason: &str) {
+        self.lost.get_or_insert_with(|| reason.to_owned());
+    }
+}
+
+/// One life of a job.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// The job's name.
+    pub job: String,
+    /// When it last made a call, in seconds since 1970.
+    pub active: u64,
+    /// The outcomes that a rank could still ask for.
+    pub fate: Fate,
+}
+
+/// An attempt in progress. While this record exists, nothing that it holds or writes is reclaimed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenAttempt {
+    /// Its name.
+    pub id: AttemptId,
+    /// What it is for.
+    pub purpose: Purpose,
+    /// The file that it works on.
+    pub file: FileName,
+    /// The checkpoints that it reads, inherits from or repairs, as they were when it began.
+    pub holds: Vec<Kept>,
+    /// The epochs whose writes servers must refuse.
+    pub fenced: BTreeSet<Epoch>,
+    /// If the record stays unchanged for this long, the run is declared lost.
+    pub lease: Duration,
+    /// Raised to show life.
+    pub renewals: u64,
+}
+
+/// What an attempt is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// To save this checkpoint.
+    Save(Checkpoint),
+    /// To read this checkpoint, or the newest.
+    Load(Option<Checkpoint>),
+    /// To check, or to give full redundancy back to, every kept checkpoint.
+    Repair,
+}
 
 /// A committed checkpoint that is still kept.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,4 +112,144 @@ pub struct Kept {
     pub time: u64,
     /// Its manifest. Repair replaces this with one that describes the same bytes.
     pub root: Root,
+}
+
+/// A file's checkpoints. The default is a file that does not exist.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    /// Oldest first.
+    pub kept: Vec<Kept>,
+    expired: Vec<Series>,
+}
+
+/// Evenly spaced numbers, which is how models number their checkpoints.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Series {
+    first: u64,
+    last: u64,
+    step: u64,
+}
+
+impl File {
+    /// The checkpoints that an attempt must hold, or why it cannot begin.
+    pub fn begin(&self, name: &FileName, purpose: Purpose) -> Result<Vec<Kept>, Failure> {
+        match (purpose, self.kept.last()) {
+            (Purpose::Save(number), Some(newest)) if number <= newest.number => {
+                Err(Status::Conflict.because(format!(
+                    "checkpoint {number} of {name} is not above the newest, which is {}",
+                    newest.number
+                )))
+            }
+            (Purpose::Save(_), newest) => Ok(newest.cloned().into_iter().collect()),
+            (_, None) => Err(Status::NotCommitted.because(format!("{name} has no checkpoint"))),
+            (Purpose::Load(None), Some(newest)) => Ok(vec![newest.clone()]),
+            (Purpose::Load(Some(number)), _) => Ok(vec![self.find(name, number)?.clone()]),
+            (Purpose::Repair, _) => Ok(self.kept.clone()),
+        }
+    }
+
+    fn find(&self, name: &FileName, number: Checkpoint) -> Result<&Kept, Failure> {
+        self.kept.iter().find(|kept| kept.number == number).ok_or_else(|| {
+            let has = |series: &Series| {
+                (series.first..=series.last).contains(&number.0)
+                    && (number.0 - series.first).is_multiple_of(series.step)
+            };
+            let (status, story) = match self.expired.iter().any(has) {
+                true => (Status::Expired, "has been reclaimed"),
+                false => (Status::NotCommitted, "was never committed"),
+            };
+            status.because(format!("checkpoint {number} of {name} {story}"))
+        })
+    }
+
+    /// Adds `new` if the newest checkpoint is still `base`, and keeps the last `keep`.
+    pub fn commit(
+        &mut self,
+        name: &FileName,
+        base: Option<AttemptId>,
+        new: Kept,
+        keep: u32,
+    ) -> Result<(), Failure> {
+        if self.kept.last().map(|newest| newest.attempt) != base {
+            return Err(Status::Conflict.because(format!(
+                "another job committed to {name}, or removed it, while checkpoint {} was written",
+                new.number
+            )));
+        }
+        self.kept.push(new);
+        while self.kept.len() > keep as usize {
+            let oldest = self.kept.remove(0);
+            self.expire(oldest.number.0);
+        }
+        Ok(())
+    }
+
+    fn expire(&mut self, number: u64) {
+        match self.expired.last_mut() {
+            Some(series) if series.first == series.last || number - series.last == series.step => {
+                (series.step, series.last) = (number - series.last, number);
+            }
+            _ => self.expired.push(Series { first: number, last: number, step: 1 }),
+        }
+    }
+
+    /// Points a checkpoint at its repaired manifest, if it is still kept and still has the old one.
+    pub fn repair(&mut self, before: &Kept, root: &Root) {
+        if let Some(kept) = self.kept.iter_mut().find(|kept| *kept == before) {
+            kept.root = root.clone();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Report;
+
+    fn kept(number: u64) -> Kept {
+        let attempt = AttemptId { run: RunId(1), call: Call(number) };
+        let root = Root { blob: Default::default(), parts: Vec::new() };
+        Kept { number: Checkpoint(number), attempt, size: 0, declared: 0, time: 0, root }
+    }
+
+    #[test]
+    fn whichever_comes_first_is_the_outcome() {
+        let success = || Ok(Report::default());
+        let mut committed_first = Fate::default();
+        assert!(committed_first.decide(Call(1), success).is_ok());
+        committed_first.give_up("rank 3 died");
+        assert_eq!(committed_first.outcome(Call(1)), Some(success()));
+        assert_eq!(committed_first.decide(Call(2), success).unwrap_err().status, Status::PeerLost);
+
+        let mut lost_first = Fate::default();
+        lost_first.give_up("rank 3 died");
+        assert!(lost_first.decide(Call(1), || panic!("must not commit")).is_err());
+    }
+
+    #[test]
+    fn reclaimed_numbers_are_told_from_those_never_used() {
+        let (name, mut file) = (FileName::new("f").unwrap(), File::default());
+        let numbers = [10, 20, 30, 31, 33, 50, 51];
+        for number in numbers {
+            let base = file.kept.last().map(|newest| newest.attempt);
+            file.commit(&name, base, kept(number), 2).unwrap();
+        }
+        for number in 1..60 {
+            let found = file.begin(&name, Purpose::Load(Some(Checkpoint(number))));
+            let expected = match number {
+                50 | 51 => None,
+                _ if numbers.contains(&number) => Some(Status::Expired),
+                _ => Some(Status::NotCommitted),
+            };
+            assert_eq!(found.err().map(|failure| failure.status), expected, "{number}");
+        }
+    }
+
+    #[test]
+    fn of_two_saves_from_one_base_the_second_conflicts() {
+        let (name, mut file) = (FileName::new("f").unwrap(), File::default());
+        file.commit(&name, None, kept(1), 2).unwrap();
+        assert_eq!(file.commit(&name, None, kept(2), 2).unwrap_err().status, Status::Conflict);
+        assert_eq!(file.kept, [kept(1)]);
+    }
 }

@@ -1,0 +1,222 @@
+//! Typed keys, and the read-change-swap loop that every rule goes through.
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sheaf_core::codec::{decode, encode};
+use sheaf_core::records::{File, OpenAttempt, Rendezvous, Run};
+use sheaf_core::{Commits, FileName, RunId};
+use sheaf_net::Backoff;
+
+use super::Ledger;
+use crate::{Selector, Swap, Unknown, Version};
+
+/// The first byte of every record.
+const FORMAT: u8 = 1;
+const RUNS: &str = "runs/";
+const OPEN: &str = "open/";
+const FILES: &str = "files/";
+
+/// The key of a record of type `T`.
+#[derive(Clone)]
+pub(super) struct Key<T>(String, PhantomData<T>);
+
+impl Key<Rendezvous> {
+    pub fn job(name: &str) -> Self {
+        Self(format!("jobs/{name}"), PhantomData)
+    }
+}
+
+impl Key<Run> {
+    pub fn run(run: RunId) -> Self {
+        Self(format!("{RUNS}{run}"), PhantomData)
+    }
+
+    pub fn all_runs() -> Selector {
+        Selector::Prefix(RUNS.into())
+    }
+}
+
+impl Key<OpenAttempt> {
+    pub fn open(run: RunId) -> Self {
+        Self(format!("{OPEN}{run}"), PhantomData)
+    }
+
+    pub fn all_open() -> Selector {
+        Selector::Prefix(OPEN.into())
+    }
+}
+
+impl Key<File> {
+    pub fn file(name: &FileName) -> Self {
+        Self(format!("{FILES}{name}"), PhantomData)
+    }
+
+    pub fn all_files() -> Selector {
+        Selector::Prefix(FILES.into())
+    }
+}
+
+impl Key<Commits> {
+    pub fn commits() -> Self {
+        Self("commits".into(), PhantomData)
+    }
+}
+
+impl<T> From<Key<T>> for Selector {
+    fn from(key: Key<T>) -> Self {
+        Self::Key(key.0)
+    }
+}
+
+/// Records as they were read, and as a rule would have them be.
+pub(super) struct Transaction {
+    versions: BTreeMap<String, Version>,
+    values: BTreeMap<String, Vec<u8>>,
+    changed: BTreeMap<String, Option<Vec<u8>>>,
+}
+
+fn unreadable(key: &str) -> Unknown {
+    Unknown::Unreachable(format!("its record {key:?} is damaged, or from another version of Sheaf"))
+}
+
+fn parse<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Unknown> {
+    match decode(value) {
+        Ok((FORMAT, record)) => Ok(record),
+        _ => Err(unreadable(key)),
+    }
+}
+
+impl Transaction {
+    pub fn get<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<Option<T>, Unknown> {
+        self.values.get(&key.0).map(|value| parse(&key.0, value)).transpose()
+    }
+
+    pub fn put<T: Serialize>(&mut self, key: &Key<T>, record: &T) {
+        let value = encode(&(FORMAT, record));
+        if self.values.insert(key.0.clone(), value.clone()).as_ref() != Some(&value) {
+            self.changed.insert(key.0.clone(), Some(value));
+        }
+    }
+
+    pub fn remove<T>(&mut self, key: &Key<T>) {
+        if self.values.remove(&key.0).is_some() {
+            self.changed.insert(key.0.clone(), None);
+        }
+    }
+
+    pub fn commits(&self) -> Result<Commits, Unknown> {
+        Ok(self.get(&Key::commits())?.unwrap_or_default())
+    }
+
+    /// A missing record decides nothing.
+    pub fn run(&self, run: RunId) -> Result<Run, Unknown> {
+        self.get(&Key::run(run))?
+            .ok_or_else(|| Unknown::Unreachable(format!("it has no record of run {:016x}", run.0)))
+    }
+
+    /// Every change to a file counts as a commit.
+    pub fn put_file(&mut self, name: &FileName, file: &File) -> Result<(), Unknown> {
+        match file.kept.is_empty() {
+            true => self.remove(&Key::file(name)),
+            false => self.put(&Key::file(name), file),
+        }
+        self.put(&Key::commits(), &Commits(self.commits()?.0 + 1));
+        Ok(())
+    }
+
+    pub fn files(&self) -> Result<BTreeMap<FileName, File>, Unknown> {
+        self.under(FILES, |name| FileName::new(name).ok()).collect()
+    }
+
+    pub fn runs(&self) -> Result<Vec<(RunId, Run)>, Unknown> {
+        self.under(RUNS, |run| run.parse().ok().map(RunId)).collect()
+    }
+
+    pub fn open(&self) -> Result<Vec<OpenAttempt>, Unknown> {
+        self.under(OPEN, |_| Some(())).map(|found| Ok(found?.1)).collect()
+    }
+
+    fn under<N, T: DeserializeOwned>(
+        &self,
+        prefix: &str,
+        name: impl Fn(&str) -> Option<N>,
+    ) -> impl Iterator<Item = Result<(N, T), Unknown>> {
+        self.values.iter().filter_map(move |(key, value)| {
+            let name = name(key.strip_prefix(prefix)?).ok_or_else(|| unreadable(key));
+            Some(name.and_then(|name| Ok((name, parse(key, value)?))))
+        })
+    }
+
+    /// Writes the changes, provided that none of the `keys` has changed since it was read.
+    fn into_swap(self, keys: &[Selector]) -> Swap {
+        let version = |key| self.versions.get(key).copied().unwrap_or(Version::ABSENT);
+        let expect = keys.iter().filter_map(|selector| match selector {
+            Selector::Key(key) => Some((key.clone(), version(key))),
+            Selector::Prefix(_) => None,
+        });
+        Swap { expect: expect.collect(), write: self.changed.into_iter().collect() }
+    }
+}
+
+impl Ledger {
+    pub(super) async fn look(&self, selectors: &[Selector]) -> Result<Transaction, Unknown> {
+        let items = self.catalog.read(selectors).await?;
+        Ok(Transaction {
+            versions: items.iter().map(|item| (item.key.clone(), item.version)).collect(),
+            values: items.into_iter().map(|item| (item.key, item.value)).collect(),
+            changed: BTreeMap::new(),
+        })
+    }
+
+    /// Applies `rule` to `keys` atomically, trying again for as long as others get in between.
+    pub(super) async fn try_change<T>(
+        &self,
+        keys: &[Selector],
+        mut rule: impl FnMut(&mut Transaction) -> Result<T, Unknown>,
+    ) -> Result<T, Unknown> {
+        let mut backoff = Backoff::up_to(Duration::from_millis(100));
+        loop {
+            let mut transaction = self.look(keys).await?;
+            let result = rule(&mut transaction)?;
+            let swap = transaction.into_swap(keys);
+            if swap.write.is_empty() || self.catalog.swap(&swap).await? {
+                return Ok(result);
+            }
+            backoff.wait(&self.host).await;
+        }
+    }
+
+    /// As [`Self::try_change`], waiting for as long as it takes.
+    pub(super) async fn change<T>(
+        &self,
+        keys: &[Selector],
+        rule: impl Fn(&mut Transaction) -> Result<T, Unknown>,
+    ) -> T {
+        self.insist(|| self.try_change(keys, &rule)).await
+    }
+
+    /// Asks until the catalog answers, and logs now and then why it is waiting.
+    pub async fn insist<T, F: Future<Output = Result<T, Unknown>>>(
+        &self,
+        ask: impl Fn() -> F,
+    ) -> T {
+        const LOG_EVERY: Duration = Duration::from_secs(10);
+        let mut backoff = Backoff::up_to(Duration::from_millis(500));
+        let mut next_log = self.host.now() + LOG_EVERY / 10;
+        loop {
+            match ask().await {
+                Ok(answer) => return answer,
+                Err(unknown) if self.host.now() >= next_log => {
+                    tracing::warn!("waiting to learn the outcome, because {unknown}");
+                    next_log = self.host.now() + LOG_EVERY;
+                }
+                Err(_) => {}
+            }
+            backoff.wait(&self.host).await;
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! What a successful call tells every rank.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Checkpoint, Failure};
+
+/// How a collective call ended. It is the same on every rank.
+pub type Outcome = Result<Report, Failure>;
+
+/// What a call did, and where its time went.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    /// The checkpoint that was saved or read.
+    pub checkpoint: Checkpoint,
+    /// The size of the file in that checkpoint.
+    pub file_size: u64,
+    /// Bytes moved from or to the ranks.
+    pub bytes: u64,
+    /// In how many pieces, once each rank had merged its own.
+    pub pieces: u64,
+    /// Time by phase, from the last rank's entry until just before the outcome was recorded.
+    pub phases: Phases,
+    /// Bytes on the wire.
+    pub traffic: Traffic,
+    /// Grants of work that were revoked, because an aggregator failed or was overtaken.
+    pub revoked: u32,
+    /// Segments that were mended, because a server had lost a part of them.
+    pub mended: u32,
+    /// The node of the aggregator that worked at the lowest rate, and that rate in bytes a second.
+    pub slowest: Option<(String, u64)>,
+}
+
+/// Time by phase, as the coordinator saw it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Phases {
+    /// Opening the attempt, and splitting the file into domains.
+    pub plan: Duration,
+    /// The exchange, and the writing or reading that overlaps it.
+    pub transfer: Duration,
+    /// Writing the manifest, syncing, mending and confirming.
+    pub sync: Duration,
+}
+
+/// Bulk data and piece lists that crossed the network, for the work that counted.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Between aggregators and nodes other than their own.
+    pub exchange: u64,
+    /// Between aggregators and servers.
+    pub storage: u64,
+}
+
+impl std::ops::AddAssign for Traffic {
+    fn add_assign(&mut self, other: Self) {
+        self.exchange += other.exchange;
+        self.storage += other.storage;
+    }
+}
