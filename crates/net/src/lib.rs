@@ -9,6 +9,7 @@ mod buffer;
 mod fault;
 mod host;
 mod link;
+pub mod os;
 mod peer;
 mod pipe;
 mod service;

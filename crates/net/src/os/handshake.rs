@@ -1,0 +1,101 @@
+//! From a connected socket to a [`Pipe`]: mutual TLS 1.3, and then the listener's hello.
+//!
+//! In TLS 1.3 the dialling end finishes before its certificate has been judged. Waiting for the
+//! hello is what lets it report a wrong key from the dial itself.
+
+use std::io;
+
+use rustls::{ClientConnection, Connection, ServerConnection};
+use serde::{Deserialize, Serialize};
+use sheaf_core::codec::{decode, encode};
+
+use super::frame::invalid;
+use super::session::Session;
+use super::socket::Stream;
+use super::writer::FrameWriter;
+use super::{FrameReader, Keys, Protection, Site};
+use crate::{Address, Frame, Pipe, Receiver, Sender};
+
+/// The most that the other end may send before it has shown the key. Ours send about a kilobyte.
+const MAX_HANDSHAKE: usize = 8 << 10;
+
+/// The first frame on every connection.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Hello {
+    /// For both directions.
+    protection: Protection,
+    /// Anyone can take a free local name, and relay from it to a real listener to get at the bare
+    /// bulk. But that listener must have another name, and this gives the relay away.
+    local_name: Option<String>,
+}
+
+impl Hello {
+    /// What the listener at `address` says.
+    pub fn new(site: &Site, address: &Address) -> Self {
+        let protection = match address {
+            Address::Local(_) => Protection::Bare,
+            Address::Network(_) if site.cluster.encrypt => Protection::Sealed,
+            Address::Network(_) => Protection::Checksummed,
+        };
+        Self { protection, local_name: local_name(address).cloned() }
+    }
+}
+
+fn local_name(address: &Address) -> Option<&String> {
+    match address {
+        Address::Local(name) => Some(name),
+        Address::Network(_) => None,
+    }
+}
+
+/// The dialling end's part.
+pub async fn dial(keys: Keys, address: Address) -> io::Result<Pipe> {
+    let stream = Stream::connect(&address).await?;
+    let name = Keys::NAME.try_into().map_err(invalid)?;
+    let connection = ClientConnection::new(keys.dialing, name).map_err(invalid)?;
+    let mut halves = Halves::authenticate(stream, connection.into()).await?;
+    let hello: Hello = decode(&halves.reader.head().await?.0).map_err(invalid)?;
+    if hello.local_name.as_ref() != local_name(&address) {
+        return Err(invalid(format!("{address} is a relay to some other listener")));
+    }
+    Ok(halves.into_pipe(hello.protection))
+}
+
+/// The listening end's part.
+pub async fn greet(stream: Stream, keys: Keys, hello: Hello) -> io::Result<Pipe> {
+    let connection = ServerConnection::new(keys.listening).map_err(invalid)?;
+    let mut halves = Halves::authenticate(stream, connection.into()).await?;
+    halves.writer.send(vec![Frame { head: encode(&hello), bulk: Vec::new() }]).await?;
+    Ok(halves.into_pipe(hello.protection))
+}
+
+struct Halves {
+    reader: FrameReader<Stream, Session>,
+    writer: FrameWriter,
+}
+
+impl Halves {
+    async fn authenticate(stream: Stream, connection: Connection) -> io::Result<Self> {
+        stream.tune()?;
+        let (session, protection) = (Session::new(connection), Protection::Sealed);
+        let mut reader = FrameReader::new(stream.clone(), session.clone(), protection);
+        let writer = FrameWriter { stream, session, protection };
+        let mut allowance = MAX_HANDSHAKE;
+        writer.flush().await?;
+        while writer.session.is_handshaking() {
+            let opened = reader.open_record(allowance).await;
+            // After a refusal this sends the alert that tells the other end why.
+            let flushed = writer.flush().await;
+            allowance -= opened?;
+            flushed?;
+        }
+        writer.session.require_protocol()?;
+        Ok(Self { reader, writer })
+    }
+
+    fn into_pipe(self, protection: Protection) -> Pipe {
+        let Self { mut reader, mut writer } = self;
+        (reader.protection, writer.protection) = (protection, protection);
+        Pipe { progress: reader.progress(), sender: Box::new(writer), receiver: Box::new(reader) }
+    }
+}

@@ -1,0 +1,145 @@
+//! The cluster's key: one certificate that every process shows, and the authority that signed it.
+//!
+//! The authority's own private key is never stored, so nobody can sign a second certificate.
+
+use std::error::Error;
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose, date_time_ymd,
+};
+use rustls::client::Resumption;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
+use sheaf_core::message::PROTOCOL_VERSION;
+
+const AUTHORITY_FILE: &str = "ca.pem";
+const CERTIFICATE_FILE: &str = "cert.pem";
+const KEY_FILE: &str = "key.pem";
+
+/// What a process shows, and what it demands of others.
+#[derive(Clone)]
+pub struct Keys {
+    pub(super) dialing: Arc<ClientConfig>,
+    pub(super) listening: Arc<ServerConfig>,
+    foreign: Arc<ClientConfig>,
+}
+
+impl Keys {
+    /// The DNS name in every certificate.
+    pub const NAME: &str = "sheaf";
+
+    /// Makes a new key in `secret_dir`, for its owner's eyes only. Never replaces one.
+    pub fn generate(secret_dir: &Path) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(secret_dir)?;
+        fs::set_permissions(secret_dir, Permissions::from_mode(0o700))?;
+        for (name, text) in issue().map_err(io::Error::other)? {
+            let path = secret_dir.join(name);
+            let mut file =
+                OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+            file.write_all(text.as_bytes())?;
+            file.sync_all()?;
+        }
+        File::open(secret_dir)?.sync_all()
+    }
+
+    /// Reads `ca.pem`, `cert.pem` and `key.pem`.
+    pub fn load(secret_dir: &Path) -> io::Result<Self> {
+        let authority = read_pem(&secret_dir.join(AUTHORITY_FILE))?;
+        let certificate = read_pem(&secret_dir.join(CERTIFICATE_FILE))?;
+        let key = read_pem(&secret_dir.join(KEY_FILE))?;
+        Self::configure(authority, certificate, key)
+            .map_err(|error| complaint(secret_dir, io::ErrorKind::InvalidData, &*error))
+    }
+
+    /// For reaching another program that holds this key, such as etcd. It names no application
+    /// protocol, and also allows TLS 1.2, which is the newest that early etcd 3.4 speaks.
+    pub fn client_config(&self) -> Arc<ClientConfig> {
+        self.foreign.clone()
+    }
+
+    fn configure(
+        authority: CertificateDer<'static>,
+        certificate: CertificateDer<'static>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, Box<dyn Error>> {
+        #[allow(
+            deprecated,
+            reason = "ring lacks post-quantum key exchange, but is simple to build"
+        )]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let roots = Arc::new(roots);
+        let ours = CertifiedKey::from_der(vec![certificate], key, &provider)?;
+        let ours = Arc::new(SingleCertAndKey::from(ours));
+
+        let client = |versions: &[&'static SupportedProtocolVersion]| {
+            let mut config = ClientConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(versions)?
+                .with_root_certificates(roots.clone())
+                .with_client_cert_resolver(ours.clone());
+            config.resumption = Resumption::disabled();
+            Ok::<_, rustls::Error>(config)
+        };
+        let (mut dialing, foreign) = (client(&[&TLS13])?, client(rustls::ALL_VERSIONS)?);
+        dialing.alpn_protocols = vec![format!("sheaf/{PROTOCOL_VERSION}").into_bytes()];
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        let mut listening = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier.build()?)
+            .with_cert_resolver(ours);
+        listening.send_tls13_tickets = 0;
+        listening.alpn_protocols = dialing.alpn_protocols.clone();
+        Ok(Self { dialing: dialing.into(), listening: listening.into(), foreign: foreign.into() })
+    }
+}
+
+/// The names and contents of a new key's files. The keys are ECDSA P-256.
+fn issue() -> Result<[(&'static str, String); 3], rcgen::Error> {
+    let mut authority = timeless("Sheaf cluster authority", &[])?;
+    authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+
+    let mut member = timeless(Keys::NAME, &[Keys::NAME, "localhost", "127.0.0.1"])?;
+    member.use_authority_key_identifier_extension = true;
+    member.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    member.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    let key = KeyPair::generate()?;
+    Ok([
+        (AUTHORITY_FILE, authority.pem()),
+        (CERTIFICATE_FILE, member.signed_by(&key, &authority)?.pem()),
+        (KEY_FILE, key.serialize_pem()),
+    ])
+}
+
+/// A certificate that neither a wrong clock nor old age can make invalid.
+fn timeless(subject: &str, names: &[&str]) -> Result<CertificateParams, rcgen::Error> {
+    let names: Vec<_> = names.iter().map(ToString::to_string).collect();
+    let mut certificate = CertificateParams::new(names)?;
+    certificate.distinguished_name.push(DnType::CommonName, subject);
+    certificate.not_before = date_time_ymd(1970, 1, 1);
+    certificate.not_after = date_time_ymd(9999, 1, 1);
+    Ok(certificate)
+}
+
+fn read_pem<T: PemObject>(path: &Path) -> io::Result<T> {
+    let text = fs::read(path).map_err(|error| complaint(path, error.kind(), &error))?;
+    T::from_pem_slice(&text).map_err(|error| complaint(path, io::ErrorKind::InvalidData, &error))
+}
+
+fn complaint(path: &Path, kind: io::ErrorKind, error: &dyn Error) -> io::Error {
+    io::Error::new(kind, format!("{}: {error}", path.display()))
+}

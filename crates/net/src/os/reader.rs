@@ -1,0 +1,171 @@
+//! The receiving half of a connection: the decoder of all bytes that come off a socket.
+//!
+//! TLS is shown one whole record at a time, and only when more plain text is needed, so it never
+//! sees clear bulk. No length is acted on before it has been checked against its limit.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use async_trait::async_trait;
+use sheaf_core::codec::checksum;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use super::frame::{CLEAR_MARK, Preamble, Protection, invalid};
+use crate::Receiver;
+
+/// A TLS record starts with its type, a version and, in two big-endian bytes, its length.
+const RECORD_HEADER: usize = 5;
+/// The longest record of TLS 1.3.
+const MAX_RECORD: usize = RECORD_HEADER + (16 << 10) + 256;
+/// How far to read beyond what is needed. Also the most clear bulk that is copied twice.
+const READ_AHEAD: usize = 2 << 10;
+/// How far to read ahead in the middle of a long sealed stretch.
+const LONG_READ_AHEAD: usize = 64 << 10;
+
+/// Opens TLS records. A fuzzer can stand in for it, and so reach the frames inside.
+pub trait Unseal: Send {
+    /// Takes in one whole record, header included.
+    fn open(&mut self, record: &[u8]) -> io::Result<()>;
+    /// Hands over as much plain text as there is and as fits, and says how much that was.
+    fn take(&mut self, into: &mut [u8]) -> usize;
+    /// Gives up spare memory.
+    fn shrink(&mut self) {}
+}
+
+/// Turns a stream of bytes into frames.
+pub struct FrameReader<S, U> {
+    intake: Intake<S>,
+    records: U,
+    pub(super) protection: Protection,
+    /// Of the frame being read.
+    preamble: Preamble,
+}
+
+impl<S: AsyncRead + Unpin + Send, U: Unseal> FrameReader<S, U> {
+    /// Reads from `source`.
+    pub fn new(source: S, records: U, protection: Protection) -> Self {
+        let intake = Intake { source, buffer: Vec::new(), unread: 0..0, progress: Arc::default() };
+        Self { intake, records, protection, preamble: Preamble::default() }
+    }
+
+    /// Counts the bytes taken from the source.
+    pub(super) fn progress(&self) -> Arc<AtomicU64> {
+        self.intake.progress.clone()
+    }
+
+    /// Opens the next record, which may be `longest` bytes long, and returns its length.
+    pub(super) async fn open_record(&mut self, longest: usize) -> io::Result<usize> {
+        let header = self.intake.peek(RECORD_HEADER).await?;
+        let length = RECORD_HEADER + usize::from(u16::from_be_bytes([header[3], header[4]]));
+        if length > longest {
+            return Err(invalid("a TLS record is too long"));
+        }
+        self.records.open(self.intake.peek(length).await?)?;
+        self.intake.unread.start += length;
+        Ok(length)
+    }
+
+    async fn read_sealed(&mut self, into: &mut [u8]) -> io::Result<()> {
+        if into.len() > MAX_RECORD {
+            self.intake.grow(LONG_READ_AHEAD);
+        }
+        let mut filled = self.records.take(into);
+        while filled < into.len() {
+            self.open_record(MAX_RECORD).await?;
+            filled += self.records.take(&mut into[filled..]);
+        }
+        Ok(())
+    }
+
+    async fn read_clear(&mut self, into: &mut [u8]) -> io::Result<()> {
+        while self.intake.peek(1).await? != [CLEAR_MARK] {
+            self.open_record(MAX_RECORD).await?;
+        }
+        self.intake.unread.start += 1;
+        self.intake.read_exact(into).await?;
+        if self.protection == Protection::Checksummed && checksum(into) != self.preamble.checksum {
+            return Err(invalid("bulk data was damaged on the way"));
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl<S: AsyncRead + Unpin + Send, U: Unseal> Receiver for FrameReader<S, U> {
+    async fn head(&mut self) -> io::Result<(Vec<u8>, usize)> {
+        // This is where an idle connection waits.
+        if self.intake.unread.is_empty() && self.intake.buffer.len() > READ_AHEAD {
+            (self.intake.buffer, self.intake.unread) = (Vec::new(), 0..0);
+            self.records.shrink();
+        }
+        let mut preamble = [0; Preamble::LENGTH];
+        self.read_sealed(&mut preamble).await?;
+        self.preamble = Preamble::decode(&preamble)?;
+        let mut head = vec![0; self.preamble.head_length];
+        self.read_sealed(&mut head).await?;
+        Ok((head, self.preamble.bulk_length))
+    }
+
+    async fn bulk(&mut self, into: &mut [u8]) -> io::Result<()> {
+        debug_assert_eq!(into.len(), self.preamble.bulk_length);
+        if into.is_empty() || self.protection == Protection::Sealed {
+            self.read_sealed(into).await
+        } else {
+            self.read_clear(into).await
+        }
+    }
+}
+
+/// A source, and what has been read from it ahead of need.
+struct Intake<S> {
+    source: S,
+    buffer: Vec<u8>,
+    unread: Range<usize>,
+    progress: Arc<AtomicU64>,
+}
+
+impl<S: AsyncRead + Unpin> Intake<S> {
+    fn grow(&mut self, length: usize) {
+        self.buffer.resize(self.buffer.len().max(length), 0);
+    }
+
+    /// The next `length` bytes, which stay unread.
+    async fn peek(&mut self, length: usize) -> io::Result<&[u8]> {
+        if self.unread.len() < length {
+            self.buffer.copy_within(self.unread.clone(), 0);
+            self.unread = 0..self.unread.len();
+            self.grow((length + 1).next_multiple_of(READ_AHEAD));
+        }
+        while self.unread.len() < length {
+            let room = &mut self.buffer[self.unread.end..];
+            self.unread.end += read_some(&mut self.source, room, &self.progress).await?;
+        }
+        Ok(&self.buffer[self.unread.start..][..length])
+    }
+
+    /// Fills `into`, straight from the source once the buffer is used up.
+    async fn read_exact(&mut self, into: &mut [u8]) -> io::Result<()> {
+        let mut filled = self.unread.len().min(into.len());
+        into[..filled].copy_from_slice(&self.buffer[self.unread.start..][..filled]);
+        self.unread.start += filled;
+        while filled < into.len() {
+            filled += read_some(&mut self.source, &mut into[filled..], &self.progress).await?;
+        }
+        Ok(())
+    }
+}
+
+async fn read_some(
+    source: &mut (impl AsyncRead + Unpin),
+    into: &mut [u8],
+    progress: &AtomicU64,
+) -> io::Result<usize> {
+    let read = source.read(into).await?;
+    if read == 0 {
+        return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "closed by the other end"));
+    }
+    progress.fetch_add(read as u64, Relaxed);
+    Ok(read)
+}

@@ -1,0 +1,190 @@
+//! The threads of a process, and the [`Machine`] that runs on them.
+
+use std::future::{Future, poll_fn};
+use std::num::NonZero;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, io, process, thread};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+use sheaf_core::message::Identity;
+use tokio::runtime::{Builder, Handle, Runtime as Threads};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::listener::OsListener;
+use super::{Site, handshake, sys};
+use crate::{Address, Host, Listener, Machine, Pipe};
+
+const MAX_BLOCKING_THREADS: usize = 64;
+const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
+const MAX_WIDE_THREADS: usize = 4;
+
+/// Owns the threads. Dropping it stops every task, and waits for blocking work that has begun.
+///
+/// The threads block signals, and a program that is started from one inherits that.
+pub struct Runtime {
+    threads: Threads,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    site: Site,
+    started: Instant,
+    /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
+    stopped: RwLock<bool>,
+    wide: Mutex<Option<Threads>>,
+}
+
+impl Runtime {
+    /// Starts `threads` workers, and at least one. They use no processor while they are idle.
+    pub fn new(site: &Site, threads: usize) -> io::Result<Self> {
+        let shared = Shared {
+            site: site.clone(),
+            started: Instant::now(),
+            stopped: RwLock::new(false),
+            wide: Mutex::new(None),
+        };
+        Ok(Self { threads: start_threads(threads.max(1))?, shared: Arc::new(shared) })
+    }
+
+    /// The machine. Any thread may use it.
+    pub fn host(&self) -> Host {
+        let handle = self.threads.handle().clone();
+        Host::new(Arc::new(Os { handle, shared: self.shared.clone() }))
+    }
+
+    /// Runs `future` on the calling thread. Several threads may do so at once.
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.threads.block_on(future)
+    }
+}
+
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        *self.shared.stopped.write() = true;
+        let wide = self.shared.wide.lock().take();
+        drop(wide);
+    }
+}
+
+fn start_threads(workers: usize) -> io::Result<Threads> {
+    let mut builder = Builder::new_multi_thread();
+    builder
+        .worker_threads(workers)
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .thread_keep_alive(BLOCKING_THREAD_LINGERS)
+        .thread_name("sheaf")
+        .on_thread_start(sys::block_signals)
+        .enable_all();
+    // tokio panics if the system will not give it a thread.
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| builder.build()))
+        .unwrap_or_else(|_| Err(io::Error::other("cannot start a thread: see `ulimit -u`")))
+}
+
+struct Os {
+    handle: Handle,
+    shared: Arc<Shared>,
+}
+
+impl Os {
+    /// The wider set of threads, which is started when it is first asked for.
+    fn wide_handle(&self) -> Option<Handle> {
+        let workers = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_WIDE_THREADS);
+        let (stopped, mut wide) = (self.shared.stopped.read(), self.shared.wide.lock());
+        if wide.is_none() && workers > 1 && !*stopped {
+            let complain = |error: &_| tracing::warn!("carrying on with few threads: {error}");
+            *wide = start_threads(workers).inspect_err(complain).ok();
+        }
+        wide.as_ref().map(|threads| threads.handle().clone())
+    }
+}
+
+impl Machine for Os {
+    fn now(&self) -> Duration {
+        self.shared.started.elapsed()
+    }
+
+    fn date(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    }
+
+    fn random(&self) -> u64 {
+        let mut bytes = [0; 8];
+        let kernel = self.shared.site.keys.dialing.crypto_provider().secure_random;
+        kernel.fill(&mut bytes).expect("the kernel has random numbers");
+        u64::from_le_bytes(bytes)
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        let _context = self.handle.enter();
+        let (mut timer, shared) = (Box::pin(tokio::time::sleep(duration)), self.shared.clone());
+        Box::pin(poll_fn(move |context| {
+            let stopped = shared.stopped.read();
+            if *stopped { Poll::Pending } else { timer.poll_unpin(context) }
+        }))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.handle.spawn(task);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.handle.spawn_blocking(work);
+    }
+
+    fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>> {
+        // As a task, so that the socket belongs to these threads whoever awaits it.
+        let dial = handshake::dial(self.shared.site.keys.clone(), address.clone());
+        AbortOnDropHandle::new(self.handle.spawn(dial)).map(|dialled| dialled?).boxed()
+    }
+
+    fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        let _context = self.handle.enter();
+        Ok(Box::new(OsListener::bind(&self.shared.site, address)?))
+    }
+
+    fn listen_anywhere(&self) -> io::Result<Box<dyn Listener>> {
+        let _context = self.handle.enter();
+        Ok(Box::new(OsListener::bind_anywhere(&self.shared.site, self.random())?))
+    }
+
+    fn widen(self: Arc<Self>) -> Arc<dyn Machine> {
+        match self.wide_handle() {
+            Some(handle) => Arc::new(Self { handle, shared: self.shared.clone() }),
+            None => self,
+        }
+    }
+
+    fn identity(&self) -> Identity {
+        Identity { pid: process::id(), peak_memory: peak_memory().unwrap_or(0) }
+    }
+
+    #[cfg(debug_assertions)]
+    fn reach(&self, step: crate::Step) -> BoxFuture<'static, ()> {
+        async move { super::traps::reach(step) }.boxed()
+    }
+
+    #[cfg(debug_assertions)]
+    fn has_flaw(&self, flaw: crate::Flaw) -> bool {
+        super::traps::has_flaw(flaw)
+    }
+
+    #[cfg(not(debug_assertions))]
+    fn reach(&self, _: crate::Step) -> BoxFuture<'static, ()> {
+        async {}.boxed()
+    }
+
+    #[cfg(not(debug_assertions))]
+    fn has_flaw(&self, _: crate::Flaw) -> bool {
+        false
+    }
+}
+
+fn peak_memory() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let kibibytes = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
+    Some(kibibytes.parse::<u64>().ok()? << 10)
+}

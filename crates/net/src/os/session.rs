@@ -1,0 +1,102 @@
+//! A connection's TLS state, which its two halves share. It never touches the socket.
+
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustls::{AlertDescription as Alert, Connection, Error};
+use sheaf_core::message::PROTOCOL_VERSION;
+
+use super::Unseal;
+use super::frame::invalid;
+
+/// More than TLS adds to a full record, and to each kilobyte of a long run of them.
+const OVERHEAD: usize = 32;
+
+#[derive(Clone)]
+pub struct Session(Arc<Mutex<Connection>>);
+
+impl Session {
+    pub fn new(mut connection: Connection) -> Self {
+        // The writer bounds what it seals at once.
+        connection.set_buffer_limit(None);
+        Self(Arc::new(Mutex::new(connection)))
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.0.lock().is_handshaking()
+    }
+
+    /// Fails if the other end named no protocol. To name another one fails the handshake itself.
+    pub fn require_protocol(&self) -> io::Result<()> {
+        let is_agreed = self.0.lock().alpn_protocol().is_some();
+        if is_agreed { Ok(()) } else { Err(verdict(Error::NoApplicationProtocol)) }
+    }
+
+    /// The records that carry `plain`, with whatever TLS has to say for itself.
+    pub fn seal(&self, plain: &[Bytes]) -> io::Result<Bytes> {
+        let slices: Vec<_> = plain.iter().map(|part| IoSlice::new(part)).collect();
+        let mut connection = self.0.lock();
+        let length = connection.writer().write_vectored(&slices)?;
+        if length < plain.iter().map(Bytes::len).sum() {
+            return Err(ErrorKind::WriteZero.into());
+        }
+        let mut records = Vec::with_capacity(length + (length / 1024 + 1) * OVERHEAD);
+        while connection.wants_write() {
+            connection.write_tls(&mut records)?;
+        }
+        Ok(records.into())
+    }
+}
+
+impl Unseal for Session {
+    fn open(&mut self, mut record: &[u8]) -> io::Result<()> {
+        let mut connection = self.0.lock();
+        while !record.is_empty() {
+            if connection.read_tls(&mut record)? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+        }
+        connection.process_new_packets().map(drop).map_err(verdict)
+    }
+
+    fn take(&mut self, into: &mut [u8]) -> usize {
+        // Whatever the reason for having nothing, the next record or its absence will show it.
+        self.0.lock().reader().read(into).unwrap_or(0)
+    }
+
+    fn shrink(&mut self) {
+        struct NothingYet;
+        impl Read for NothingYet {
+            fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+                Err(ErrorKind::WouldBlock.into())
+            }
+        }
+        // rustls cuts its buffer back when it prepares to read.
+        self.0.lock().read_tls(&mut NothingYet).ok();
+    }
+}
+
+/// Tells a wrong key and a wrong version, whichever end noticed, from mere damage.
+fn verdict(error: Error) -> io::Error {
+    match error {
+        Error::InvalidCertificate(_)
+        | Error::NoCertificatesPresented
+        | Error::AlertReceived(
+            Alert::BadCertificate
+            | Alert::CertificateExpired
+            | Alert::CertificateRequired
+            | Alert::CertificateUnknown
+            | Alert::DecryptError
+            | Alert::UnknownCA
+            | Alert::UnsupportedCertificate,
+        ) => io::Error::new(ErrorKind::PermissionDenied, format!("the keys differ: {error}")),
+        Error::NoApplicationProtocol | Error::AlertReceived(Alert::NoApplicationProtocol) => {
+            let reason =
+                format!("the other end does not speak Sheaf's protocol {PROTOCOL_VERSION}");
+            io::Error::new(ErrorKind::Unsupported, reason)
+        }
+        _ => invalid(error),
+    }
+}

@@ -1,0 +1,166 @@
+//! A connected stream socket, TCP or local.
+//!
+//! No error from here is `PermissionDenied` or `Unsupported`: those two are the handshake's
+//! verdicts, which callers treat as final, and a firewall must not be able to imitate them.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind, IoSlice, Read};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use socket2::{SockAddr, Socket, TcpKeepalive, Type};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, ReadBuf};
+
+use super::{address, sys};
+use crate::{Address, MAX_BULK};
+
+/// The most slices that the kernel takes in one call.
+const MAX_SLICES: usize = 1024;
+/// An idle connection is probed this often.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+/// When the kernel gives up on a host. It is long because judging silence is the link's business;
+/// left alone, a kernel that retransmits every second would give up in a quarter of a minute.
+const ABANDON_AFTER: Duration = Duration::from_secs(600);
+/// The pause before knocking again at a local listener whose backlog is full.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(10);
+
+static SENT: AtomicU64 = AtomicU64::new(0);
+static RECEIVED: AtomicU64 = AtomicU64::new(0);
+
+/// The bytes that this process has sent and received over TCP.
+pub fn traffic() -> (u64, u64) {
+    (SENT.load(Relaxed), RECEIVED.load(Relaxed))
+}
+
+/// One clone may read while another writes. The socket closes with the last.
+#[derive(Clone)]
+pub struct Stream {
+    socket: Arc<AsyncFd<Socket>>,
+    is_tcp: bool,
+}
+
+impl Stream {
+    /// Hands a socket to the current runtime.
+    pub fn adopt(socket: Socket, peer: &SockAddr) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        Ok(Self { socket: Arc::new(sys::register(socket)?), is_tcp: !peer.is_unix() })
+    }
+
+    /// Connects to the first of the address's places that answers.
+    pub async fn connect(address: &Address) -> io::Result<Self> {
+        let mut outcome = Err(ErrorKind::HostUnreachable.into());
+        for place in address::for_dialing(address).await.map_err(explain)? {
+            outcome = Self::connect_to(&place).await;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome.map_err(explain)
+    }
+
+    async fn connect_to(place: &SockAddr) -> io::Result<Self> {
+        let socket = open(place)?;
+        while let Err(error) = socket.connect(place) {
+            match error.raw_os_error() {
+                Some(libc::EINPROGRESS) => break,
+                Some(libc::EAGAIN) => tokio::time::sleep(BACKLOG_PAUSE).await,
+                _ => return Err(error),
+            }
+        }
+        let stream = Self::adopt(socket, place)?;
+        let refusal = stream.socket.writable().await?.get_inner().take_error()?;
+        refusal.map_or(Ok(stream), Err)
+    }
+
+    /// Sets the options that a connection should have.
+    pub fn tune(&self) -> io::Result<()> {
+        let socket = self.socket.get_ref();
+        if !self.is_tcp {
+            return socket.set_send_buffer_size(MAX_BULK).map_err(explain);
+        }
+        sys::retransmit_every_second(socket);
+        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+        (socket.set_tcp_nodelay(true))
+            .and(socket.set_tcp_keepalive(&keepalive))
+            .and(socket.set_tcp_user_timeout(Some(ABANDON_AFTER)))
+            .map_err(explain)
+    }
+
+    /// Writes all of `parts`, in one system call if the socket has room.
+    pub async fn write_all(&self, parts: &[Bytes]) -> io::Result<()> {
+        let parts = parts.iter().filter(|part| !part.is_empty());
+        let mut slices: Vec<_> = parts.map(|part| IoSlice::new(part)).collect();
+        let mut unsent = &mut slices[..];
+        while !unsent.is_empty() {
+            let next = &unsent[..unsent.len().min(MAX_SLICES)];
+            let sent = poll_fn(|context| self.poll_write(context, next)).await.map_err(explain)?;
+            self.count(&SENT, sent);
+            IoSlice::advance_slices(&mut unsent, sent);
+        }
+        Ok(())
+    }
+
+    fn poll_write(&self, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        let send = |socket: &AsyncFd<Socket>| {
+            socket.get_ref().send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
+        };
+        loop {
+            if let Ok(sent) = ready!(self.socket.poll_write_ready(context))?.try_io(send) {
+                return Poll::Ready(sent);
+            }
+        }
+    }
+
+    fn count(&self, counter: &AtomicU64, bytes: usize) {
+        if self.is_tcp {
+            counter.fetch_add(bytes as u64, Relaxed);
+        }
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        loop {
+            let mut readiness = ready!(self.socket.poll_read_ready(context))?;
+            let room = buffer.initialize_unfilled();
+            let Ok(read) = readiness.try_io(|socket| socket.get_ref().read(room)) else { continue };
+            let read = read.map_err(explain)?;
+            // A short read has emptied the socket, and no second call is needed to learn that.
+            if 0 < read && read < room.len() {
+                readiness.clear_ready();
+            }
+            self.count(&RECEIVED, read);
+            buffer.advance(read);
+            return Poll::Ready(Ok(()));
+        }
+    }
+}
+
+/// A socket for `place` that never blocks, and closes on `exec`.
+pub fn open(place: &SockAddr) -> io::Result<Socket> {
+    Socket::new(place.domain(), Type::STREAM.nonblocking(), None)
+}
+
+/// Makes an error of the operating system fit to pass on, and logs one that needs an operator.
+pub fn explain(error: io::Error) -> io::Error {
+    let limit = match (error.raw_os_error(), error.kind()) {
+        (Some(libc::EMFILE), _) => format!("`ulimit -n`, now {}", sys::descriptor_limit().rlim_cur),
+        (Some(libc::ENFILE), _) => "the system's fs.file-max".to_owned(),
+        (_, ErrorKind::PermissionDenied | ErrorKind::Unsupported) => {
+            return io::Error::other(error);
+        }
+        _ => return error,
+    };
+    let message = format!("out of file descriptors: raise {limit}");
+    tracing::error!("{message}");
+    io::Error::other(message)
+}

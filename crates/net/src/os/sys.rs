@@ -1,0 +1,62 @@
+//! The few system calls that no safe library of ours wraps.
+
+#![allow(unsafe_code)]
+
+use std::mem::MaybeUninit;
+use std::os::fd::AsRawFd;
+use std::{io, ptr};
+
+use libc::c_int;
+use socket2::Socket;
+use tokio::io::unix::AsyncFd;
+
+/// Has the current runtime watch `socket`.
+pub fn register(socket: Socket) -> io::Result<AsyncFd<Socket>> {
+    // SAFETY: A socket owns its descriptor, and nothing in this crate replaces a registered one.
+    Ok(unsafe { AsyncFd::register(socket) }?)
+}
+
+/// Lets this process open as many files and sockets as its hard limit allows.
+pub fn raise_descriptor_limit() {
+    let mut limit = descriptor_limit();
+    limit.rlim_cur = limit.rlim_max;
+    // SAFETY: The call only reads `limit`. If it fails, the old limit stands.
+    unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &limit) };
+}
+
+pub fn descriptor_limit() -> libc::rlimit {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: The call only writes `limit`, and cannot fail for a resource that exists.
+    unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) };
+    limit
+}
+
+/// Leaves signals to the application's threads, except those that this thread would itself cause.
+pub fn block_signals() {
+    let mut signals = MaybeUninit::<libc::sigset_t>::uninit();
+    // SAFETY: The first call initialises the set that the others use.
+    unsafe {
+        libc::sigfillset(signals.as_mut_ptr());
+        for fault in [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGSYS] {
+            libc::sigdelset(signals.as_mut_ptr(), fault);
+        }
+        libc::pthread_sigmask(libc::SIG_BLOCK, signals.as_ptr(), ptr::null_mut());
+    }
+}
+
+/// Has TCP retransmit at least once a second, so that it notices at once when a network heals.
+/// Kernels before 6.15 refuse, and back off for as long as two minutes.
+pub fn retransmit_every_second(socket: &impl AsRawFd) {
+    const TCP_RTO_MAX_MS: c_int = 44;
+    let milliseconds: c_int = 1000;
+    let (value, length) = (ptr::from_ref(&milliseconds).cast(), size_of::<c_int>() as u32);
+    // SAFETY: The call only reads `length` bytes at `value`.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_TCP, TCP_RTO_MAX_MS, value, length) };
+}
+
+/// Sends `signal` to the calling thread, which therefore goes no further until it has had effect.
+#[cfg(debug_assertions)]
+pub fn raise(signal: c_int) {
+    // SAFETY: The call takes no pointer.
+    unsafe { libc::raise(signal) };
+}

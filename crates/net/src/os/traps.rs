@@ -1,0 +1,35 @@
+//! How a fault test reaches into a real process. Release builds leave this file out.
+//!
+//! `SHEAF_FLAW` lists flaws, separated by commas. `SHEAF_TRAPS` names a folder, in which a file
+//! `<pid>.<Step>` that says `kill` or `stop` is a trap. A trap springs once.
+
+use std::path::Path;
+use std::sync::LazyLock;
+use std::{env, fs, process};
+
+use super::sys;
+use crate::{Flaw, Step};
+
+static FLAWS: LazyLock<Vec<Flaw>> = LazyLock::new(|| {
+    let names = env::var("SHEAF_FLAW").unwrap_or_default();
+    let is_named = |flaw: &Flaw| names.split(',').any(|name| name.trim() == format!("{flaw:?}"));
+    Flaw::ALL.into_iter().filter(is_named).collect()
+});
+
+pub fn has_flaw(flaw: Flaw) -> bool {
+    FLAWS.contains(&flaw)
+}
+
+/// Springs this step's trap, if there is one, and leaves it renamed to `<pid>.<Step>.sprung`.
+pub fn reach(step: Step) {
+    let Some(folder) = env::var_os("SHEAF_TRAPS") else { return };
+    let (folder, name) = (Path::new(&folder), format!("{}.{step:?}", process::id()));
+    let signal = match fs::read_to_string(folder.join(&name)).unwrap_or_default().trim() {
+        "kill" => libc::SIGKILL,
+        "stop" => libc::SIGSTOP,
+        _ => return,
+    };
+    if fs::rename(folder.join(&name), folder.join(name + ".sprung")).is_ok() {
+        sys::raise(signal);
+    }
+}

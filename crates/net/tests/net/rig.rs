@@ -1,0 +1,86 @@
+//! A throwaway cluster file and key, and the threads of one process that uses them.
+
+use std::fs;
+use std::future::Future;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sheaf_core::codec::scramble;
+use sheaf_net::os::{Keys, Runtime, Site};
+use sheaf_net::{Address, Frame, Host, Pipe};
+use tempfile::TempDir;
+
+/// Longer than any test takes. It turns a hang into a failure.
+pub const FOR_EVER: Duration = Duration::from_secs(120);
+
+pub struct Rig {
+    pub host: Host,
+    pub site: Site,
+    pub runtime: Runtime,
+    pub folder: TempDir,
+}
+
+impl Rig {
+    /// `settings` are lines for the top of the cluster file.
+    pub fn new(settings: &str) -> Self {
+        let folder = TempDir::new().unwrap();
+        let path = folder.path().join("cluster.toml");
+        let catalog = "kind = 'embedded', members = [{id = 0, address = '127.0.0.1:1', dir = 'c'}]";
+        fs::write(&path, format!("id = 'test'\n{settings}\ncatalog = {{{catalog}}}")).unwrap();
+        Keys::generate(&folder.path().join("secret")).unwrap();
+        let site = Site::load(&path).unwrap();
+        let runtime = Runtime::new(&site, 2).unwrap();
+        Self { host: runtime.host(), site, runtime, folder }
+    }
+
+    pub fn run<T>(&self, test: impl Future<Output = T>) -> T {
+        self.runtime.block_on(self.host.timeout(FOR_EVER, test)).expect("the test hangs")
+    }
+
+    pub fn local(&self) -> Address {
+        Address::Local(format!("test-{:x}", self.host.random()))
+    }
+
+    /// The dialling and the listening end of a new connection.
+    pub async fn pipes(&self, address: &Address) -> (Pipe, Pipe) {
+        let mut listener = self.host.listen(address).unwrap();
+        (self.host.dial(&listener.address()).await.unwrap(), listener.accept().await)
+    }
+}
+
+pub fn loopback() -> Address {
+    Address::Network("127.0.0.1:0".into())
+}
+
+/// A rig and an address for each way in which bulk can travel.
+pub fn every_transport() -> [(Rig, Address); 3] {
+    let local = Rig::new("encrypt = true");
+    let name = local.local();
+    [(Rig::new(""), loopback()), (Rig::new("encrypt = true"), loopback()), (local, name)]
+}
+
+pub fn noise(seed: u64, length: usize) -> Bytes {
+    (0..length as u64).map(|index| scramble(seed << 32 | index) as u8).collect()
+}
+
+pub fn frame(head: usize, bulk: usize) -> Frame {
+    Frame { head: noise(1, head).into(), bulk: vec![noise(2, bulk)] }
+}
+
+/// The next frame's head and bulk.
+pub async fn receive(pipe: &mut Pipe) -> std::io::Result<(Vec<u8>, Vec<u8>)> {
+    let (head, length) = pipe.receiver.head().await?;
+    let mut bulk = vec![0; length];
+    pipe.receiver.bulk(&mut bulk).await?;
+    Ok((head, bulk))
+}
+
+/// Sends `frames` as one batch, and checks that they arrive.
+pub async fn pass(from: &mut Pipe, to: &mut Pipe, frames: Vec<Frame>) {
+    let check = async {
+        for frame in &frames {
+            assert!(receive(to).await.unwrap() == (frame.head.clone(), frame.bulk.concat()));
+        }
+    };
+    tokio::join!(from.sender.send(frames.clone()), check).0.unwrap();
+}
