@@ -1,7 +1,13 @@
 //! What Sheaf needs of a key-value store.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
+use sheaf_net::{Host, LinkError};
+
+/// The longest that a call to a catalog takes.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Changes whenever a key is written. A key that exists never has the same version twice.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,7 +38,22 @@ pub enum Selector {
     Prefix(String),
 }
 
-/// A compare-and-swap over several keys.
+impl Selector {
+    /// The lowest key that it can select. All the others follow without a gap.
+    pub(crate) fn first(&self) -> &str {
+        let (Self::Key(first) | Self::Prefix(first)) = self;
+        first
+    }
+
+    pub(crate) fn matches(&self, key: &str) -> bool {
+        match self {
+            Self::Key(wanted) => key == wanted,
+            Self::Prefix(prefix) => key.starts_with(prefix),
+        }
+    }
+}
+
+/// A compare-and-swap over several keys, of at most 4 MiB in all.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Swap {
     /// Nothing is written unless all these keys have these versions.
@@ -52,10 +73,29 @@ pub enum Unknown {
     Unreachable(String),
 }
 
+impl From<LinkError> for Unknown {
+    fn from(error: LinkError) -> Self {
+        match error {
+            LinkError::Denied => Self::Denied,
+            other => Self::Unreachable(other.to_string()),
+        }
+    }
+}
+
+/// Gives up on `call` in time.
+pub(crate) async fn in_time<T>(
+    host: &Host,
+    call: impl Future<Output = Result<T, Unknown>>,
+) -> Result<T, Unknown> {
+    let late = || Err(Unknown::Unreachable(format!("no answer within {PATIENCE:?}")));
+    host.timeout(PATIENCE, call).await.unwrap_or_else(late)
+}
+
 /// A linearizable key-value store. Every call ends within a few seconds, one way or the other.
 #[async_trait]
 pub trait Catalog: Send + Sync {
-    /// The selected keys, all as they were at one moment during the call.
+    /// The selected keys, all as they were at one moment during the call. They come selector
+    /// by selector, and in the order of their keys within each.
     async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown>;
 
     /// Applies all of `swap`, durably, or none of it, and says which.

@@ -2,8 +2,14 @@
 //!
 //! A [`Catalog`] is a small, linearizable key-value store that knows nothing of Sheaf.
 
+pub mod embedded;
+mod folder;
 mod kv;
 mod ledger;
+mod member;
+mod memory;
 
 pub use kv::{Catalog, Item, Selector, Swap, Unknown, Version};
 pub use ledger::{Ledger, Snapshot, refuse_rollback};
+pub use member::{connect, format, probe_member, run_member};
+pub use memory::Memory;

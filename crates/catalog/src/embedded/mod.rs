@@ -1,0 +1,143 @@
+//! The embedded catalog: one process that serves any [`Catalog`] over links.
+//!
+//! A read is answered from one call to the catalog behind it, however long the answer is. What
+//! does not fit in a frame is set aside under a ticket, and the client fetches it page by page.
+//! A swap is sent at most once.
+
+mod disk;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use sheaf_core::codec::{decode, encode};
+use sheaf_core::message::{Identify, Identity};
+use sheaf_core::requests;
+use sheaf_net::{Address, Answer, Host, Incoming, LinkError, MAX_BULK, Peer, Router};
+
+pub(crate) use self::disk::Disk;
+use crate::kv::in_time;
+use crate::{Catalog, Item, Selector, Swap, Unknown};
+
+/// Longer than a call may take, so that a connection which is slow to open, because thousands
+/// open at once, is ready for the next call instead of starting over.
+const SILENCE: Duration = Duration::from_secs(8);
+
+/// Asks for items. The bulk data of the reply is the first page of their encoding.
+#[derive(Serialize, Deserialize)]
+struct Read(Vec<Selector>);
+
+/// Asks for the next page of an answer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Ticket(u64);
+
+/// Says where the next page is, unless this was the last.
+type Paged = Result<Option<Ticket>, Unknown>;
+
+requests! {
+    96: Read => Paged;
+    97: Ticket => Paged;
+    98: Swap => Result<bool, Unknown>;
+}
+
+/// Serves `catalog` at `host:port` for ever, or fails to listen there.
+pub async fn serve(
+    host: &Host,
+    address: &str,
+    catalog: Arc<dyn Catalog>,
+) -> io::Result<Infallible> {
+    let listener = host.listen(&Address::Network(address.to_owned()))?;
+    let server = Arc::new(Server { host: host.clone(), catalog, unsent: Mutex::default() });
+    let router = Router::new(server).on(Server::read).on(Server::redeem).on(Server::swap);
+    Ok(sheaf_net::serve(host, listener, router.identifying(host).build(), SILENCE).await)
+}
+
+struct Server {
+    host: Host,
+    catalog: Arc<dyn Catalog>,
+    /// The rest of each answer that is being fetched.
+    unsent: Mutex<BTreeMap<Ticket, Bytes>>,
+}
+
+impl Server {
+    async fn read(self: Arc<Self>, incoming: Incoming<Read>) -> Answer<Paged> {
+        match self.catalog.read(&incoming.request.0).await {
+            Ok(items) => self.first_page(encode(&items).into()),
+            Err(unknown) => Err(unknown).into(),
+        }
+    }
+
+    async fn redeem(self: Arc<Self>, incoming: Incoming<Ticket>) -> Answer<Paged> {
+        let rest = self.unsent.lock().remove(&incoming.request);
+        match rest {
+            Some(rest) => self.first_page(rest),
+            None => Err(Unknown::Unreachable("the rest of its answer has lapsed".into())).into(),
+        }
+    }
+
+    async fn swap(self: Arc<Self>, incoming: Incoming<Swap>) -> Result<bool, Unknown> {
+        self.catalog.swap(&incoming.request).await
+    }
+
+    fn first_page(self: Arc<Self>, mut answer: Bytes) -> Answer<Paged> {
+        let page = answer.split_to(answer.len().min(MAX_BULK));
+        Answer::with_bulk(Ok((!answer.is_empty()).then(|| self.set_aside(answer))), page)
+    }
+
+    /// Keeps `rest` for a while. Tickets are random, so one from an earlier life finds nothing.
+    fn set_aside(self: Arc<Self>, rest: Bytes) -> Ticket {
+        let (host, ticket) = (self.host.clone(), Ticket(self.host.random()));
+        self.unsent.lock().insert(ticket, rest);
+        let lapse = async move {
+            self.host.sleep(SILENCE).await;
+            self.unsent.lock().remove(&ticket);
+        };
+        host.task(lapse).detach();
+        ticket
+    }
+}
+
+/// The catalog that another process serves.
+pub struct Client {
+    host: Host,
+    peer: Peer,
+}
+
+impl Client {
+    /// The catalog at `host:port`. It is dialled when it is first needed.
+    pub fn new(host: &Host, address: &str) -> Self {
+        Self { host: host.clone(), peer: Peer::new(host, address, SILENCE) }
+    }
+
+    pub(crate) async fn identify(&self) -> Result<Identity, Unknown> {
+        in_time(&self.host, async { Ok(self.peer.call(&Identify).await?) }).await
+    }
+
+    async fn read_pages(&self, read: Read) -> Result<Vec<Item>, Unknown> {
+        let (mut next, page) = self.peer.exchange(&read, Vec::new()).await?;
+        let mut answer = page.to_vec();
+        while let Some(ticket) = next? {
+            let (after, page) = self.peer.exchange(&ticket, Vec::new()).await?;
+            answer.extend_from_slice(&page);
+            next = after;
+        }
+        Ok(decode(&answer).map_err(LinkError::from)?)
+    }
+}
+
+#[async_trait]
+impl Catalog for Client {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+        in_time(&self.host, self.read_pages(Read(selectors.to_vec()))).await
+    }
+
+    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+        in_time(&self.host, async { self.peer.call(swap).await? }).await
+    }
+}

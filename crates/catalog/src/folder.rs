@@ -1,0 +1,75 @@
+//! A member's data folder, and the stamp that says whose it is.
+//!
+//! The stamp is written last and atomically, so a folder that has one is complete.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use sheaf_core::cluster::CatalogMember;
+use sheaf_core::{Failure, Status};
+use sheaf_net::os::Site;
+
+/// Raised whenever the contents of a folder change their meaning.
+const FORMAT: u32 = 1;
+const STAMP: &str = "stamp";
+
+pub(crate) struct Folder {
+    pub(crate) path: PathBuf,
+    /// The stamp that it should have.
+    stamp: String,
+}
+
+impl Folder {
+    pub(crate) fn of(site: &Site, member: &CatalogMember) -> Self {
+        let (kind, cluster) = (site.cluster.catalog.kind, &site.cluster.id);
+        let stamp = format!("format {FORMAT}, {kind:?} member {} of cluster {cluster}", member.id);
+        Self { path: site.resolve(&member.dir), stamp: stamp.to_lowercase() }
+    }
+
+    /// Whether it has this member's stamp. Any other stamp is an error.
+    pub(crate) fn is_stamped(&self) -> Result<bool, Failure> {
+        match fs::read_to_string(self.path.join(STAMP)) {
+            Ok(found) if found.trim_end() == self.stamp => Ok(true),
+            Ok(found) => {
+                let (found, wanted) = (found.trim_end(), &self.stamp);
+                Err(self.refusal(&format!("is stamped \"{found}\" and not \"{wanted}\"")))
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(self.failure(error)),
+        }
+    }
+
+    /// Makes the folder if it is missing.
+    pub(crate) fn create(&self) -> io::Result<()> {
+        let path = std::path::absolute(&self.path)?;
+        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+        fs::create_dir_all(&path)?;
+        path.ancestors().skip(1).take(missing).try_for_each(sync)
+    }
+
+    /// Declares the folder complete.
+    pub(crate) fn stamp(&self) -> io::Result<()> {
+        let draft = self.path.join(STAMP).with_extension("draft");
+        let mut file = File::create(&draft)?;
+        writeln!(file, "{}", self.stamp)?;
+        file.sync_all()?;
+        sync(&self.path)?;
+        fs::rename(draft, self.path.join(STAMP))?;
+        sync(&self.path)
+    }
+
+    /// The folder is not fit for use, because it `is` so.
+    pub(crate) fn refusal(&self, is: &str) -> Failure {
+        Status::Invalid.because(format!("the catalog folder {} {is}", self.path.display()))
+    }
+
+    /// Its disk has failed.
+    pub(crate) fn failure(&self, error: impl std::fmt::Display) -> Failure {
+        Status::Unavailable.because(format!("catalog folder {}: {error}", self.path.display()))
+    }
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}

@@ -1,0 +1,53 @@
+//! A catalog that forgets everything with its process, for tests and simulations.
+
+use std::collections::BTreeMap;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+
+use crate::{Catalog, Item, Selector, Swap, Unknown, Version};
+
+/// A catalog in memory. It always answers, and at once.
+#[derive(Default)]
+pub struct Memory(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    items: BTreeMap<String, Item>,
+    newest: Version,
+}
+
+impl State {
+    fn select<'a>(&'a self, selector: &'a Selector) -> impl Iterator<Item = Item> + 'a {
+        let onward = self.items.range(selector.first().to_owned()..).map(|(_, item)| item);
+        onward.take_while(|item| selector.matches(&item.key)).cloned()
+    }
+
+    fn version(&self, key: &str) -> Version {
+        self.items.get(key).map_or(Version::ABSENT, |item| item.version)
+    }
+}
+
+#[async_trait]
+impl Catalog for Memory {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+        let state = self.0.lock();
+        Ok(selectors.iter().flat_map(|selector| state.select(selector)).collect())
+    }
+
+    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+        let mut state = self.0.lock();
+        if swap.expect.iter().any(|(key, version)| state.version(key) != *version) {
+            return Ok(false);
+        }
+        state.newest.0 += 1;
+        let version = state.newest;
+        for (key, value) in swap.write.iter().cloned() {
+            match value {
+                Some(value) => state.items.insert(key.clone(), Item { key, value, version }),
+                None => state.items.remove(&key),
+            };
+        }
+        Ok(true)
+    }
+}
