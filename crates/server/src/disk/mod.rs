@@ -1,0 +1,68 @@
+//! One flat folder of files, which is all that the server asks of a file system.
+
+mod memory;
+mod os;
+
+use std::io;
+
+use bytes::Bytes;
+
+pub use memory::{MemoryDisk, Snapshot};
+pub use os::OsDisk;
+
+/// A folder. Every call blocks, and looks its file up afresh by name.
+///
+/// Offsets are multiples of [`Self::alignment`]. Two writes to one file either start at the same
+/// offset, and are not concurrent, or do not overlap.
+///
+/// Once the folder has been removed or replaced, every call fails with `NotFound`.
+pub trait Disk: Send + Sync + 'static {
+    /// The unit of reading and writing, in bytes.
+    fn alignment(&self) -> u64;
+
+    /// The names of all files.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Makes an empty file, in place of any that has the name.
+    fn create(&self, name: &str) -> io::Result<()>;
+
+    /// Writes into a file that exists, padding `bytes` with zeros to the alignment.
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Exactly `length` bytes, or `UnexpectedEof`. Bad media gives `InvalidData`.
+    fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes>;
+
+    /// What the file is like now.
+    fn stat(&self, name: &str) -> io::Result<Stat>;
+
+    /// Makes the file's bytes and length durable, but not its name.
+    ///
+    /// After a failure, what was unsynced may be lost although a later call succeeds.
+    fn sync(&self, name: &str) -> io::Result<()>;
+
+    /// Gives a file another name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes the file, if there is one.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes every name, and every removal, durable. It fails as [`Self::sync`] does.
+    fn sync_folder(&self) -> io::Result<()>;
+}
+
+/// What a file is like.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stat {
+    /// In bytes.
+    pub length: u64,
+    /// Changes when the file is written or another takes its place, but not when it rots.
+    pub version: u64,
+}
+
+/// Takes the absence of a file for an answer instead of an error.
+pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,186 @@
+//! A real folder, read and written past the page cache.
+//!
+//! No file stays open between calls. So descriptors are bounded by the calls in progress, however
+//! many objects are open, and a file that has been removed cannot be used by mistake. That is safe
+//! because no write leaves dirty pages whose failure could go unreported: each is direct, or
+//! synchronous where the file system has no direct I/O.
+//!
+//! # Faults
+//!
+//! A debug build misbehaves for as long as the folder holds a file with one of these names.
+//!
+//! | name | effect |
+//! | --- | --- |
+//! | `fault.full` | creating or growing a file fails for lack of space |
+//! | `fault.write` | every write fails |
+//! | `fault.fsync` | every sync of a file fails |
+//! | `fault.slow` | every read, write and sync of a file takes 100 ms longer |
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use sheaf_core::codec::scramble;
+use sheaf_net::Buffer;
+
+use super::{Disk, Stat, if_present};
+
+const PAGE: usize = 4096;
+/// The shortest [`Buffer`] that starts on a page boundary.
+const ALIGNED_BUFFER: usize = 32 << 10;
+const LOCK: &str = "lock";
+
+/// A folder that this process has to itself.
+pub struct OsDisk {
+    dir: PathBuf,
+    /// While this is open no other file can have its inode number, which thus names the folder.
+    _lock: File,
+    lock_inode: (u64, u64),
+    lost: AtomicBool,
+    open_flags: i32,
+}
+
+impl OsDisk {
+    /// Locks the folder against other processes, and makes it first if it is missing.
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        let dir = std::path::absolute(dir)?;
+        make_folder(&dir)?;
+        let path = dir.join(LOCK);
+        let lock = File::options().create(true).append(true).open(&path)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::Error(error) => error,
+            TryLockError::WouldBlock => {
+                let message = format!("another server is using {}", dir.display());
+                io::Error::new(ErrorKind::ResourceBusy, message)
+            }
+        })?;
+        let open_flags = match File::options().read(true).custom_flags(libc::O_DIRECT).open(&path) {
+            Ok(_) => libc::O_DIRECT,
+            Err(error) if error.kind() == ErrorKind::InvalidInput => libc::O_DSYNC,
+            Err(error) => return Err(error),
+        };
+        let lock_inode = inode(&lock.metadata()?);
+        Ok(Self { dir, _lock: lock, lock_inode, lost: AtomicBool::new(false), open_flags })
+    }
+
+    /// The folder's path, provided that it has always led to the folder that was locked.
+    fn folder(&self) -> io::Result<&Path> {
+        let lock = if_present(fs::metadata(self.dir.join(LOCK)))?;
+        if lock.is_some_and(|lock| inode(&lock) == self.lock_inode) && !self.lost.load(Relaxed) {
+            return Ok(&self.dir);
+        }
+        self.lost.store(true, Relaxed);
+        let message = format!("{} has been removed or replaced", self.dir.display());
+        Err(io::Error::new(ErrorKind::NotFound, message))
+    }
+
+    fn file(&self, name: &str, options: &mut OpenOptions) -> io::Result<File> {
+        if self.has_fault("fault.slow") {
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        options.custom_flags(self.open_flags).open(self.folder()?.join(name))
+    }
+
+    fn has_fault(&self, marker: &str) -> bool {
+        cfg!(debug_assertions) && self.dir.join(marker).exists()
+    }
+
+    fn fail_on(&self, marker: &str, code: i32) -> io::Result<()> {
+        if self.has_fault(marker) { Err(io::Error::from_raw_os_error(code)) } else { Ok(()) }
+    }
+}
+
+impl Disk for OsDisk {
+    fn alignment(&self) -> u64 {
+        PAGE as u64
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(self.folder()?)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn create(&self, name: &str) -> io::Result<()> {
+        self.fail_on("fault.full", libc::ENOSPC)?;
+        File::create(self.folder()?.join(name)).map(drop)
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let file = self.file(name, File::options().write(true))?;
+        self.fail_on("fault.write", libc::EIO)?;
+        if cfg!(debug_assertions) && offset >= file.metadata()?.len() {
+            self.fail_on("fault.full", libc::ENOSPC)?;
+        }
+        if bytes.as_ptr().addr().is_multiple_of(PAGE) && bytes.len().is_multiple_of(PAGE) {
+            return file.write_all_at(bytes, offset);
+        }
+        let (mut buffer, padded) = pages(bytes.len());
+        buffer[..bytes.len()].copy_from_slice(bytes);
+        buffer[bytes.len()..padded].fill(0);
+        file.write_all_at(&buffer[..padded], offset)
+    }
+
+    fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes> {
+        let file = self.file(name, File::options().read(true))?;
+        let (mut buffer, padded) = pages(length as usize);
+        match file.read_exact_at(&mut buffer[..padded], offset) {
+            Ok(()) => Ok(buffer.freeze().slice(..length as usize)),
+            Err(error) => Err(match error.raw_os_error() {
+                Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::ENODATA) => {
+                    io::Error::new(ErrorKind::InvalidData, error)
+                }
+                _ => error,
+            }),
+        }
+    }
+
+    fn stat(&self, name: &str) -> io::Result<Stat> {
+        let file = fs::metadata(self.folder()?.join(name))?;
+        let marks = [file.ino(), file.mtime() as u64, file.mtime_nsec() as u64];
+        let version = marks.into_iter().fold(0, |version, mark| scramble(version ^ mark));
+        Ok(Stat { length: file.len(), version })
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.fail_on("fault.fsync", libc::EIO)?;
+        self.file(name, File::options().write(true))?.sync_data()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let folder = self.folder()?;
+        fs::rename(folder.join(from), folder.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        if_present(fs::remove_file(self.folder()?.join(name))).map(drop)
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        File::open(self.folder()?)?.sync_all()
+    }
+}
+
+/// Makes the folder and its missing ancestors, each with a durable name.
+fn make_folder(dir: &Path) -> io::Result<()> {
+    let Some(parent) = dir.parent() else { return Ok(()) };
+    if !parent.exists() {
+        make_folder(parent)?;
+    }
+    fs::create_dir_all(dir)?;
+    // Even if the folder was there: whoever made it may not have synced its name.
+    File::open(parent)?.sync_all()
+}
+
+fn inode(file: &fs::Metadata) -> (u64, u64) {
+    (file.dev(), file.ino())
+}
+
+/// A buffer fit for direct I/O, and `length` in whole pages.
+fn pages(length: usize) -> (Buffer, usize) {
+    let padded = length.next_multiple_of(PAGE);
+    (Buffer::new(padded.max(ALIGNED_BUFFER)), padded)
+}

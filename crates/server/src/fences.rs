@@ -1,0 +1,137 @@
+//! Who may write.
+//!
+//! Fences live in the catalog, so they hold across a restart, an old disk and an empty one. This is
+//! a cache of them, under three rules.
+//!
+//! - Leave to write comes only from the catalog, and lapses one lease after it was *asked* for.
+//! - What is known only grows, so a slow answer cannot undo a fence that overtook it.
+//! - An attempt is forgotten whole, with any answer on its way, and then has to be asked about again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sheaf_catalog::Ledger;
+use sheaf_core::message::server::{MAX_BATCH, Refusal};
+use sheaf_core::{AttemptId, Cluster, Epoch, ObjectId};
+use sheaf_net::{Flaw, Host, Watched};
+
+use crate::recent::Recent;
+
+const MAX_ATTEMPTS: usize = 1024;
+/// How often in one lease a catalog that fails is asked again.
+const TRIES_A_LEASE: u32 = 16;
+
+/// What is known of one attempt.
+#[derive(Default)]
+struct Standing {
+    over: bool,
+    fenced: BTreeSet<Epoch>,
+    trusted_until: Duration,
+    asking: bool,
+}
+
+impl Standing {
+    fn verdict(&self, epoch: Epoch, now: Duration) -> Option<Result<(), Refusal>> {
+        if self.over || self.fenced.contains(&epoch) {
+            return Some(Err(Refusal::Fenced));
+        }
+        (now < self.trusted_until).then_some(Ok(()))
+    }
+}
+
+pub struct Fences {
+    host: Host,
+    ledger: Ledger,
+    lease: Duration,
+    patience: Duration,
+    attempts: Mutex<Recent<AttemptId, Arc<Watched<Standing>>>>,
+}
+
+impl Fences {
+    pub fn new(host: &Host, cluster: &Cluster, ledger: Ledger) -> Self {
+        Self {
+            host: host.clone(),
+            ledger,
+            lease: cluster.fence_lease(),
+            patience: cluster.suspicion(),
+            attempts: Mutex::new(Recent::new(MAX_ATTEMPTS)),
+        }
+    }
+
+    /// Whether `object` may be written at this moment, if that is known without asking.
+    pub fn verdict(&self, object: ObjectId) -> Option<Result<(), Refusal>> {
+        if self.host.flawed(Flaw::NoFence) {
+            return Some(Ok(()));
+        }
+        let attempt = self.attempts.lock().get(object.attempt)?.clone();
+        attempt.read(|standing| standing.verdict(object.epoch, self.host.now()))
+    }
+
+    /// Finds out whether `object` may be written.
+    pub async fn admit(&self, object: ObjectId) -> Result<(), Refusal> {
+        if self.host.flawed(Flaw::NoFence) {
+            return Ok(());
+        }
+        let attempt = self.attempt(object.attempt);
+        let look = |standing: &mut Standing| {
+            let now = self.host.now();
+            // Half way through the lease, so that writes that keep coming never wait.
+            let stale = now + self.lease / 2 >= standing.trusted_until;
+            if stale && !standing.over && !std::mem::replace(&mut standing.asking, true) {
+                self.ask(object.attempt, attempt.clone());
+            }
+            standing.verdict(object.epoch, now)
+        };
+        let verdict = self.host.timeout(self.patience, attempt.wait_for(look)).await;
+        verdict.unwrap_or(Err(Refusal::OutOfTouch))
+    }
+
+    /// Refuses these epochs from now on.
+    pub fn fence(&self, id: AttemptId, epochs: BTreeSet<Epoch>) {
+        let known = self.attempt(id).update(|standing| {
+            standing.fenced.extend(epochs);
+            standing.fenced.len()
+        });
+        if known > MAX_BATCH {
+            self.attempts.lock().remove(id);
+        }
+    }
+
+    /// Refuses the whole attempt from now on.
+    pub fn close(&self, id: AttemptId) {
+        self.attempt(id).update(|standing| {
+            standing.over = true;
+            standing.fenced.clear();
+        });
+    }
+
+    fn attempt(&self, id: AttemptId) -> Arc<Watched<Standing>> {
+        self.attempts.lock().get_or_insert(id, 1, Arc::default).clone()
+    }
+
+    /// Asks the catalog in a task of its own, which no writer's giving up can stop.
+    fn ask(&self, id: AttemptId, attempt: Arc<Watched<Standing>>) {
+        let (host, ledger, lease) = (self.host.clone(), self.ledger.clone(), self.lease);
+        self.host.spawn(Box::pin(async move {
+            let asked = host.now();
+            let answer = ledger.fences(id).await;
+            if let Err(error) = &answer {
+                tracing::debug!(attempt = %id, "cannot learn the fences: {error}");
+                host.sleep(lease / TRIES_A_LEASE).await;
+            }
+            attempt.update(|standing| {
+                standing.asking = false;
+                match answer {
+                    Ok(Some(fenced)) => {
+                        standing.fenced.extend(fenced);
+                        standing.trusted_until = asked + lease;
+                    }
+                    Ok(None) => standing.over = true,
+                    Err(_) => {}
+                }
+            });
+        }));
+    }
+}

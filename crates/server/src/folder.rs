@@ -1,0 +1,111 @@
+//! The folder as a whole: whose it is, what a restart keeps of it, and how its names are synced.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use sheaf_core::ObjectId;
+
+use crate::disk::{Disk, if_present};
+use crate::format::{Kind, Stamp};
+
+pub const STAMP: &str = "stamp";
+/// No stamp is longer.
+const MAX_STAMP: u64 = 1 << 16;
+
+/// Why a server cannot use a folder.
+#[derive(Debug, thiserror::Error)]
+pub enum Unusable {
+    #[error("{0}; point the server at its own folder, or at an empty one to replace that")]
+    Foreign(String),
+    #[error(transparent)]
+    Disk(#[from] io::Error),
+}
+
+/// Checks that the folder is `ours`, and stamps it so if it is new.
+pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
+    let encoded = ours.encode();
+    let Some(stat) = if_present(disk.stat(STAMP))? else {
+        if !objects(disk)?.is_empty() {
+            return Err(Unusable::Foreign("it holds objects, but has no stamp".into()));
+        }
+        return Ok(stamp(disk, &encoded)?);
+    };
+    let file = disk.read(STAMP, 0, stat.length.min(MAX_STAMP))?;
+    let flaw = match Stamp::decode(&file) {
+        Err(error) => format!("its stamp cannot be used: {error}"),
+        Ok(Stamp { cluster, .. }) if cluster != ours.cluster => {
+            format!("it belongs to cluster {cluster}")
+        }
+        Ok(Stamp { server, .. }) if server != ours.server => {
+            format!("it belongs to server {server}")
+        }
+        Ok(Stamp { geometry, .. }) if geometry != ours.geometry => format!("it has {geometry:?}"),
+        Ok(_) if file == encoded => return Ok(()),
+        // One copy has rotted. The other gets the same bytes again, so tearing cannot harm it.
+        Ok(_) => return Ok(disk.write(STAMP, 0, &encoded).and_then(|()| disk.sync(STAMP))?),
+    };
+    Err(Unusable::Foreign(flaw))
+}
+
+/// A crash leaves the stamp either whole or absent.
+fn stamp(disk: &dyn Disk, contents: &[u8]) -> io::Result<()> {
+    let draft = format!("{STAMP}.new");
+    disk.create(&draft)?;
+    disk.write(&draft, 0, contents)?;
+    disk.sync(&draft)?;
+    disk.rename(&draft, STAMP)
+}
+
+/// The files of objects that the folder has.
+pub fn objects(disk: &dyn Disk) -> io::Result<BTreeSet<(ObjectId, Kind)>> {
+    Ok(disk.list()?.iter().filter_map(|name| Kind::parse(name)).collect())
+}
+
+/// Discards what an earlier life left open. Gives the sealed objects, and whether each is damaged.
+pub fn recover(disk: &dyn Disk) -> io::Result<BTreeMap<ObjectId, bool>> {
+    let mut sealed = BTreeMap::new();
+    for (object, kind) in objects(disk)? {
+        match (kind, sealed.get_mut(&object)) {
+            (Kind::Sealed, _) => _ = sealed.insert(object, false),
+            (Kind::Damaged, Some(damaged)) => *damaged = true,
+            _ => disk.remove(&kind.name(object))?,
+        }
+    }
+    // That life may have been killed between renaming a file and syncing the folder.
+    disk.sync_folder()?;
+    Ok(sealed)
+}
+
+/// Syncs of the folder, shared by all who need one at the same time.
+#[derive(Default)]
+pub struct FolderSyncs {
+    begun: AtomicU64,
+    /// Held during a sync.
+    ended: Mutex<u64>,
+    failed: AtomicU64,
+}
+
+impl FolderSyncs {
+    /// Runs `change`, and says whether the names that it changed are now durable.
+    ///
+    /// They are not if *any* sync failed meanwhile: a later success would be a retry.
+    pub fn after<T>(&self, disk: &dyn Disk, change: impl FnOnce() -> T) -> (T, io::Result<()>) {
+        let failed = self.failed.load(SeqCst);
+        let output = change();
+        let begun = self.begun.load(SeqCst);
+        let mut ended = self.ended.lock();
+        if *ended <= begun {
+            *ended = self.begun.fetch_add(1, SeqCst) + 1;
+            if let Err(error) = disk.sync_folder() {
+                self.failed.fetch_add(1, SeqCst);
+                return (output, Err(error));
+            }
+        }
+        if self.failed.load(SeqCst) != failed {
+            return (output, Err(io::Error::other("a sync of the folder failed")));
+        }
+        (output, Ok(()))
+    }
+}

@@ -1,0 +1,47 @@
+//! What a server's folder holds. Every decoder here takes any bytes without panicking.
+//!
+//! | file | contents |
+//! | --- | --- |
+//! | `stamp` | whose folder it is: the same [`Stamp`] twice |
+//! | `witness` | the highest commit count seen: two records, overwritten in turn |
+//! | `OBJECT.open` | stripes, each at its slot times the stripe size; removed at a restart |
+//! | `OBJECT.sealed` | the same, and then a [`Trailer`] |
+//! | `OBJECT.damaged` | nothing: it marks the sealed file beside it |
+
+mod name;
+pub mod record;
+mod trailer;
+
+use serde::{Deserialize, Serialize};
+use sheaf_core::ServerId;
+
+pub use name::Kind;
+pub use record::Unreadable;
+pub use trailer::{Checksums, Geometry, Trailer};
+
+/// Whose folder this is.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The id in the cluster file.
+    pub cluster: String,
+    /// The server.
+    pub server: ServerId,
+    /// How its objects are laid out.
+    pub geometry: Geometry,
+}
+
+impl Stamp {
+    /// The contents of the file. There are two copies, so that a flipped bit does not cost a server.
+    pub fn encode(&self) -> Vec<u8> {
+        record::encode(self, self.geometry.alignment).repeat(2)
+    }
+
+    /// Reads whichever copy is whole.
+    pub fn decode(file: &[u8]) -> Result<Self, Unreadable> {
+        let (first, second) = file.split_at(file.len() / 2);
+        match record::decode(first) {
+            Err(Unreadable::Damaged) => record::decode(second),
+            decoded => decoded,
+        }
+    }
+}

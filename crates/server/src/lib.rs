@@ -1,0 +1,56 @@
+//! The storage server: stripes, locks, checksums and fences on one disk.
+//!
+//! ```text
+//!            Write              Seal: trailer, sync, rename, sync the folder
+//! (nothing) ───────► NAME.open ─────────────────────────────────────────────► NAME.sealed
+//!                        │ a failure, or a restart                                │ a bad checksum
+//!                        ▼                                                        ▼
+//!                 dropped for good                                   NAME.damaged beside it
+//! ```
+//!
+//! The server answers [`sheaf_core::message::server`]. It reaches its folder only through a
+//! [`Disk`], so the same code runs over [`OsDisk`] and over [`MemoryDisk`], which can lose power.
+
+mod delete;
+mod disk;
+mod fences;
+mod folder;
+pub mod format;
+mod model;
+mod objects;
+mod read;
+mod recent;
+mod scrub;
+mod seal;
+mod server;
+mod witness;
+mod write;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use sheaf_catalog::Ledger;
+use sheaf_core::{Cluster, Failure, ServerId, Status};
+use sheaf_net::{Address, Host};
+
+pub use disk::{Disk, MemoryDisk, OsDisk, Snapshot, Stat};
+pub use server::Server;
+
+/// Runs server `id` at its address in the cluster file.
+///
+/// Ends only if it cannot start, or if its folder is removed or replaced under it.
+pub async fn run(
+    host: &Host,
+    cluster: Arc<Cluster>,
+    id: ServerId,
+    disk: Arc<dyn Disk>,
+    ledger: Ledger,
+) -> Result<Infallible, Failure> {
+    let unknown = || Status::Invalid.because(format!("the cluster file has no server {id}"));
+    let address = Address::Network(cluster.server(id).ok_or_else(unknown)?.address.clone());
+    let server = Server::start(host, cluster, id, disk, ledger).await?;
+    let listener = host.listen(&address).map_err(|error| {
+        Status::Unavailable.because(format!("server {id} cannot listen on {address}: {error}"))
+    })?;
+    Err(server.serve(listener).await)
+}

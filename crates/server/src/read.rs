@@ -1,0 +1,169 @@
+//! Reading stripes. No byte leaves the server unless it has just matched a checksum.
+//!
+//! Trailers are cached and data is not. So a file that was changed behind the server's back fails
+//! against what it should hold, and one that was removed fails to open.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sheaf_core::codec::checksum;
+use sheaf_core::message::server::{Read, Refusal};
+use sheaf_core::{ByteRange, ObjectId};
+use sheaf_net::{Budget, Buffer, Permit};
+
+use crate::format::{Checksums, Kind, Trailer, Unreadable, record};
+use crate::model::Load;
+use crate::objects::{OBJECT_MEMORY, Object, STRIPE_MEMORY, Seen, State};
+use crate::server::Server;
+
+/// Bytes of one stripe.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    pub slot: u32,
+    /// Within the stripe. By default all that it has.
+    pub range: Option<ByteRange>,
+    /// What the reader knows the whole stripe's checksum to be.
+    pub checksum: Option<u32>,
+}
+
+impl Server {
+    /// The bytes, and a permit for their memory.
+    pub(crate) async fn read(self: Arc<Self>, read: Read) -> Result<(Bytes, Permit), Refusal> {
+        let _place = self.enter()?;
+        let (slot, start) = self.geometry.locate(read.offset).ok_or(Refusal::Missing)?;
+        let range = ByteRange::at(start, u64::from(read.length));
+        if range.end > self.geometry.stripe {
+            return Err(Refusal::Failed("a read must stay within one stripe".into()));
+        }
+        let wanted = Wanted { slot, range: Some(range), checksum: read.checksum };
+        let found = self.fetch(read.object, wanted, &self.outgoing).await?;
+        self.counters.lock().bytes_read += range.len();
+        Ok(found)
+    }
+
+    /// Waits for all that a read needs, its memory from `budget`, and reads.
+    pub(crate) async fn fetch(
+        self: &Arc<Self>,
+        id: ObjectId,
+        wanted: Wanted,
+        budget: &Budget,
+    ) -> Result<(Bytes, Permit), Refusal> {
+        let object = self.objects.lock().get(id)?;
+        let object = object.shared().await;
+        let lock = match object.if_open(|open| open.trailer.stripes.contains_key(&wanted.slot)) {
+            Ok(true) => Some(object.lock(wanted.slot).await?),
+            Ok(false) => return Err(Refusal::Missing),
+            Err(_) => None,
+        };
+        let range = wanted.range.unwrap_or(ByteRange::new(0, self.geometry.stripe));
+        self.costs.pay(Load::transfer(range.len())).await;
+        let blocks = self.geometry.blocks(range).len().max(self.geometry.block);
+        let permit = budget.reserve(Buffer::footprint(blocks as usize)).await;
+        self.on_disk(move |server| {
+            let _lock = lock;
+            Ok((server.read_stripe(&object, wanted)?, permit))
+        })
+        .await
+    }
+
+    fn read_stripe(&self, object: &Object, wanted: Wanted) -> Result<Bytes, Refusal> {
+        let of_slot = |trailer: &Trailer| trailer.stripes.get(&wanted.slot).cloned();
+        let (kind, checksums) = match object.if_open(|open| of_slot(&open.trailer)) {
+            Ok(checksums) => (Kind::Open, checksums),
+            Err(_) => match self.trailer(object) {
+                Ok(trailer) => (Kind::Sealed, of_slot(&trailer)),
+                Err(Refusal::Damaged) => {
+                    return self.salvage(object, wanted).ok_or(Refusal::Damaged);
+                }
+                Err(refusal) => return Err(refusal),
+            },
+        };
+        let checksums = checksums.ok_or(Refusal::Missing)?;
+        if wanted.checksum.is_some_and(|known| known != checksums.whole()) {
+            return Err(
+                self.blame(object, &damage("a stripe is not the one that its reader knows"))
+            );
+        }
+        let range = wanted.range.unwrap_or(ByteRange::new(0, checksums.length()));
+        if range.end > checksums.length() {
+            return Err(Refusal::Missing);
+        }
+        let bytes = self.read_blocks(&kind.name(object.id), wanted.slot, &checksums, range);
+        bytes.map_err(|error| self.blame(object, &error))
+    }
+
+    /// Reads `range` of a stripe, and checks every block that it touches.
+    pub(crate) fn read_blocks(
+        &self,
+        name: &str,
+        slot: u32,
+        checksums: &Checksums,
+        range: ByteRange,
+    ) -> io::Result<Bytes> {
+        let ByteRange { start, end } = self.geometry.blocks(range);
+        let length = end.min(checksums.length()) - start;
+        let blocks = self.disk.read(name, self.geometry.offset(slot) + start, length)?;
+        if !checksums.accept(start, &blocks, self.geometry) {
+            return Err(damage("a stripe does not match its checksums"));
+        }
+        Ok(blocks.slice(range.relative_to(start).indices()))
+    }
+
+    /// Without a trailer, a whole stripe can still be checked against what its reader knows.
+    fn salvage(&self, object: &Object, wanted: Wanted) -> Option<Bytes> {
+        let range = wanted.range.filter(|range| range.start == 0)?;
+        let (known, offset) = (wanted.checksum?, self.geometry.offset(wanted.slot));
+        let stripe = self.disk.read(&Kind::Sealed.name(object.id), offset, range.end).ok()?;
+        (checksum(&stripe) == known).then_some(stripe)
+    }
+
+    /// The trailer of an object that is not open.
+    fn trailer(&self, object: &Object) -> Result<Arc<Trailer>, Refusal> {
+        if let State::Dropped(why) = &*object.state.lock() {
+            return Err(why.clone());
+        }
+        let cached = self.trailers.lock().get(object.id).cloned();
+        cached.map_or_else(|| Ok(self.load_trailer(object)?.0), Ok)
+    }
+
+    /// Reads a sealed object's trailer from the disk, whatever is cached.
+    pub(crate) fn load_trailer(&self, object: &Object) -> Result<(Arc<Trailer>, Seen), Refusal> {
+        let (trailer, now) =
+            self.read_trailer(object.id).map_err(|error| self.blame(object, &error))?;
+        if let State::Sealed { seen, .. } = &mut *object.state.lock() {
+            seen.get_or_insert(now);
+        }
+        Ok((self.cache(trailer), now))
+    }
+
+    pub(crate) fn cache(&self, trailer: Trailer) -> Arc<Trailer> {
+        let weight = OBJECT_MEMORY + STRIPE_MEMORY * trailer.stripes.len();
+        self.trailers.lock().get_or_insert(trailer.object, weight, || Arc::new(trailer)).clone()
+    }
+
+    fn read_trailer(&self, id: ObjectId) -> io::Result<(Trailer, Seen)> {
+        let (name, alignment) = (Kind::Sealed.name(id), self.geometry.alignment);
+        let stat = self.disk.stat(&name)?;
+        let last = |length: u64| match stat.length.checked_sub(length) {
+            Some(start) if start.is_multiple_of(alignment) && length <= Trailer::MAX_LENGTH => {
+                self.disk.read(&name, start, length)
+            }
+            _ => Err(Unreadable::Damaged.into()),
+        };
+        let tail = last(record::FOOTER.next_multiple_of(alignment))?;
+        let length = record::length(&tail, alignment)?;
+        let record = if length == tail.len() as u64 { tail } else { last(length)? };
+        let trailer = Trailer::decode(&record, self.geometry)?;
+        if trailer.object != id || trailer.offset(self.geometry) + length != stat.length {
+            return Err(damage("its trailer is not its own"));
+        }
+        let seen = Seen::new(stat, &trailer);
+        Ok((trailer, seen))
+    }
+}
+
+/// The error for bytes that are not what was written.
+pub fn damage(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}

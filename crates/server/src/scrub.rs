@@ -1,0 +1,122 @@
+//! Looking for damage, and what follows from finding it.
+//!
+//! An open object does not survive any error of the disk's. A sealed one is marked, durably, so
+//! that it is repaired; until then its good stripes can be read.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use sheaf_core::ObjectId;
+use sheaf_core::message::server::Refusal;
+
+use crate::format::Kind;
+use crate::objects::{Object, State};
+use crate::read::Wanted;
+use crate::server::{Server, refusal};
+
+/// The patrol rests no longer than this between stripes: about 4 MB/s.
+const LONGEST_REST: Duration = Duration::from_millis(250);
+
+impl Server {
+    pub(crate) async fn scrub(self: Arc<Self>, objects: Vec<ObjectId>) -> Vec<(ObjectId, Refusal)> {
+        let verdicts = self.each(objects, |server, id| async move {
+            server.verify(id, Duration::ZERO).await.err().map(|why| (id, why))
+        });
+        verdicts.await.into_iter().flatten().collect()
+    }
+
+    /// Checks every sealed object: first those that the server started with, and then all once in
+    /// each period.
+    pub(crate) async fn patrol(self: &Arc<Self>) -> Infallible {
+        let period = Duration::from_secs_f64(self.cluster.scrub_every);
+        let mut sealed = self.objects.lock().names(Object::is_sealed);
+        self.host.sleep(period.min(self.cluster.suspicion())).await;
+        loop {
+            let next = self.host.now() + period;
+            self.patrol_once(sealed, period).await;
+            self.host.sleep(next.saturating_sub(self.host.now())).await;
+            sealed = self.objects.lock().names(Object::is_sealed);
+        }
+    }
+
+    async fn patrol_once(self: &Arc<Self>, sealed: Vec<ObjectId>, period: Duration) {
+        let mut stripes = 1;
+        for &id in &sealed {
+            let stat = self.on_disk(move |server| server.disk.stat(&Kind::Sealed.name(id))).await;
+            stripes += stat.map_or(0, |stat| stat.length / self.geometry.stripe) + 1;
+        }
+        // Resting for half of the period leaves the other half for the reading.
+        let rest = (period / 2).div_f64(stripes as f64).min(LONGEST_REST);
+        for id in sealed {
+            // What it finds is recorded where it is found.
+            self.verify(id, rest).await.ok();
+        }
+    }
+
+    /// Reads all of an object from the disk. It holds nothing while it rests between stripes.
+    pub(crate) async fn verify(
+        self: &Arc<Self>,
+        id: ObjectId,
+        rest: Duration,
+    ) -> Result<(), Refusal> {
+        for slot in self.with_object(id, Self::slots).await? {
+            self.fetch(id, Wanted { slot, range: None, checksum: None }, &self.scratch).await?;
+            if !rest.is_zero() {
+                self.host.sleep(rest).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn slots(&self, object: &Object) -> Result<Vec<u32>, Refusal> {
+        match &*object.state.lock() {
+            State::Open(open) => return Ok(open.trailer.stripes.keys().copied().collect()),
+            State::Sealed { damaged: true, .. } => return Err(Refusal::Damaged),
+            State::Dropped(why) => return Err(why.clone()),
+            State::Sealed { .. } => {}
+        }
+        Ok(self.load_trailer(object)?.0.stripes.keys().copied().collect())
+    }
+
+    /// Acts on an error that came of using `object`, whose gate the caller holds.
+    pub(crate) fn blame(&self, object: &Object, error: &io::Error) -> Refusal {
+        let (id, why) = (object.id, refusal(error));
+        let is_damage = matches!(why, Refusal::Damaged | Refusal::Missing);
+        let mut state = object.state.lock();
+        let record = match &mut *state {
+            State::Dropped(earlier) => return earlier.clone(),
+            State::Open(_) => {
+                *state = State::Dropped(why.clone());
+                Self::remove_files
+            }
+            State::Sealed { damaged: damaged @ false, .. } if is_damage => {
+                *damaged = true;
+                if why == Refusal::Damaged { Self::mark_damaged } else { Self::mark_gone }
+            }
+            // Old news, or something like a lack of descriptors, which is not the object's fault.
+            State::Sealed { .. } => return why,
+        };
+        drop(state);
+        tracing::warn!(server = %self.id, object = %id, "giving up on an object: {error}");
+        if let Err(error) = record(self, id) {
+            tracing::warn!(server = %self.id, object = %id, "cannot record that: {error}");
+        }
+        self.damage_found.fetch_add(u64::from(is_damage), SeqCst);
+        why
+    }
+
+    /// Nothing is removed: if the file was only moved away, a restart finds it once it is back.
+    fn mark_gone(&self, id: ObjectId) -> io::Result<()> {
+        self.forget(id);
+        Ok(())
+    }
+
+    fn mark_damaged(&self, id: ObjectId) -> io::Result<()> {
+        let mark = || self.disk.create(&Kind::Damaged.name(id));
+        let (marked, synced) = self.folder_syncs.after(&*self.disk, mark);
+        marked.and(synced)
+    }
+}

@@ -1,0 +1,229 @@
+//! One life of a server: what its requests share, and how they reach it and its disk.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use sheaf_catalog::Ledger;
+use sheaf_core::message::server::{
+    self as message, Confirm, Counters, Delete, Fence, Health, Inventory, Probe, Read, Refusal,
+    Scrub, Seal, Write,
+};
+use sheaf_core::{Boot, Cluster, Failure, ObjectId, ServerId, Status};
+use sheaf_net::{Answer, Budget, Host, Incoming, Listener, Router, Service, retain_buffers};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::disk::Disk;
+use crate::fences::Fences;
+use crate::folder::{self, FolderSyncs, Unusable};
+use crate::format::{Geometry, Stamp, Trailer};
+use crate::model::Costs;
+use crate::objects::{Object, Objects};
+use crate::recent::Recent;
+use crate::witness::Witness;
+
+/// Memory, in stripes, for writes that have arrived, reads not yet sent, and the server's own use.
+const INCOMING_STRIPES: usize = 128;
+const OUTGOING_STRIPES: usize = 96;
+const SCRATCH_STRIPES: usize = 32;
+/// Bytes for the trailers of sealed objects.
+const TRAILER_MEMORY: usize = 32 << 20;
+/// Calls to the disk at once, each with a thread and a descriptor.
+const DISK_DEPTH: usize = 32;
+/// Reads and writes that may wait at once. Even those without bytes take memory.
+const MAX_WAITING: usize = 1 << 15;
+
+/// A storage server that has recovered its folder.
+pub struct Server {
+    pub(crate) host: Host,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) id: ServerId,
+    pub(crate) boot: Boot,
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) geometry: Geometry,
+    pub(crate) objects: Mutex<Objects>,
+    pub(crate) trailers: Mutex<Recent<ObjectId, Arc<Trailer>>>,
+    pub(crate) folder_syncs: FolderSyncs,
+    pub(crate) fences: Fences,
+    pub(crate) costs: Costs,
+    pub(crate) outgoing: Budget,
+    pub(crate) scratch: Budget,
+    pub(crate) counters: Mutex<Counters>,
+    pub(crate) damage_found: AtomicU64,
+    witness: Witness,
+    disk_turns: Budget,
+    waiting: Semaphore,
+}
+
+impl Server {
+    /// Checks whose folder it is, and discards what an earlier life had not sealed.
+    pub async fn start(
+        host: &Host,
+        cluster: Arc<Cluster>,
+        id: ServerId,
+        disk: Arc<dyn Disk>,
+        ledger: Ledger,
+    ) -> Result<Arc<Self>, Failure> {
+        let geometry = Geometry::new(cluster.stripe, disk.alignment()).ok_or_else(|| {
+            Status::Invalid.because("the stripe size is not a multiple of the disk's alignment")
+        })?;
+        let stamp = Stamp { cluster: cluster.id.clone(), server: id, geometry };
+        let mounted = disk.clone();
+        let recovered = host.blocking(move || {
+            folder::claim(&*mounted, &stamp)?;
+            Ok((Witness::load(&*mounted)?, folder::recover(&*mounted)?))
+        });
+        let (witness, sealed) = recovered.await.map_err(|error| unusable(id, error))?;
+        let stripes = |count| Budget::new(count * geometry.stripe as usize);
+        Ok(Arc::new(Self {
+            host: host.clone(),
+            id,
+            boot: Boot(host.random()),
+            disk,
+            geometry,
+            objects: Mutex::new(Objects::new(sealed)),
+            trailers: Mutex::new(Recent::new(TRAILER_MEMORY)),
+            folder_syncs: FolderSyncs::default(),
+            fences: Fences::new(host, &cluster, ledger),
+            costs: Costs::new(host, cluster.model),
+            outgoing: stripes(OUTGOING_STRIPES),
+            scratch: stripes(SCRATCH_STRIPES),
+            counters: Mutex::default(),
+            damage_found: AtomicU64::new(0),
+            witness,
+            disk_turns: Budget::new(DISK_DEPTH),
+            waiting: Semaphore::new(MAX_WAITING),
+            cluster,
+        }))
+    }
+
+    /// Answers and scrubs, until the folder is removed or replaced. What is there then is not the
+    /// disk that this life vouched for, and only a new life can make sense of it.
+    pub async fn serve(self: Arc<Self>, listener: Box<dyn Listener>) -> Failure {
+        let silence = self.cluster.suspicion();
+        tokio::select! {
+            biased;
+            error = self.folder_lost() => unusable(self.id, error.into()),
+            never = sheaf_net::serve(&self.host, listener, self.service(), silence) => match never {},
+            never = self.patrol() => match never {},
+        }
+    }
+
+    fn service(self: &Arc<Self>) -> Service {
+        let incoming = INCOMING_STRIPES * self.geometry.stripe as usize;
+        retain_buffers(incoming);
+        Router::new(self.clone())
+            .identifying(&self.host)
+            .admitting(Budget::new(incoming))
+            .on(|server, Incoming::<Write> { request, bulk, .. }| server.write(request, bulk))
+            .on(|server, asked: Incoming<Read>| async move {
+                match server.read(asked.request).await {
+                    Ok((bytes, permit)) => {
+                        Answer { permit: Some(permit), ..Answer::with_bulk(Ok(()), bytes) }
+                    }
+                    Err(refusal) => Err(refusal).into(),
+                }
+            })
+            .on(|server, asked: Incoming<Seal>| server.seal(asked.request.0))
+            .on(|server, asked: Incoming<Confirm>| server.confirm(asked.request.0))
+            .on(|server, asked: Incoming<Scrub>| server.scrub(asked.request.0))
+            .on(|server, asked: Incoming<Inventory>| server.inventory(asked.request.after))
+            .on(|server, asked: Incoming<Delete>| server.delete(asked.request.0))
+            .on(|server, asked: Incoming<message::Witness>| server.witness(asked.request))
+            .on(|server, asked: Incoming<Fence>| {
+                server.fences.fence(asked.request.attempt, asked.request.epochs);
+                std::future::ready(())
+            })
+            .on(|server, _: Incoming<Probe>| std::future::ready(server.health()))
+            .build()
+    }
+
+    fn health(&self) -> Health {
+        Health {
+            boot: self.boot,
+            commits: self.witness.highest(),
+            damage_found: self.damage_found.load(SeqCst),
+            counters: *self.counters.lock(),
+        }
+    }
+
+    async fn witness(self: Arc<Self>, request: message::Witness) -> Result<(), Refusal> {
+        if let Some(attempt) = request.decided {
+            self.fences.close(attempt);
+        }
+        let recorded =
+            self.on_disk(move |server| server.witness.record(&*server.disk, request.commits));
+        recorded.await.map_err(|error| refusal(&error))
+    }
+
+    async fn folder_lost(self: &Arc<Self>) -> io::Error {
+        loop {
+            self.host.sleep(self.cluster.suspicion() / 4).await;
+            match self.on_disk(|server| server.disk.stat(folder::STAMP)).await {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return error,
+                _ => {}
+            }
+        }
+    }
+
+    /// Counts a read or a write, and gives it a place to wait.
+    pub(crate) fn enter(&self) -> Result<SemaphorePermit<'_>, Refusal> {
+        self.counters.lock().requests += 1;
+        self.waiting.try_acquire().map_err(|_| Refusal::Failed("too many requests".into()))
+    }
+
+    /// Runs `work` when the disk has room for it. If this is dropped, all of it runs or none.
+    pub(crate) async fn on_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let (turn, server) = (self.disk_turns.reserve(1).await, self.clone());
+        let work = move || {
+            let _turn = turn;
+            work(&server)
+        };
+        self.host.blocking(work).await
+    }
+
+    /// As [`Self::on_disk`], with a share in an object's gate.
+    pub(crate) async fn with_object<T: Send + 'static>(
+        self: &Arc<Self>,
+        id: ObjectId,
+        work: impl FnOnce(&Self, &Object) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let object = self.objects.lock().get(id)?;
+        let object = object.shared().await;
+        self.on_disk(move |server| work(server, &object)).await
+    }
+
+    /// Handles `items` side by side, as many as keep the disk busy, and gives the outputs in order.
+    pub(crate) fn each<T: Send, F: Future<Output: Send> + Send>(
+        self: &Arc<Self>,
+        items: Vec<T>,
+        handle: fn(Arc<Self>, T) -> F,
+    ) -> impl Future<Output = Vec<F::Output>> + Send {
+        let handled = stream::iter(items).map(move |item| handle(self.clone(), item));
+        handled.buffered(DISK_DEPTH).collect()
+    }
+}
+
+/// What a client is told of the disk's error.
+pub fn refusal(error: &io::Error) -> Refusal {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Refusal::NoSpace,
+        io::ErrorKind::NotFound => Refusal::Missing,
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => Refusal::Damaged,
+        _ => Refusal::Failed(format!("the disk failed: {error}")),
+    }
+}
+
+fn unusable(id: ServerId, error: Unusable) -> Failure {
+    let status = match &error {
+        Unusable::Foreign(_) => Status::Invalid,
+        Unusable::Disk(error) if refusal(error) == Refusal::NoSpace => Status::NoSpace,
+        Unusable::Disk(_) => Status::Unavailable,
+    };
+    status.because(format!("server {id} cannot use its folder: {error}"))
+}

@@ -1,0 +1,163 @@
+//! Writing stripes into open objects.
+//!
+//! A stripe is always written whole, from its start, so that its checksums are made in one pass.
+//! A write that supplies less than that pays for reading the rest.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sheaf_core::message::server::{Refusal, Write};
+use sheaf_core::{Boot, ByteRange};
+use sheaf_net::{Buffer, Permit, Step};
+
+use crate::format::{Checksums, Geometry, Kind};
+use crate::model::Load;
+use crate::objects::{Shared, StripeLock};
+use crate::server::Server;
+
+/// What a write does to one stripe.
+struct Patch {
+    slot: u32,
+    range: ByteRange,
+    bytes: Bytes,
+    old: Option<Checksums>,
+    _lock: StripeLock,
+}
+
+impl Patch {
+    fn old_length(&self) -> u64 {
+        self.old.as_ref().map_or(0, Checksums::length)
+    }
+
+    /// Whether the stripe will have bytes that this does not supply.
+    fn is_partial(&self) -> bool {
+        self.range.start > 0 || self.range.end < self.old_length()
+    }
+}
+
+/// A write that has all that it needs but the disk.
+struct Ready {
+    patches: Vec<Patch>,
+    _scratch: Option<Permit>,
+    object: Shared,
+}
+
+impl Server {
+    pub(crate) async fn write(self: Arc<Self>, write: Write, bulk: Bytes) -> Result<Boot, Refusal> {
+        let _place = self.enter()?;
+        let outcome = self.write_unless_fenced(write, bulk).await;
+        if outcome == Err(Refusal::Fenced) {
+            self.counters.lock().fenced_writes += 1;
+        }
+        outcome.map(|()| self.boot)
+    }
+
+    async fn write_unless_fenced(
+        self: &Arc<Self>,
+        write: Write,
+        bulk: Bytes,
+    ) -> Result<(), Refusal> {
+        let spans = split(self.geometry, write.offset, bulk)
+            .ok_or_else(|| Refusal::Failed("the write is too long, or too far out".into()))?;
+        self.fences.admit(write.object).await?;
+        let ready = Arc::new(self.prepare(&write, spans).await?);
+        self.host.step(Step::ServerWriting).await;
+        loop {
+            // While the write queued, its epoch may have been fenced, or the lease have lapsed.
+            let ready = ready.clone();
+            let outcome = self.on_disk(move |server| {
+                let verdict = server.fences.verdict(ready.object.id)?;
+                Some(verdict.and_then(|()| server.apply(&ready)))
+            });
+            match outcome.await {
+                Some(outcome) => return outcome,
+                None => self.fences.admit(write.object).await?,
+            }
+        }
+    }
+
+    /// Takes the locks, and pays what the model asks.
+    async fn prepare(&self, write: &Write, spans: Vec<Span>) -> Result<Ready, Refusal> {
+        let object = self.objects.lock().get_or_open(write.object, self.boot)?;
+        let object = object.shared().await;
+        let (mut patches, mut load) = (Vec::new(), Load::default());
+        for (slot, start, bytes) in spans {
+            let mut lock = object.lock(slot).await?;
+            if lock.replace(write.client).is_some_and(|holder| holder != write.client) {
+                self.counters.lock().lock_revocations += 1;
+                load.revocations += 1;
+            }
+            let old = object.if_open(|open| open.trailer.stripes.get(&slot).cloned())?;
+            let range = ByteRange::at(start, bytes.len() as u64);
+            let patch = Patch { slot, range, bytes, old, _lock: lock };
+            load.bytes += if patch.is_partial() { 2 * self.geometry.stripe } else { range.len() };
+            patches.push(patch);
+        }
+        self.costs.pay(load).await;
+        let mut scratch = None;
+        if patches.iter().any(Patch::is_partial) {
+            scratch = Some(self.scratch.reserve(2 * self.geometry.stripe as usize).await);
+        }
+        Ok(Ready { patches, _scratch: scratch, object })
+    }
+
+    fn apply(&self, Ready { patches, object, .. }: &Ready) -> Result<(), Refusal> {
+        object.if_open(|_| ())?;
+        let name = Kind::Open.name(object.id);
+        let create = || self.disk.create(&name).map_err(|error| self.blame(object, &error));
+        object.created.get_or_init(create).clone()?;
+        for patch in patches {
+            let checksums = self.patch(&name, patch).map_err(|error| self.blame(object, &error))?;
+            object.if_open(|open| {
+                open.trailer.stripes.insert(patch.slot, checksums);
+                open.trailer.taken += patch.range.len();
+            })?;
+            let mut counters = self.counters.lock();
+            counters.bytes_written += patch.range.len();
+            counters.partial_stripe_writes += u64::from(patch.is_partial());
+        }
+        Ok(())
+    }
+
+    fn patch(&self, name: &str, patch: &Patch) -> io::Result<Checksums> {
+        let merged = patch.is_partial().then(|| self.merge(name, patch)).transpose()?;
+        let stripe = merged.as_deref().unwrap_or(&patch.bytes);
+        let checksums = Checksums::of(stripe, self.geometry);
+        self.disk.write(name, self.geometry.offset(patch.slot), stripe)?;
+        Ok(checksums)
+    }
+
+    /// The stripe as the patch leaves it. Bytes that nobody has written are zero.
+    fn merge(&self, name: &str, patch: &Patch) -> io::Result<Buffer> {
+        let old = match &patch.old {
+            Some(old) => {
+                self.read_blocks(name, patch.slot, old, ByteRange::new(0, old.length()))?
+            }
+            None => Bytes::new(),
+        };
+        let mut stripe = Buffer::new(patch.range.end.max(patch.old_length()) as usize);
+        stripe[..old.len()].copy_from_slice(&old);
+        stripe[old.len()..].fill(0);
+        stripe[patch.range.indices()].copy_from_slice(&patch.bytes);
+        Ok(stripe)
+    }
+}
+
+/// A slot, an offset within it, and bytes that end within it.
+type Span = (u32, u64, Bytes);
+
+/// Cuts a write where it crosses into the next stripe.
+fn split(geometry: Geometry, mut offset: u64, mut bulk: Bytes) -> Option<Vec<Span>> {
+    if bulk.len() as u64 > geometry.stripe {
+        return None;
+    }
+    let mut spans = Vec::new();
+    while !bulk.is_empty() {
+        let (slot, start) = geometry.locate(offset)?;
+        let length = (geometry.stripe - start).min(bulk.len() as u64);
+        spans.push((slot, start, bulk.split_to(length as usize)));
+        offset += length;
+    }
+    Some(spans)
+}
