@@ -2,15 +2,16 @@
 
 use std::future::Future;
 use std::io;
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, RemoteHandle};
+use futures::channel::oneshot;
+use futures::future::{AbortHandle, BoxFuture, abortable};
 use sheaf_core::message::Identity;
-use tokio::sync::oneshot;
 
 use crate::{Address, Flaw, Listener, Pipe, Step};
 
@@ -60,9 +61,11 @@ impl Host {
         &self,
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
-        let (remote, handle) = future.remote_handle();
-        self.spawn(remote.boxed());
-        Task(handle)
+        let (sender, output) = oneshot::channel();
+        let work = AssertUnwindSafe(future).catch_unwind().map(|output| drop(sender.send(output)));
+        let (work, abort) = abortable(work);
+        self.spawn(work.map(drop).boxed());
+        Task { output, abort: Some(abort) }
     }
 
     /// Runs work that blocks. Once this has been polled, the work runs even if it is dropped.
@@ -116,12 +119,21 @@ impl std::ops::Deref for Host {
 
 /// A running task. Awaiting it gives its output, and dropping it stops it.
 #[must_use = "a task stops when its handle is dropped"]
-pub struct Task<T>(RemoteHandle<T>);
+pub struct Task<T> {
+    output: oneshot::Receiver<std::thread::Result<T>>,
+    abort: Option<AbortHandle>,
+}
 
 impl<T: 'static> Task<T> {
     /// Lets the task run on by itself.
-    pub fn detach(self) {
-        self.0.forget();
+    pub fn detach(mut self) {
+        self.abort = None;
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        self.abort.as_ref().inspect(|abort| abort.abort());
     }
 }
 
@@ -129,7 +141,11 @@ impl<T: 'static> Future for Task<T> {
     type Output = T;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
-        self.0.poll_unpin(context)
+        match ready!(self.output.poll_unpin(context)) {
+            Ok(output) => Poll::Ready(output.unwrap_or_else(|panic| resume_unwind(panic))),
+            // The task was dropped unfinished, which means that the process is on its way out.
+            Err(oneshot::Canceled) => Poll::Pending,
+        }
     }
 }
 
