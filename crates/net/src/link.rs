@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -237,7 +238,7 @@ impl Link {
             tokio::select! {
                 biased;
                 _ = link.closed() => {}
-                Err(error) = work => link.fail(error),
+                Err(error) = unless_it_panics(work).map(Result::flatten) => link.fail(error),
             }
         };
         self.0.host.spawn(driven.boxed());
@@ -342,10 +343,9 @@ impl Link {
         let vigil = self.vigil();
         let answering = async move {
             let link = &vigil.0;
-            match std::panic::AssertUnwindSafe(answer).catch_unwind().await {
+            match unless_it_panics(answer).await {
                 Ok((frame, permit)) => link.post(Label::Reply { id }, frame, permit),
-                // The caller must not wait for ever on a link that still answers pings.
-                Err(_) => link.fail(LinkError::Broken("a handler panicked".into())),
+                Err(error) => link.fail(error),
             }
             link.0.state.lock().answering.remove(&id);
         };
@@ -378,6 +378,14 @@ impl Link {
         }
         Err(LinkError::Silent(silence))
     }
+}
+
+/// A panic must break the link, or the caller would wait for ever on one that answers pings.
+fn unless_it_panics<T>(
+    work: impl Future<Output = T>,
+) -> impl Future<Output = Result<T, LinkError>> {
+    let broken = |_| LinkError::Broken("a handler panicked".into());
+    AssertUnwindSafe(work).catch_unwind().map(move |outcome| outcome.map_err(broken))
 }
 
 /// Keeps a link engaged until it is dropped.
