@@ -7,6 +7,7 @@
 //! and resumed does not blame its peers for the time that it missed.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
 use std::io;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -149,7 +150,7 @@ impl Link {
         }));
         let Pipe { sender, receiver, progress } = pipe;
         link.drive(link.clone().send_all(sender));
-        link.drive(link.clone().receive_all(receiver, service));
+        link.drive(link.clone().receive_all(receiver, progress.clone(), service));
         link.drive(link.clone().listen_for_silence(progress, silence));
         link
     }
@@ -288,10 +289,11 @@ impl Link {
     async fn receive_all(
         self,
         mut receiver: Box<dyn Receiver>,
+        progress: Arc<AtomicU64>,
         service: Service,
     ) -> Result<(), LinkError> {
         loop {
-            let (mut head, length) = receiver.head().await?;
+            let (mut head, length) = self.next_head(&mut *receiver, &progress).await?;
             let label = Label::detach(&mut head)?;
             let mut bulk = Bytes::new();
             if length > 0 {
@@ -316,6 +318,24 @@ impl Link {
                 Label::Pong => {}
             }
         }
+    }
+
+    /// A head that has begun to arrive engages the link. Its sender's pings are stuck behind it,
+    /// so if it is slow, only ours can show that we are still here.
+    async fn next_head(
+        &self,
+        receiver: &mut dyn Receiver,
+        progress: &AtomicU64,
+    ) -> io::Result<(Vec<u8>, usize)> {
+        let (before, mut head, mut vigil) = (progress.load(Relaxed), receiver.head(), None);
+        poll_fn(|context| {
+            let head = head.poll_unpin(context);
+            if head.is_pending() && progress.load(Relaxed) != before {
+                vigil.get_or_insert_with(|| self.vigil());
+            }
+            head
+        })
+        .await
     }
 
     /// A buffer for bulk data. Whoever asked for a reply has already made room for it.
