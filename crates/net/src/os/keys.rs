@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose, date_time_ymd,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
@@ -105,19 +105,20 @@ impl Keys {
     }
 }
 
-/// The names and contents of a new key's files. The keys are ECDSA P-256.
+/// The names and contents of a new key's files. rcgen's default curve is ten times slower.
 fn issue() -> Result<[(&'static str, String); 3], rcgen::Error> {
     let mut authority = timeless("Sheaf cluster authority", &[])?;
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+    let authority =
+        CertifiedIssuer::self_signed(authority, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)?;
 
     let mut member = timeless(Keys::NAME, &[Keys::NAME, "localhost", "127.0.0.1"])?;
     member.use_authority_key_identifier_extension = true;
     member.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     member.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
     Ok([
         (AUTHORITY_FILE, authority.pem()),
         (CERTIFICATE_FILE, member.signed_by(&key, &authority)?.pem()),
