@@ -34,7 +34,12 @@ impl Session {
         if is_agreed { Ok(()) } else { Err(verdict(Error::NoApplicationProtocol)) }
     }
 
-    /// The records that carry `plain`, with whatever TLS has to say for itself.
+    /// Whatever TLS has to say for itself, even after it has failed.
+    pub fn own_records(&self) -> io::Result<Bytes> {
+        drain(&mut self.0.lock(), 0)
+    }
+
+    /// The records that carry `plain`, perhaps among some of TLS's own.
     pub fn seal(&self, plain: &[Bytes]) -> io::Result<Bytes> {
         let slices: Vec<_> = plain.iter().map(|part| IoSlice::new(part)).collect();
         let mut connection = self.0.lock();
@@ -42,12 +47,16 @@ impl Session {
         if length < plain.iter().map(Bytes::len).sum() {
             return Err(ErrorKind::WriteZero.into());
         }
-        let mut records = Vec::with_capacity(length + (length / 1024 + 1) * OVERHEAD);
-        while connection.wants_write() {
-            connection.write_tls(&mut records)?;
-        }
-        Ok(records.into())
+        drain(&mut connection, length + (length / 1024 + 1) * OVERHEAD)
     }
+}
+
+fn drain(connection: &mut Connection, expected: usize) -> io::Result<Bytes> {
+    let mut records = Vec::with_capacity(expected);
+    while connection.wants_write() {
+        connection.write_tls(&mut records)?;
+    }
+    Ok(records.into())
 }
 
 impl Unseal for Session {

@@ -29,7 +29,7 @@ pub struct FrameWriter {
 impl FrameWriter {
     /// Sends what TLS has to say for itself.
     pub async fn flush(&self) -> io::Result<()> {
-        self.stream.write_all(&[self.session.seal(&[])?]).await
+        self.stream.write_all(&[self.session.own_records()?]).await
     }
 
     fn lay_out(&self, frames: Vec<Frame>) -> io::Result<VecDeque<Part>> {
