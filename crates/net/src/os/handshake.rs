@@ -3,7 +3,7 @@
 //! In TLS 1.3 the dialling end finishes before its certificate has been judged. Waiting for the
 //! hello is what lets it report a wrong key from the dial itself.
 
-use std::io;
+use std::io::{self, ErrorKind};
 
 use rustls::{ClientConnection, Connection, ServerConnection};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,7 @@ use crate::{Address, Frame, Pipe, Receiver, Sender};
 
 /// The most that the other end may send before it has shown the key. Ours send about a kilobyte.
 const MAX_HANDSHAKE: usize = 8 << 10;
+const REDIALS: usize = 3;
 
 /// The first frame on every connection.
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,14 +49,25 @@ fn local_name(address: &Address) -> Option<&String> {
     }
 }
 
-/// The dialling end's part.
+/// The dialling end's part. A crowded listener hangs up on the slow, who then queue again.
 pub async fn dial(keys: Keys, address: Address) -> io::Result<Pipe> {
-    let stream = Stream::connect(&address).await?;
+    let hang_ups = [ErrorKind::UnexpectedEof, ErrorKind::ConnectionReset, ErrorKind::BrokenPipe];
+    for _ in 0..REDIALS {
+        match dial_once(&keys, &address).await {
+            Err(error) if hang_ups.contains(&error.kind()) => {}
+            outcome => return outcome,
+        }
+    }
+    dial_once(&keys, &address).await
+}
+
+async fn dial_once(keys: &Keys, address: &Address) -> io::Result<Pipe> {
+    let stream = Stream::connect(address).await?;
     let name = Keys::NAME.try_into().map_err(invalid)?;
-    let connection = ClientConnection::new(keys.dialing, name).map_err(invalid)?;
+    let connection = ClientConnection::new(keys.dialing.clone(), name).map_err(invalid)?;
     let mut halves = Halves::authenticate(stream, connection.into()).await?;
     let hello: Hello = decode(&halves.reader.head().await?.0).map_err(invalid)?;
-    if hello.local_name.as_ref() != local_name(&address) {
+    if hello.local_name.as_ref() != local_name(address) {
         return Err(invalid(format!("{address} is a relay to some other listener")));
     }
     Ok(halves.into_pipe(hello.protection))

@@ -3,6 +3,7 @@
 //! Handshakes are limited in number, in time and in bytes. When all places are taken the oldest
 //! handshake makes way, so strangers who stall cannot keep others out. It is first given a grace
 //! period, so that in a crowd of honest clients the late ones wait and do not push the early out.
+//! Grace is counted in ticks, which stretch when it is we who are too busy to finish handshakes.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -10,7 +11,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -26,10 +27,10 @@ use super::{Keys, Site, address, sys};
 use crate::{Address, Listener, Pipe};
 
 const MAX_HANDSHAKES: usize = 512;
-const GRACE: Duration = Duration::from_millis(500);
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(30);
 /// How often to look for a free place while there is none.
-const CROWDED_PAUSE: Duration = Duration::from_millis(5);
+const TICK: Duration = Duration::from_millis(5);
+const GRACE_TICKS: u32 = 100;
 
 /// The listening socket. The task that accepts from it must not be able to keep it open.
 type Door = Arc<Mutex<Option<AsyncFd<Socket>>>>;
@@ -58,6 +59,7 @@ impl OsListener {
             door: door.clone(),
             keys: site.keys.clone(),
             hello: Hello::new(site, &address),
+            ticks: 0,
             handshakes: VecDeque::new(),
             admitted,
         };
@@ -106,8 +108,9 @@ struct Porter {
     door: Door,
     keys: Keys,
     hello: Hello,
-    /// With the time at which each began, oldest first.
-    handshakes: VecDeque<(Instant, AbortOnDropHandle<()>)>,
+    ticks: u64,
+    /// With the tick at which each one's grace ends, oldest first.
+    handshakes: VecDeque<(u64, AbortOnDropHandle<()>)>,
     admitted: mpsc::UnboundedSender<Pipe>,
 }
 
@@ -120,7 +123,7 @@ impl Porter {
             {
                 // Most likely descriptors have run out, and it may be strangers who hold them.
                 tracing::warn!("cannot accept a connection: {}", explain(error));
-                sleep(GRACE).await;
+                sleep(TICK * GRACE_TICKS).await;
                 self.handshakes.clear();
             }
         }
@@ -142,8 +145,9 @@ impl Porter {
             self.handshakes.retain(|(_, handshake)| !handshake.is_finished());
             if self.handshakes.len() < MAX_HANDSHAKES {
                 return;
-            } else if self.handshakes[0].0.elapsed() < GRACE {
-                sleep(CROWDED_PAUSE).await;
+            } else if self.ticks < self.handshakes[0].0 {
+                sleep(TICK).await;
+                self.ticks += 1;
             } else {
                 self.handshakes.pop_front();
             }
@@ -160,7 +164,8 @@ impl Porter {
                 Err(error) => tracing::debug!(?peer, "turned a connection away: {error}"),
             }
         });
-        self.handshakes.push_back((Instant::now(), AbortOnDropHandle::new(handshake)));
+        let grace_ends = self.ticks + u64::from(GRACE_TICKS);
+        self.handshakes.push_back((grace_ends, AbortOnDropHandle::new(handshake)));
         Ok(())
     }
 }
