@@ -2,10 +2,17 @@
 
 use std::fs;
 use std::future::Future;
+use std::net::TcpStream;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustls::client::ResolvesClientCert;
+use rustls::sign::CertifiedKey;
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use sheaf_core::Cluster;
 use sheaf_core::codec::scramble;
+use sheaf_core::message::PROTOCOL_VERSION;
 use sheaf_net::os::{Keys, Runtime, Site};
 use sheaf_net::{Address, Frame, Host, Pipe};
 use tempfile::TempDir;
@@ -37,6 +44,29 @@ impl Rig {
         self.runtime.block_on(self.host.timeout(FOR_EVER, test)).expect("the test hangs")
     }
 
+    /// Another process with the same key, and a changed cluster file.
+    pub fn sibling(&self, change: impl FnOnce(&mut Cluster)) -> Runtime {
+        let mut site = self.site.clone();
+        change(Arc::make_mut(&mut site.cluster));
+        Runtime::new(&site, 1).unwrap()
+    }
+
+    /// A client made by hand, which offers `protocols`.
+    pub fn speak_tls(
+        &self,
+        address: &Address,
+        protocols: &[Vec<u8>],
+        shows_key: bool,
+    ) -> StreamOwned<ClientConnection, TcpStream> {
+        let mut config = ClientConfig::clone(&self.site.keys.client_config());
+        config.alpn_protocols = protocols.to_vec();
+        if !shows_key {
+            config.client_auth_cert_resolver = Arc::new(NoKey);
+        }
+        let client = ClientConnection::new(config.into(), Keys::NAME.try_into().unwrap()).unwrap();
+        StreamOwned::new(client, connect(address))
+    }
+
     pub fn local(&self) -> Address {
         Address::Local(format!("test-{:x}", self.host.random()))
     }
@@ -46,6 +76,29 @@ impl Rig {
         let mut listener = self.host.listen(address).unwrap();
         (self.host.dial(&listener.address()).await.unwrap(), listener.accept().await)
     }
+}
+
+#[derive(Debug)]
+struct NoKey;
+
+impl ResolvesClientCert for NoKey {
+    fn resolve(&self, _: &[&[u8]], _: &[rustls::SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        None
+    }
+
+    fn has_certs(&self) -> bool {
+        false
+    }
+}
+
+pub fn connect(address: &Address) -> TcpStream {
+    let socket = TcpStream::connect(address.to_string()).unwrap();
+    socket.set_read_timeout(Some(FOR_EVER)).unwrap();
+    socket
+}
+
+pub fn protocol() -> Vec<u8> {
+    format!("sheaf/{PROTOCOL_VERSION}").into_bytes()
 }
 
 pub fn loopback() -> Address {
