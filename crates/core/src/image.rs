@@ -8,13 +8,14 @@
 //! Bytes that no rank declared show through from older layers, or are zero. Nothing is changed
 //! once written: a save or a repair writes new objects, and a new manifest that names them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::extents::Extents;
-use crate::{Boot, ByteRange, ObjectId, ServerId};
+use crate::{AttemptId, Boot, ByteRange, ObjectId, ServerId};
 
 /// Where one stripe is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,9 +33,10 @@ pub struct Stripe {
 /// Data stripes of equal length and their parity, each in a different failure domain.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
-    /// Bytes of data, without the zeros that pad the last stripe.
+    /// Bytes of data.
     pub length: u32,
-    /// Bytes in each stripe.
+    /// Bytes in each stripe. The last data stripe may have fewer, and then counts as padded with
+    /// zeros.
     pub stripe_length: u32,
     /// The data stripes in order, and then the parity.
     pub stripes: Vec<Stripe>,
@@ -44,6 +46,15 @@ impl Group {
     /// How many of the stripes are data.
     pub fn width(&self) -> usize {
         self.length.div_ceil(self.stripe_length.max(1)) as usize
+    }
+
+    /// How many bytes are stored of the stripe at `index`.
+    pub fn stored_length(&self, index: usize) -> u64 {
+        let whole = u64::from(self.stripe_length);
+        match index < self.width() {
+            true => whole.min(u64::from(self.length) - index as u64 * whole),
+            false => whole,
+        }
     }
 }
 
@@ -79,6 +90,14 @@ pub struct Part {
     pub bytes: u64,
 }
 
+/// Parts that their servers could not vouch for.
+pub type Lost = BTreeSet<(ServerId, ObjectId)>;
+
+/// Whether any of `parts` is `lost`.
+pub fn any_lost(parts: &[Part], lost: &Lost) -> bool {
+    parts.iter().any(|part| lost.contains(&(part.server, part.object)))
+}
+
 /// What one window became.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -106,8 +125,6 @@ pub struct Segment {
     pub hull: ByteRange,
     /// How many bytes of the file it holds.
     pub bytes: u64,
-    /// In how many extents.
-    pub extents: u64,
     /// Its entries.
     pub index: Index,
     /// Every part that its data or its index is in.
@@ -123,6 +140,24 @@ pub struct Slice {
     pub segment: Arc<Segment>,
 }
 
+impl Slice {
+    /// All of a segment.
+    pub fn whole(segment: Arc<Segment>) -> Self {
+        Self { range: segment.hull, segment }
+    }
+
+    /// The part of it that is `within`, if any is.
+    pub fn cut_to(&self, within: ByteRange) -> Option<Self> {
+        Some(Self { range: self.range.intersect(within)?, segment: self.segment.clone() })
+    }
+
+    /// How many bytes it would hold if the segment's were spread evenly.
+    pub fn estimated_bytes(&self) -> u64 {
+        let share = u128::from(self.segment.bytes) * u128::from(self.range.len());
+        share.div_ceil(u128::from(self.segment.hull.len().max(1))) as u64
+    }
+}
+
 /// Layers of slices, the newest first. The slices of a layer are sorted and disjoint.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -130,11 +165,55 @@ pub struct Manifest {
     pub layers: Vec<Vec<Slice>>,
 }
 
+impl Manifest {
+    /// Every slice of every layer.
+    pub fn slices(&self) -> impl Iterator<Item = &Slice> {
+        self.layers.iter().flatten()
+    }
+
+    /// Every segment, once.
+    pub fn segments(&self) -> BTreeMap<ObjectId, Arc<Segment>> {
+        self.slices().map(|slice| (slice.segment.id, slice.segment.clone())).collect()
+    }
+
+    /// Every part of every segment.
+    pub fn parts(&self) -> BTreeSet<Part> {
+        self.slices().flat_map(|slice| &slice.segment.parts).copied().collect()
+    }
+
+    /// About how many bytes a reader of the whole image would fetch.
+    pub fn estimated_bytes(&self) -> u64 {
+        self.slices().map(Slice::estimated_bytes).sum()
+    }
+
+    /// The same image, with nothing outside `range`.
+    pub fn cut_to(&self, range: ByteRange) -> Self {
+        let layers =
+            self.layers.iter().map(|layer| slices_within(layer, range).collect::<Vec<_>>());
+        Self { layers: layers.filter(|layer| !layer.is_empty()).collect() }
+    }
+
+    /// Swaps segments for the ones that hold the same bytes now that they are `mended`.
+    pub fn replace(&mut self, mended: &BTreeMap<ObjectId, Arc<Segment>>) {
+        for slice in self.layers.iter_mut().flatten() {
+            mended.get(&slice.segment.id).inspect(|segment| slice.segment = Arc::clone(segment));
+        }
+    }
+}
+
+/// The slices of one layer that meet `range`, cut to it.
+pub fn slices_within(layer: &[Slice], range: ByteRange) -> impl Iterator<Item = Slice> + '_ {
+    let first = layer.partition_point(|slice| slice.range.end <= range.start);
+    layer[first..].iter().map_while(move |slice| slice.cut_to(range))
+}
+
 /// Where a manifest is stored. This is all that the catalog knows of a checkpoint's bytes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Root {
     /// The encoded manifest.
     pub blob: Blob,
     /// The parts that the blob is in.
     pub parts: Vec<Part>,
+    /// Every attempt whose objects the manifest names: what to spare while it cannot be read.
+    pub attempts: BTreeSet<AttemptId>,
 }

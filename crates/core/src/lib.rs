@@ -6,10 +6,19 @@ pub mod extents;
 mod failure;
 mod ids;
 pub mod image;
+pub mod layers;
+pub mod listing;
 pub mod message;
+pub mod placement;
+pub mod plan;
 mod range;
 pub mod records;
 mod report;
+pub mod summary;
+pub mod table;
+#[cfg(test)]
+mod testing;
+pub mod window;
 
 pub use cluster::Cluster;
 pub use failure::{Failure, Status};

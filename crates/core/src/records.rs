@@ -12,7 +12,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::image::Root;
-use crate::{AttemptId, Call, Checkpoint, Epoch, Failure, FileName, Outcome, RunId, Status};
+use crate::{
+    AttemptId, Call, Checkpoint, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status,
+};
 
 /// Where the ranks of a job find their coordinator while they join.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +84,15 @@ pub struct OpenAttempt {
     pub fenced: BTreeSet<Epoch>,
     /// If the record stays unchanged for this long, the run is declared lost.
     pub lease: Duration,
+    /// Raised to show life.
+    pub renewals: u64,
+}
+
+/// Which server looks after the cluster. Only a hint: two keepers at once do no harm.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duty {
+    /// The server.
+    pub keeper: ServerId,
     /// Raised to show life.
     pub renewals: u64,
 }
@@ -208,7 +219,7 @@ mod tests {
 
     fn kept(number: u64) -> Kept {
         let attempt = AttemptId { run: RunId(1), call: Call(number) };
-        let root = Root { blob: Default::default(), parts: Vec::new() };
+        let root = Root::default();
         Kept { number: Checkpoint(number), attempt, size: 0, declared: 0, time: 0, root }
     }
 

@@ -7,6 +7,7 @@
 //! | `open/<run>` | [`OpenAttempt`], while it has one |
 //! | `files/<name>` | [`File`] |
 //! | `commits` | [`Commits`] |
+//! | `duty` | [`Duty`] |
 //!
 //! A method that returns [`Unknown`] tries once. The others wait, logging why, until the catalog
 //! has answered: not knowing is never turned into an outcome.
@@ -17,8 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_core::records::{Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
-use sheaf_core::{AttemptId, Commits, Epoch, Failure, FileName, Outcome, RunId, Status};
+use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
+use sheaf_core::{AttemptId, Commits, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status};
 use sheaf_net::Host;
 
 use self::transaction::{Key, Transaction};
@@ -245,6 +246,23 @@ impl Ledger {
     async fn scan(&self, selectors: &[Selector]) -> Result<Snapshot, Unknown> {
         let found = self.look(selectors).await?;
         Ok(Snapshot { commits: found.commits()?, files: found.files()?, open: found.open()? })
+    }
+
+    /// Takes or renews the keeper's duty, if it is free, is ours, or is still as `lapsed`.
+    pub async fn claim_duty(
+        &self,
+        keeper: ServerId,
+        lapsed: Option<Duty>,
+    ) -> Result<Duty, Unknown> {
+        self.try_change(&[Key::duty().into()], |transaction| {
+            let duty = match transaction.get(&Key::duty())? {
+                Some(duty) if duty.keeper != keeper && Some(duty) != lapsed => duty,
+                duty => Duty { keeper, renewals: duty.map_or(0, |duty| duty.renewals + 1) },
+            };
+            transaction.put(&Key::duty(), &duty);
+            Ok(duty)
+        })
+        .await
     }
 
     /// Every run on record.

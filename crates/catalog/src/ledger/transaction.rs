@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sheaf_core::codec::{decode, encode};
-use sheaf_core::records::{File, OpenAttempt, Rendezvous, Run};
+use sheaf_core::records::{Duty, File, OpenAttempt, Rendezvous, Run};
 use sheaf_core::{Commits, FileName, RunId};
 use sheaf_net::Backoff;
 
@@ -63,6 +63,12 @@ impl Key<File> {
 impl Key<Commits> {
     pub fn commits() -> Self {
         Self("commits".into(), PhantomData)
+    }
+}
+
+impl Key<Duty> {
+    pub fn duty() -> Self {
+        Self("duty".into(), PhantomData)
     }
 }
 

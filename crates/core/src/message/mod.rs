@@ -3,6 +3,8 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub mod aggregator;
+pub mod job;
 pub mod server;
 
 /// Raised whenever a message changes. Processes that differ in it refuse each other.

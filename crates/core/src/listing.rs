@@ -1,0 +1,67 @@
+//! The piece lists of one node's ranks, as its leader holds them and gives them out.
+
+use std::collections::BTreeMap;
+
+use crate::extents::Extents;
+use crate::message::job::Listing;
+use crate::plan::Census;
+use crate::{ByteRange, NodeId, Rank};
+
+/// One rank's ranges, in the batches in which they arrived.
+#[derive(Debug, Clone, Default)]
+pub struct RankList(Vec<Extents>);
+
+impl RankList {
+    /// Appends a batch. Says whether it had ranges, all past those before it, as it must.
+    #[must_use]
+    pub fn push(&mut self, batch: Extents) -> bool {
+        let end = self.0.last().map_or(0, |last| last.hull().end);
+        let in_order = batch.count() > 0 && end <= batch.hull().start;
+        self.0.extend(in_order.then_some(batch));
+        in_order
+    }
+
+    fn within(&self, range: ByteRange) -> impl Iterator<Item = ByteRange> + '_ {
+        let first = self.0.partition_point(|batch| batch.hull().end <= range.start);
+        let batches =
+            self.0[first..].iter().take_while(move |batch| batch.hull().start < range.end);
+        batches.flat_map(move |batch| batch.within(range))
+    }
+}
+
+/// The lists of all the ranks of a node.
+#[derive(Debug, Clone, Default)]
+pub struct NodeLists(pub BTreeMap<Rank, std::sync::Arc<RankList>>);
+
+impl NodeLists {
+    /// How much of each cell this node holds.
+    pub fn census(&self, node: NodeId, cells: &[ByteRange]) -> Census {
+        Census::of(node, self.0.values().map(|list| list.0.iter().flat_map(Extents::iter)), cells)
+    }
+
+    /// Every piece from the start of `range` up to where there are about `limit` of them.
+    pub fn list(&self, range: ByteRange, limit: usize) -> Listing {
+        let (mut until, mut count) = (range.start, 0);
+        let mut ranks = BTreeMap::<Rank, Extents>::new();
+        while until < range.end && count <= limit / 2 {
+            let rest = ByteRange::new(until, range.end);
+            let mut holders: Vec<_> = (self.0.iter())
+                .filter_map(|(rank, list)| Some((list.within(rest).next()?.start, *rank, list)))
+                .collect();
+            // Those that start first set the bound, which often spares the others any reading.
+            holders.sort_unstable_by_key(|(start, rank, _)| (*start, *rank));
+            let quota = ((limit - count) / holders.len().max(1)).max(1);
+            until = holders.iter().fold(rest.end, |until, (.., list)| {
+                let surplus = list.within(ByteRange::new(rest.start, until)).nth(quota);
+                surplus.map_or(until, |piece| piece.start)
+            });
+            for (_, rank, list) in holders.iter().take_while(|(start, ..)| *start < until) {
+                let listed = ranks.entry(*rank).or_default();
+                count -= listed.count();
+                list.within(ByteRange::new(rest.start, until)).for_each(|piece| listed.push(piece));
+                count += listed.count();
+            }
+        }
+        Listing { until, ranks: ranks.into_iter().collect() }
+    }
+}

@@ -1,0 +1,87 @@
+//! What a coordinator asks of an aggregator.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::job::Node;
+use crate::image::{Lost, Manifest, Segment};
+use crate::plan::NodeSet;
+use crate::{AttemptId, ByteRange, Epoch, Failure, ServerId, Status, Traffic, requests};
+
+/// The nodes of a run, by number. The aggregator remembers them for as long as the link lasts.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Introduce(pub Arc<Vec<Node>>);
+
+/// A grant of work. Withdrawing the request stops it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Task {
+    /// The attempt that it is for.
+    pub attempt: AttemptId,
+    /// The grant.
+    pub epoch: Epoch,
+    /// Servers that the coordinator could not get to confirm anything, and that must get nothing.
+    pub avoid: BTreeSet<ServerId>,
+    /// The work.
+    pub work: Arc<Work>,
+}
+
+/// Something that any aggregator can do, any number of times.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Work {
+    /// Write what the ranks hold of a cell, over what the cell's image holds, as new segments.
+    Save(Cell),
+    /// Give the ranks what they ask for of a cell.
+    Load(Cell),
+    /// Make a segment with the same bytes and full redundancy, that uses no lost part.
+    Mend(Arc<Segment>, Lost),
+}
+
+/// A range of the file, and where its bytes are.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Cell {
+    /// The range.
+    pub range: ByteRange,
+    /// The nodes that have pieces in it.
+    pub nodes: NodeSet,
+    /// The layers to read from.
+    pub image: Manifest,
+}
+
+/// What a task came to. Nothing that it wrote is durable yet.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Done {
+    /// What it wrote, in file order.
+    pub segments: Vec<Arc<Segment>>,
+    /// Bytes taken from or given to ranks.
+    pub bytes: u64,
+    /// What crossed the network.
+    pub traffic: Traffic,
+}
+
+/// Why a task failed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Trouble {
+    /// The aggregator could not get what it needed from a node.
+    #[error("{0}")]
+    Node(String),
+    /// Anything else. Only [`Status::Unavailable`] and [`Status::NoSpace`] may pass with time.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+}
+
+impl Trouble {
+    /// What the ranks are told if it does not pass.
+    pub fn into_failure(self) -> Failure {
+        match self {
+            Self::Node(message) => Status::Unavailable.because(message),
+            Self::Failed(failure) => failure,
+        }
+    }
+}
+
+requests! {
+    64: Introduce => ();
+    65: Task => Result<Done, Trouble>;
+}

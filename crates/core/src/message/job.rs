@@ -1,0 +1,160 @@
+//! What the processes of a job ask each other, and what aggregators ask them.
+//!
+//! A job is a tree. Its leaves are ranks, its inner points are node leaders, and the leader of
+//! rank zero's node is the root, which runs the coordinator. Joining is call zero.
+
+use serde::{Deserialize, Serialize};
+
+use crate::extents::Extents;
+use crate::plan::Census;
+use crate::records::Fate;
+use crate::summary::Summary;
+use crate::{AttemptId, ByteRange, Call, Failure, NodeId, Outcome, Rank, RunId, requests};
+
+/// A rank greets its node's leader, and learns which run it would be part of.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Greet(pub Rank);
+
+/// A node's leader asks the root for a place in the tree.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Enlist {
+    /// The run that it read of in the catalog.
+    pub run: RunId,
+    /// The node.
+    pub node: Node,
+}
+
+/// One node of a run.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// Its name.
+    pub name: String,
+    /// Where its leader listens.
+    pub address: String,
+}
+
+/// A place in the tree.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Seat {
+    /// The node's number.
+    pub node: NodeId,
+    /// Where its parent listens.
+    pub parent: String,
+}
+
+/// A node's leader becomes the child of the one that it asks. Refused by any other run.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Attach {
+    /// The run.
+    pub run: RunId,
+    /// The node's name.
+    pub name: String,
+}
+
+/// A rank has arrived. Passed up to the root, which counts them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Arrive {
+    /// The rank.
+    pub rank: Rank,
+    /// How many it believes there to be.
+    pub size: u32,
+}
+
+/// A rank gives its leader the next batch of its piece list.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Describe {
+    /// Whether this starts a new list. Without a new list, the last one stands.
+    pub first: bool,
+    /// The batch.
+    pub extents: Extents,
+}
+
+/// Every rank below the asker has entered a call. The reply is the call's outcome.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Enter {
+    /// The call.
+    pub call: Call,
+    /// What they ask for. There is none in joining.
+    pub summary: Option<Summary>,
+}
+
+/// Some rank has entered a call, so from now on silence anywhere matters. Spreads to all leaders.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Stir(pub Call);
+
+/// Asks a leader for the census of these cells, over all the nodes below it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Survey(pub Vec<ByteRange>);
+
+/// The run is lost, and this is what the catalog says of it. Spreads to all leaders.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Mourn(pub Fate);
+
+/// Every rank below the asker has left the job.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Leave;
+
+/// An aggregator asks a node for the start of its piece lists in a range.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct List {
+    /// The call that it works for.
+    pub attempt: AttemptId,
+    /// The range.
+    pub range: ByteRange,
+    /// About how many pieces it has room for.
+    pub limit: u32,
+}
+
+/// All that a node's ranks hold, from where they were asked up to some offset.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// That offset, which is past the start of the range.
+    pub until: u64,
+    /// The ranks that hold anything there.
+    pub ranks: Vec<(Rank, Extents)>,
+}
+
+/// All that one rank holds in a range.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// The rank.
+    pub rank: Rank,
+    /// The range.
+    pub range: ByteRange,
+    /// How many bytes that must come to.
+    pub bytes: u32,
+}
+
+/// Asks a node, and then each of its ranks, for bytes. They come as bulk, share after share.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Pull {
+    /// The call that they are for.
+    pub attempt: AttemptId,
+    /// Which bytes.
+    pub shares: Vec<Share>,
+}
+
+/// The reverse of [`Pull`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Deliver(pub Pull);
+
+/// The node or rank is not in that call, or holds other bytes than it was asked for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("it is no longer in the call")]
+pub struct Stale;
+
+requests! {
+    32: Greet => Result<RunId, Failure>;
+    33: Enlist => Option<Seat>;
+    34: Attach => bool;
+    35: Arrive => ();
+    36: Describe => ();
+    37: Enter => Outcome;
+    38: Stir => ();
+    39: Survey => Result<Census, Stale>;
+    40: Mourn => ();
+    41: Leave => ();
+    48: List => Result<Listing, Stale>;
+    49: Pull => Result<(), Stale>;
+    50: Deliver => Result<(), Stale>;
+}

@@ -1,0 +1,178 @@
+//! Which servers take the stripes of a group.
+//!
+//! Each writer has its own *neighbourhood* of about twice as many servers as a group needs. That
+//! bounds its connections and the parts of a segment, and still leaves it a choice. Within it the
+//! writer takes the servers that it expects to answer soonest, one from each failure domain.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::codec::scramble;
+use crate::{Cluster, ServerId};
+
+/// What was learned of a server's speed fades by half in this time, so that it gets another try.
+const HALF_LIFE: Duration = Duration::from_secs(15);
+
+/// One writer's knowledge of one server.
+#[derive(Debug, Clone, Default)]
+struct Candidate {
+    id: ServerId,
+    /// The lowest-numbered server in its failure domain.
+    domain: ServerId,
+    retired: bool,
+    in_flight: u32,
+    placed: u64,
+    /// Seconds for each write that it had in flight, smoothed, and when that was last learned.
+    pace: Option<(f64, Duration)>,
+}
+
+impl Candidate {
+    fn pace(&self, now: Duration) -> Option<f64> {
+        let (pace, since) = self.pace?;
+        Some(pace * 0.5f64.powf(now.saturating_sub(since).div_duration_f64(HALF_LIFE)))
+    }
+}
+
+/// A write that has been placed, to be given back to [`Placement::ended`].
+#[derive(Debug, Clone, Copy)]
+pub struct Ticket {
+    /// The server to write to.
+    pub server: ServerId,
+    since: Duration,
+    queued: u32,
+}
+
+/// One writer's view of all the servers.
+#[derive(Debug)]
+pub struct Placement {
+    /// In this writer's order of preference.
+    candidates: Vec<Candidate>,
+    neighbourhood: usize,
+}
+
+impl Placement {
+    /// The view of writer number `writer` of `writers`.
+    ///
+    /// All writers use the same scattered pattern of servers, each shifted to its own start. So
+    /// every server has about as many writers, and shares groups with many other servers.
+    pub fn new(cluster: &Cluster, writer: usize, writers: usize) -> Self {
+        let (servers, writers) = (&cluster.servers, writers.max(1));
+        let mut steps: Vec<_> = (0..servers.len()).collect();
+        steps.sort_by_key(|step| scramble(*step as u64));
+        let candidates = steps.into_iter().map(|step| {
+            let server = &servers[(writer * servers.len() / writers + step) % servers.len()];
+            let shares_domain = |other: &&crate::cluster::Server| {
+                server.failure_domain.is_some() && other.failure_domain == server.failure_domain
+            };
+            let domain = servers.iter().find(shares_domain).unwrap_or(server).id;
+            Candidate { id: server.id, domain, retired: server.retired, ..Candidate::default() }
+        });
+        let group = cluster.width() + usize::from(cluster.parity);
+        Self {
+            candidates: candidates.collect(),
+            neighbourhood: 2 * group.max(2 * servers.len() / writers),
+        }
+    }
+
+    /// Up to `count` `usable` servers, the best first, that share a failure domain neither with
+    /// each other nor with any of `beside`.
+    pub fn choose(
+        &self,
+        count: usize,
+        beside: &[ServerId],
+        usable: impl Fn(ServerId) -> bool,
+        now: Duration,
+    ) -> Vec<ServerId> {
+        let mut ranked: Vec<_> =
+            self.candidates.iter().filter(|c| !c.retired && usable(c.id)).collect();
+        let near = self.neighbourhood.min(ranked.len());
+        let mut paces: Vec<_> = ranked[..near].iter().filter_map(|c| c.pace(now)).collect();
+        paces.sort_by(f64::total_cmp);
+        let usual = paces.get(paces.len() / 2).copied().unwrap_or(0.0).max(1e-6);
+        // Differences of less than twice are noise, and are left to the queue lengths to sort out.
+        let delay = |candidate: &Candidate| {
+            let slowness =
+                candidate.pace(now).map_or(1.0, |pace| (pace / usual / 2.0).max(1.0).powi(2));
+            (f64::from(candidate.in_flight + 1) * slowness) as u64
+        };
+        ranked[..near].sort_by_cached_key(|candidate| (delay(candidate), candidate.placed));
+
+        let neighbours = self.candidates.iter().filter(|candidate| beside.contains(&candidate.id));
+        let mut taken: BTreeSet<_> = neighbours.map(|candidate| candidate.domain).collect();
+        ranked.into_iter().filter(|c| taken.insert(c.domain)).map(|c| c.id).take(count).collect()
+    }
+
+    /// A write to `server` begins.
+    pub fn started(&mut self, server: ServerId, now: Duration) -> Ticket {
+        let queued = self.find(server).map_or(1, |candidate| {
+            candidate.in_flight += 1;
+            candidate.placed += 1;
+            candidate.in_flight
+        });
+        Ticket { server, since: now, queued }
+    }
+
+    /// The write was answered, or was abandoned, in which case it would have taken longer still.
+    pub fn ended(&mut self, ticket: Ticket, answered: bool, now: Duration) {
+        let Some(candidate) = self.find(ticket.server) else { return };
+        candidate.in_flight -= 1;
+        let sample = (now - ticket.since).as_secs_f64() / f64::from(ticket.queued);
+        let known = candidate.pace(now).unwrap_or(sample);
+        let pace = if answered { 0.75 * known + 0.25 * sample } else { known.max(sample) };
+        candidate.pace = Some((pace, now));
+    }
+
+    fn find(&mut self, server: ServerId) -> Option<&mut Candidate> {
+        self.candidates.iter_mut().find(|candidate| candidate.id == server)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::cluster;
+
+    const START: Duration = Duration::ZERO;
+
+    #[test]
+    fn no_two_stripes_share_a_failure_domain() {
+        let mut racks = cluster(12, 1);
+        for (index, server) in racks.servers.iter_mut().enumerate() {
+            server.failure_domain = Some(format!("rack{}", index / 3));
+        }
+        let chosen = Placement::new(&racks, 0, 1).choose(9, &[ServerId(4)], |_| true, START);
+        let mut racks: Vec<_> = chosen.iter().map(|server| server.0 / 3).collect();
+        racks.sort_unstable();
+        assert_eq!(racks, [0, 2, 3]);
+    }
+
+    #[test]
+    fn a_slow_server_is_passed_over_and_later_tried_again() {
+        let mut placement = Placement::new(&cluster(10, 1), 0, 1);
+        let answer_all = |placement: &mut Placement, servers: std::ops::Range<u16>, now| {
+            for server in servers {
+                let ticket = placement.started(ServerId(server), now);
+                placement.ended(
+                    ticket,
+                    true,
+                    now + Duration::from_millis(if server == 0 { 100 } else { 10 }),
+                );
+            }
+        };
+        answer_all(&mut placement, 0..10, START);
+        assert!(!placement.choose(9, &[], |_| true, Duration::from_secs(1)).contains(&ServerId(0)));
+        let later = Duration::from_secs(120);
+        answer_all(&mut placement, 1..10, later);
+        assert!(placement.choose(9, &[], |_| true, later).contains(&ServerId(0)));
+    }
+
+    #[test]
+    fn writers_together_use_every_server_equally() {
+        let (cluster, mut load) = (cluster(64, 64), [0; 64]);
+        for writer in 0..64 {
+            let chosen = Placement::new(&cluster, writer, 64).choose(9, &[], |_| true, START);
+            chosen.iter().for_each(|server| load[usize::from(server.0)] += 1);
+        }
+        assert_eq!(load, [9; 64]);
+    }
+}

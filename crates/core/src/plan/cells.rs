@@ -1,0 +1,116 @@
+//! Where to cut the file.
+
+use super::Sketch;
+use crate::image::Manifest;
+use crate::{ByteRange, Cluster};
+
+/// Cells for each aggregator, in a large call. More balance better and lose less to a failure;
+/// fewer mean fewer objects and a shorter manifest.
+const CELLS_AN_AGGREGATOR: u64 = 32;
+const MAX_CELLS: u64 = 1 << 13;
+/// The most old slices that may start in one cell, which bounds the message that grants it.
+const MAX_SLICES: u64 = 48;
+
+enum Landmark {
+    Work(u64),
+    OldSlice { bytes: u64 },
+}
+
+/// Cuts `0..file_size` into cells of about equal work, and gives them in order.
+///
+/// Cuts fall where slices of the `old` image start if that is near enough, so that a read takes
+/// whole segments and a save replaces whole segments. Otherwise they fall on group boundaries, or
+/// on stripe boundaries where pieces are so small that a cell is less than a group.
+pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) -> Vec<ByteRange> {
+    let fair_share = |total| share(cluster, total);
+    let (target, old_target) = (fair_share(sketch.work()), fair_share(old.estimated_bytes()));
+    let forced = if old.layers.is_empty() { target } else { target + target / 2 };
+
+    let slices =
+        old.slices().map(|s| (s.range.start, Landmark::OldSlice { bytes: s.estimated_bytes() }));
+    let points = sketch.points().map(|(offset, work)| (offset, Landmark::Work(work)));
+    let mut landmarks: Vec<_> = slices.chain(points).filter(|(at, _)| *at < file_size).collect();
+    landmarks.sort_by_key(|(offset, _)| *offset);
+
+    let (mut cells, mut start) = (Vec::new(), 0);
+    let (mut work, mut old_bytes, mut old_slices) = (0u64, 0u64, 0);
+    for (offset, landmark) in landmarks {
+        let end = match landmark {
+            Landmark::Work(_) if work >= forced => align(cluster, start, offset),
+            Landmark::OldSlice { .. }
+                if work >= target / 2
+                    || old_bytes >= old_target * 3 / 2
+                    || old_slices >= MAX_SLICES =>
+            {
+                offset
+            }
+            _ => start,
+        };
+        if start < end && end < file_size {
+            cells.push(ByteRange::new(start, end));
+            (start, work, old_bytes, old_slices) = (end, 0, 0, 0);
+        }
+        match landmark {
+            // The cut may have been rounded up past this point.
+            Landmark::Work(_) if offset < start => {}
+            Landmark::Work(more) => work = work.saturating_add(more),
+            Landmark::OldSlice { bytes } => {
+                (old_bytes, old_slices) = (old_bytes + bytes, old_slices + 1)
+            }
+        }
+    }
+    cells.extend((start < file_size).then_some(ByteRange::new(start, file_size)));
+    cells
+}
+
+/// The work of one cell: at least two groups' worth, unless that would leave aggregators idle.
+fn share(cluster: &Cluster, total: u64) -> u64 {
+    let (aggregators, group) = (cluster.aggregators.len().max(1) as u64, cluster.group_bytes());
+    let least = (total / aggregators).clamp(group, 2 * group);
+    (total / (aggregators * CELLS_AN_AGGREGATOR).min(MAX_CELLS)).max(least)
+}
+
+/// The boundary nearest to `offset`, for a cell from `start`.
+fn align(cluster: &Cluster, start: u64, offset: u64) -> u64 {
+    let group = cluster.group_bytes();
+    let unit = if offset.saturating_sub(start) >= group / 2 { group } else { cluster.stripe };
+    (offset + unit / 2) / unit * unit
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MAX_FILE_SIZE;
+    use crate::testing::cluster;
+
+    fn cells_of(ranges: &[ByteRange], file_size: u64) -> Vec<ByteRange> {
+        let mut sketch = Sketch::default();
+        for (rank, range) in ranges.iter().enumerate() {
+            sketch.merge(Sketch::of([*range].into_iter(), 1 << 18, rank as u64));
+        }
+        let cells = cut(&cluster(10, 8), sketch, &Manifest::default(), file_size);
+        assert_eq!((cells[0].start, cells[cells.len() - 1].end), (0, file_size));
+        assert!(cells.windows(2).all(|pair| pair[0].end == pair[1].start));
+        cells
+    }
+
+    #[test]
+    fn a_dense_file_is_cut_evenly_on_group_boundaries() {
+        let ranges: Vec<_> =
+            (0..100).map(|rank| ByteRange::at(rank * 80_000_000, 80_000_000)).collect();
+        let cells = cells_of(&ranges, 8_000_000_000);
+        assert!(cells.iter().all(|cell| cell.start % (8 << 20) == 0 && cell.len() <= 40 << 20));
+        assert!((200..=260).contains(&cells.len()), "{}", cells.len());
+    }
+
+    #[test]
+    fn cells_follow_the_work_and_not_the_extent() {
+        let mut ranges: Vec<_> = (1..1000).map(|rank| ByteRange::at(rank << 50, 10)).collect();
+        ranges.push(ByteRange::at(1 << 40, 1 << 30));
+        let cells = cells_of(&ranges, MAX_FILE_SIZE);
+        let heaviest =
+            cells.iter().filter_map(|cell| cell.intersect(ranges[999])).map(ByteRange::len);
+        assert!(heaviest.max() <= Some(24 << 20));
+        assert!(cells.len() <= 70, "{}", cells.len());
+    }
+}

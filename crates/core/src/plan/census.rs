@@ -1,0 +1,112 @@
+//! Exactly how much each cell holds, and who holds it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ByteRange, NodeId};
+
+/// How many of a cell's largest holders are remembered by name.
+const TOP_HOLDERS: usize = 3;
+
+/// A set of nodes, at about a bit each where they are dense and ten bytes where they are not.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSet(Vec<(u16, u64)>);
+
+impl NodeSet {
+    /// The set of one node.
+    pub fn of(node: NodeId) -> Self {
+        Self(vec![((node.0 / 64) as u16, 1 << (node.0 % 64))])
+    }
+
+    /// Adds all of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        for &(word, bits) in &other.0 {
+            match self.0.binary_search_by_key(&word, |(word, _)| *word) {
+                Ok(index) => self.0[index].1 |= bits,
+                Err(index) => self.0.insert(index, (word, bits)),
+            }
+        }
+    }
+
+    /// Its nodes, in order.
+    pub fn iter(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.0.iter().flat_map(|&(word, bits)| {
+            let set = (0..64).filter(move |bit| bits >> bit & 1 == 1);
+            set.map(move |bit| NodeId(u32::from(word) * 64 + bit))
+        })
+    }
+}
+
+/// What the ranks hold of one cell.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Bytes, counted once for each rank that has them.
+    pub bytes: u64,
+    /// Pieces, or parts of pieces.
+    pub pieces: u64,
+    /// Every node that has any.
+    pub nodes: NodeSet,
+    /// The nodes that have most, and their bytes.
+    pub top: Vec<(NodeId, u64)>,
+}
+
+impl Tally {
+    /// The work of moving it.
+    pub fn work(&self) -> u64 {
+        super::work(self.bytes, self.pieces)
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.bytes = self.bytes.saturating_add(other.bytes);
+        self.pieces = self.pieces.saturating_add(other.pieces);
+        self.nodes.merge(&other.nodes);
+        self.top.extend(other.top);
+        self.top.sort_unstable_by_key(|&(node, bytes)| (Reverse(bytes), node));
+        self.top.truncate(TOP_HOLDERS);
+    }
+}
+
+/// The tallies of the cells that are not empty, by the cell's number.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census(pub BTreeMap<u32, Tally>);
+
+impl Census {
+    /// Counts one node, given the sorted ranges of each of its ranks.
+    pub fn of<I: Iterator<Item = ByteRange>>(
+        node: NodeId,
+        ranks: impl Iterator<Item = I>,
+        cells: &[ByteRange],
+    ) -> Self {
+        let mut counts = vec![(0, 0); cells.len()];
+        for ranges in ranks {
+            let mut first = 0;
+            for range in ranges {
+                if cells.get(first).is_some_and(|cell| cell.end <= range.start) {
+                    first += cells[first..].partition_point(|cell| cell.end <= range.start);
+                }
+                let cuts = cells[first..].iter().map_while(|cell| cell.intersect(range));
+                for (cut, (bytes, pieces)) in cuts.zip(&mut counts[first..]) {
+                    *bytes += cut.len();
+                    *pieces += 1;
+                }
+            }
+        }
+        let held = (0..).zip(counts).filter(|(_, (bytes, _))| *bytes > 0);
+        let tally = |(bytes, pieces)| Tally {
+            bytes,
+            pieces,
+            nodes: NodeSet::of(node),
+            top: vec![(node, bytes)],
+        };
+        Self(held.map(|(cell, count)| (cell, tally(count))).collect())
+    }
+
+    /// Adds the count of other nodes.
+    pub fn merge(&mut self, other: Self) {
+        for (cell, tally) in other.0 {
+            self.0.entry(cell).or_default().merge(tally);
+        }
+    }
+}

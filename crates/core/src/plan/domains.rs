@@ -1,0 +1,134 @@
+//! Which aggregator is first in line for which cells.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use super::Tally;
+use crate::NodeId;
+
+/// How cells are grouped before they are dealt.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Domains {
+    /// One contiguous domain for each aggregator, as in classic two-phase I/O.
+    #[default]
+    Contiguous,
+    /// Each cell by itself, so that it can go to the node that holds most of it.
+    Local,
+}
+
+impl FromStr for Domains {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        match name {
+            "contiguous" => Ok(Self::Contiguous),
+            "local" => Ok(Self::Local),
+            _ => Err("expected \"contiguous\" or \"local\""),
+        }
+    }
+}
+
+/// Deals `cells` to aggregators in equal shares of work, each as far as possible to one that runs
+/// where its bytes are. `homes` has each aggregator's node, if that is a node of the job.
+///
+/// Gives the numbers of each aggregator's cells, those that it has least claim to last.
+pub fn deal(domains: Domains, cells: &[&Tally], homes: &[Option<NodeId>]) -> Vec<Vec<usize>> {
+    let runs = match domains {
+        Domains::Contiguous => equal_runs(cells, homes.len()),
+        Domains::Local => (0..cells.len()).map(|cell| cell..cell + 1).collect(),
+    };
+    let work_of =
+        |run: &Range<usize>| cells[run.clone()].iter().map(|cell| cell.work()).sum::<u64>();
+    let share = work_of(&(0..cells.len())).div_ceil(homes.len().max(1) as u64);
+    let has_room = |load: u64, work: u64| match domains {
+        Domains::Contiguous => load == 0,
+        Domains::Local => load == 0 || load + work / 2 <= share,
+    };
+
+    let mut dealt = vec![(0, Vec::new()); homes.len()];
+    let mut undealt: BTreeMap<usize, Range<usize>> = runs.into_iter().enumerate().collect();
+    for (run, aggregator) in claims(&undealt, cells, homes) {
+        let (load, domain) = &mut dealt[aggregator];
+        if undealt.get(&run).is_some_and(|cells| has_room(*load, work_of(cells))) {
+            let run = undealt.remove(&run).unwrap_or_default();
+            *load += work_of(&run);
+            domain.extend(run);
+        }
+    }
+    for run in undealt.into_values() {
+        let lightest =
+            dealt.iter_mut().zip(homes).min_by_key(|((load, _), home)| (*load, home.is_none()));
+        if let Some(((load, domain), _)) = lightest {
+            *load += work_of(&run);
+            domain.extend(run);
+        }
+    }
+    dealt.into_iter().map(|(_, domain)| domain).collect()
+}
+
+/// Splits the cells into at most `count` runs of about equal work.
+fn equal_runs(cells: &[&Tally], count: usize) -> Vec<Range<usize>> {
+    let total: u128 = cells.iter().map(|cell| u128::from(cell.work())).sum();
+    let (mut runs, mut before) = (BTreeMap::new(), 0);
+    for (index, cell) in cells.iter().enumerate() {
+        let middle = before + u128::from(cell.work()) / 2;
+        runs.entry(middle * count as u128 / (total + 1)).or_insert(index..index).end = index + 1;
+        before += u128::from(cell.work());
+    }
+    runs.into_values().collect()
+}
+
+/// Pairs of a run and an aggregator whose node holds some of it, the largest fractions first.
+fn claims(
+    runs: &BTreeMap<usize, Range<usize>>,
+    cells: &[&Tally],
+    homes: &[Option<NodeId>],
+) -> Vec<(usize, usize)> {
+    let mut residents = BTreeMap::<NodeId, Vec<usize>>::new();
+    for (aggregator, home) in homes.iter().enumerate() {
+        home.map(|home| residents.entry(home).or_default().push(aggregator));
+    }
+    let mut claims = Vec::new();
+    for (&run, range) in runs {
+        let (mut held, mut bytes) = (BTreeMap::<NodeId, u64>::new(), 0);
+        for cell in &cells[range.clone()] {
+            bytes += cell.bytes;
+            cell.top.iter().for_each(|(node, bytes)| *held.entry(*node).or_default() += bytes);
+        }
+        for (node, held) in held {
+            let fraction = u128::from(held) * 1024 / u128::from(bytes.max(1));
+            let aggregators = residents.get(&node).into_iter().flatten();
+            claims.extend(aggregators.map(|aggregator| (Reverse(fraction), run, *aggregator)));
+        }
+    }
+    claims.sort_unstable();
+    claims.into_iter().map(|(_, run, aggregator)| (run, aggregator)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn deal_held(domains: Domains, holders: &[(u32, u64)]) -> Vec<Vec<usize>> {
+        let tally =
+            |&(node, bytes)| Tally { bytes, top: vec![(NodeId(node), bytes)], ..Tally::default() };
+        let cells: Vec<_> = holders.iter().map(tally).collect();
+        deal(domains, &cells.iter().collect::<Vec<_>>(), &[Some(NodeId(0)), Some(NodeId(1))])
+    }
+
+    #[test]
+    fn contiguous_domains_are_equal_in_work_and_go_where_their_bytes_are() {
+        let dealt = deal_held(Domains::Contiguous, &[(1, 30), (0, 10), (1, 10), (0, 10)]);
+        assert_eq!(dealt, [vec![1, 2, 3], vec![0]]);
+    }
+
+    #[test]
+    fn local_cells_stay_at_home_until_it_is_full() {
+        let dealt = deal_held(Domains::Local, &[(0, 10), (1, 10), (0, 10), (0, 10)]);
+        assert_eq!(dealt, [vec![0, 2], vec![1, 3]]);
+    }
+}

@@ -1,0 +1,28 @@
+//! From scattered pieces to who does what, without any process seeing every piece.
+//!
+//! 1. A [`Sketch`] of where the work lies goes up the tree of nodes.
+//! 2. The coordinator [`cut`]s the file into *cells* of about equal work. A cell is the unit that
+//!    is granted to an aggregator, and that is lost if the aggregator is.
+//! 3. A [`Census`] goes up the tree: exactly how much each cell holds, and on which nodes.
+//! 4. Cells are dealt into one domain for each aggregator.
+//! 5. A [`Schedule`] grants them, and moves them away from whoever fails or falls behind.
+
+mod cells;
+mod census;
+mod domains;
+mod schedule;
+mod sketch;
+
+pub use cells::cut;
+pub use census::{Census, NodeSet, Tally};
+pub use domains::{Domains, deal};
+pub use schedule::{Grant, Schedule};
+pub use sketch::Sketch;
+
+/// What handling one piece costs, as the number of bytes that could be moved in that time.
+const PIECE_COST: u64 = 64;
+
+/// The work of moving `bytes` in `pieces`.
+pub fn work(bytes: u64, pieces: u64) -> u64 {
+    bytes.saturating_add(pieces.saturating_mul(PIECE_COST))
+}

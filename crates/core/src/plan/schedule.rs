@@ -1,0 +1,264 @@
+//! Who works on what, from moment to moment.
+//!
+//! - Every grant has a new epoch, and a task counts as done by exactly one grant.
+//! - A failed grant is fenced before its task is granted again.
+//! - A worker with nothing left takes the tail of the longest queue. When no queue is left, it
+//!   races a grant that is overdue, and the loser is fenced.
+//!
+//! Dead, paused, cut-off and crawling workers therefore all cost time and nothing else.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::Epoch;
+
+/// How long a worker rests after a first failure. It doubles with each further one.
+const FIRST_REST: Duration = Duration::from_millis(100);
+const LONGEST_REST: Duration = Duration::from_secs(2);
+/// A grant is overdue after this many times what its work usually takes, plus [`GRACE`].
+const OVERDUE: f64 = 2.0;
+const GRACE: Duration = Duration::from_millis(150);
+/// Or after this long, while nothing has finished to compare it with.
+const BLIND_GRACE: Duration = Duration::from_secs(3);
+
+/// Leave for one worker to do one task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Grant {
+    /// Names the grant, and everything written under it.
+    pub epoch: Epoch,
+    /// Which task.
+    pub task: usize,
+    /// Which worker.
+    pub worker: usize,
+    /// When it was given.
+    pub since: Duration,
+}
+
+#[derive(Debug, Default)]
+struct Worker {
+    queue: VecDeque<usize>,
+    running: usize,
+    /// Failures and lost races since its last success.
+    strikes: u32,
+    rests_until: Duration,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+struct Task {
+    work: u64,
+    done: bool,
+    running: u32,
+    /// Grants that have failed, and are not yet fenced.
+    fencing: u32,
+}
+
+/// The state of one round of tasks.
+#[derive(Debug)]
+pub struct Schedule {
+    workers: Vec<Worker>,
+    tasks: Vec<Task>,
+    running: BTreeMap<Epoch, Grant>,
+    /// Tasks to be granted again, before any other.
+    orphans: VecDeque<usize>,
+    /// How many tasks a worker runs at once.
+    depth: usize,
+    last_epoch: Epoch,
+    /// The seconds that each finished grant took for a unit of work, sorted.
+    paces: Vec<f64>,
+}
+
+impl Schedule {
+    /// `work` has the size of each task, and `queues` the numbers of each worker's tasks.
+    pub fn new(work: &[u64], queues: Vec<Vec<usize>>, depth: usize, last_epoch: Epoch) -> Self {
+        let worker = |queue: Vec<_>| Worker { queue: queue.into(), ..Worker::default() };
+        Self {
+            tasks: work
+                .iter()
+                .map(|work| Task { work: (*work).max(1), ..Task::default() })
+                .collect(),
+            workers: queues.into_iter().map(worker).collect(),
+            running: BTreeMap::new(),
+            orphans: VecDeque::new(),
+            depth,
+            last_epoch,
+            paces: Vec::new(),
+        }
+    }
+
+    /// Whether every task is done.
+    pub fn is_done(&self) -> bool {
+        self.paces.len() == self.tasks.len()
+    }
+
+    /// The highest epoch given so far.
+    pub fn last_epoch(&self) -> Epoch {
+        self.last_epoch
+    }
+
+    /// The next grant to make. Call it until there is none, after every event.
+    pub fn grant(&mut self, now: Duration) -> Option<Grant> {
+        let (worker, task) = self.choose(now)?;
+        self.last_epoch.0 += 1;
+        let grant = Grant { epoch: self.last_epoch, task, worker, since: now };
+        self.workers[worker].running += 1;
+        self.tasks[task].running += 1;
+        self.running.insert(grant.epoch, grant);
+        Some(grant)
+    }
+
+    fn choose(&mut self, now: Duration) -> Option<(usize, usize)> {
+        let freest = self.ready(now).next()?;
+        if let Some(task) = self.orphans.pop_front() {
+            return Some((freest, task));
+        }
+        let busy = self.ready(now).find(|worker| !self.workers[*worker].queue.is_empty());
+        if let Some(worker) = busy {
+            return Some((worker, self.workers[worker].queue.pop_front()?));
+        }
+        let longest =
+            self.workers.iter_mut().max_by_key(|w| (!w.queue.is_empty(), w.strikes, w.queue.len()));
+        if let Some(task) = longest?.queue.pop_back() {
+            return Some((freest, task));
+        }
+        let idle = self.ready(now).find(|worker| self.workers[*worker].running == 0)?;
+        let late = self.running.values().find(|grant| self.due(grant) <= now);
+        Some((idle, late?.task))
+    }
+
+    /// The workers that can take a task, the most trusted and least busy first. One that has
+    /// failed gets one task at a time, until it has finished one.
+    fn ready(&self, now: Duration) -> impl Iterator<Item = usize> + use<> {
+        let has_room =
+            |worker: &Worker| worker.running < if worker.strikes == 0 { self.depth } else { 1 };
+        let mut ready: Vec<_> = (self.workers.iter().enumerate())
+            .filter(|(_, worker)| worker.rests_until <= now && has_room(worker))
+            .map(|(index, worker)| (worker.strikes, worker.running, index))
+            .collect();
+        ready.sort_unstable();
+        ready.into_iter().map(|(.., index)| index)
+    }
+
+    /// When a grant should get a rival. Each further rival takes four times as long to come.
+    fn due(&self, grant: &Grant) -> Duration {
+        let Task { work, running, .. } = self.tasks[grant.task];
+        let usual = self.paces.get(self.paces.len() / 2).map(|pace| pace * work as f64);
+        let wait =
+            usual.map_or(BLIND_GRACE, |usual| Duration::from_secs_f64(usual * OVERDUE) + GRACE);
+        grant.since + wait * 4u32.pow((running - 1).min(8))
+    }
+
+    /// The grants that are running, the oldest first.
+    pub fn running(&self) -> impl ExactSizeIterator<Item = &Grant> {
+        self.running.values()
+    }
+
+    /// When [`Self::grant`] might have something new to give, if nothing else happens first.
+    pub fn next_wake(&self, now: Duration) -> Option<Duration> {
+        let rested = self.workers.iter().map(|worker| worker.rests_until);
+        let due = self.running.values().map(|grant| self.due(grant));
+        rested.chain(due).filter(|time| *time > now).min()
+    }
+
+    fn end(&mut self, epoch: Epoch) -> Option<Grant> {
+        let grant = self.running.remove(&epoch)?;
+        self.workers[grant.worker].running -= 1;
+        self.tasks[grant.task].running -= 1;
+        Some(grant)
+    }
+
+    fn revoke(&mut self, epoch: Epoch) -> Option<Grant> {
+        let grant = self.end(epoch)?;
+        self.tasks[grant.task].fencing += 1;
+        Some(grant)
+    }
+
+    /// A grant has done its task. Gives its rivals, which the caller must withdraw and fence; or
+    /// `None` if it had been revoked, in which case its result must be ignored.
+    pub fn finished(&mut self, epoch: Epoch, now: Duration) -> Option<Vec<Grant>> {
+        let grant = self.end(epoch)?;
+        self.tasks[grant.task].done = true;
+        self.workers[grant.worker].strikes = 0;
+        let pace = (now - grant.since).as_secs_f64() / self.tasks[grant.task].work as f64;
+        self.paces.insert(self.paces.partition_point(|other| *other < pace), pace);
+        let rivals = self.revoke_all(|other| other.task == grant.task);
+        for overtaken in rivals.iter().filter(|rival| rival.epoch < epoch) {
+            self.workers[overtaken.worker].strikes += 1;
+        }
+        Some(rivals)
+    }
+
+    /// A grant has failed. Gives all its worker's grants, which the caller must withdraw and fence.
+    pub fn failed(&mut self, epoch: Epoch, now: Duration) -> Vec<Grant> {
+        let Some(&Grant { worker, .. }) = self.running.get(&epoch) else { return Vec::new() };
+        self.distrust(worker, now);
+        self.revoke_all(|grant| grant.worker == worker)
+    }
+
+    /// Rests a worker, and then has it prove itself on one task.
+    pub fn distrust(&mut self, worker: usize, now: Duration) {
+        let worker = &mut self.workers[worker];
+        worker.rests_until = now + (FIRST_REST * (1 << worker.strikes.min(8))).min(LONGEST_REST);
+        worker.strikes += 1;
+    }
+
+    fn revoke_all(&mut self, which: impl Fn(&Grant) -> bool) -> Vec<Grant> {
+        let epochs: Vec<_> = self.running.values().filter(|g| which(g)).map(|g| g.epoch).collect();
+        epochs.into_iter().filter_map(|epoch| self.revoke(epoch)).collect()
+    }
+
+    /// A revoked grant is now fenced, so that its task can be granted again.
+    pub fn fenced(&mut self, grant: Grant) {
+        let task = &mut self.tasks[grant.task];
+        task.fencing -= 1;
+        if !task.done && task.running == 0 && task.fencing == 0 {
+            self.orphans.push_back(grant.task);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn at(milliseconds: u64) -> Duration {
+        Duration::from_millis(milliseconds)
+    }
+
+    fn grants(schedule: &mut Schedule, now: Duration) -> Vec<(usize, usize, u32)> {
+        std::iter::from_fn(|| schedule.grant(now)).map(|g| (g.worker, g.task, g.epoch.0)).collect()
+    }
+
+    #[test]
+    fn an_idle_worker_takes_the_tail_of_a_slow_one() {
+        let mut schedule = Schedule::new(&[1; 4], vec![vec![0, 1, 2], vec![3]], 1, Epoch(0));
+        assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 3, 2)]);
+        schedule.finished(Epoch(2), at(10));
+        assert_eq!(grants(&mut schedule, at(10)), [(1, 2, 3)]);
+    }
+
+    #[test]
+    fn a_failed_task_waits_for_its_fence_and_its_late_result_is_ignored() {
+        let mut schedule = Schedule::new(&[1], vec![vec![0], vec![]], 1, Epoch(0));
+        assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1)]);
+        let revoked = schedule.failed(Epoch(1), at(10));
+        assert_eq!(grants(&mut schedule, at(10)), []);
+        schedule.fenced(revoked[0]);
+        assert_eq!(grants(&mut schedule, at(20)), [(1, 0, 2)]);
+        assert_eq!(schedule.finished(Epoch(1), at(30)), None);
+        assert_eq!(schedule.finished(Epoch(2), at(30)), Some(vec![]));
+        assert!(schedule.is_done());
+    }
+
+    #[test]
+    fn a_crawling_worker_is_raced_and_then_fenced() {
+        let mut schedule = Schedule::new(&[1; 2], vec![vec![0], vec![1]], 1, Epoch(0));
+        grants(&mut schedule, at(0));
+        schedule.finished(Epoch(2), at(100));
+        assert_eq!(grants(&mut schedule, at(100)), []);
+        assert_eq!(schedule.next_wake(at(100)), Some(at(350)));
+        assert_eq!(grants(&mut schedule, at(350)), [(1, 0, 3)]);
+        let rivals = schedule.finished(Epoch(3), at(450)).unwrap();
+        assert_eq!(rivals[0].epoch, Epoch(1));
+        assert!(schedule.is_done());
+    }
+}

@@ -1,0 +1,63 @@
+//! Where in the file the work lies, in bounded space, whatever the file's size or sparseness.
+
+use serde::{Deserialize, Serialize};
+
+use super::work;
+use crate::ByteRange;
+use crate::codec::scramble;
+
+const MAX_POINTS_OF_A_RANK: u64 = 1 << 10;
+const MAX_POINTS: usize = 1 << 16;
+
+/// Offsets at even steps of work, each standing for the work around it.
+///
+/// Every sample starts at its own fraction of a step, so the errors of many cancel when merged.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sketch {
+    /// Offset and work. Sorted only by [`Self::points`].
+    points: Vec<(u64, u64)>,
+}
+
+impl Sketch {
+    /// Samples sorted `ranges`, no more finely than every `grain` of work.
+    pub fn of(ranges: impl Iterator<Item = ByteRange> + Clone, grain: u64, seed: u64) -> Self {
+        let weighed = ranges.map(|range| (range, work(range.len(), 1)));
+        let total = weighed.clone().map(|(_, work)| work).sum::<u64>();
+        Self::sample(weighed, total.div_ceil(MAX_POINTS_OF_A_RANK).max(grain.min(total)), seed)
+    }
+
+    fn sample(weighed: impl Iterator<Item = (ByteRange, u64)>, step: u64, seed: u64) -> Self {
+        let step = step.max(1);
+        let (mut points, mut ahead) = (Vec::new(), scramble(seed) % step);
+        for (range, work) in weighed {
+            while ahead < work {
+                points.push((range.start + ahead.min(range.len().saturating_sub(1)), step));
+                ahead = ahead.saturating_add(step);
+            }
+            ahead -= work;
+        }
+        Self { points }
+    }
+
+    /// Adds another's work to this one's.
+    pub fn merge(&mut self, other: Self) {
+        self.points.extend(other.points);
+        if self.points.len() > MAX_POINTS {
+            let total = self.work();
+            let weighed =
+                std::mem::take(self).points().map(|(at, work)| (ByteRange::at(at, 0), work));
+            *self = Self::sample(weighed, total.div_ceil(MAX_POINTS as u64 / 2), total);
+        }
+    }
+
+    /// About how much work there is.
+    pub fn work(&self) -> u64 {
+        self.points.iter().fold(0, |sum, (_, work)| sum.saturating_add(*work))
+    }
+
+    /// Offset and work, in file order.
+    pub(super) fn points(mut self) -> impl Iterator<Item = (u64, u64)> {
+        self.points.sort_unstable();
+        self.points.into_iter()
+    }
+}

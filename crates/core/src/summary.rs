@@ -1,0 +1,113 @@
+//! What ranks say as they enter a call, in a form that merges on its way up the tree.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::plan::Sketch;
+use crate::table::Table;
+use crate::{ByteRange, Checkpoint, Failure, FileName, Rank, Status};
+
+/// The arguments of a call on which all ranks must agree.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intent {
+    /// Save a checkpoint.
+    Save {
+        /// Of this file.
+        file: FileName,
+        /// Under this number.
+        number: Checkpoint,
+        /// With this size.
+        size: u64,
+        /// Whether undeclared bytes keep their values, or become zero.
+        inherit: bool,
+    },
+    /// Read a checkpoint.
+    Load {
+        /// Of this file.
+        file: FileName,
+        /// This one, or the newest.
+        number: Option<Checkpoint>,
+    },
+}
+
+impl fmt::Display for Intent {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Save { file, number, size, inherit } => {
+                let verb = if *inherit { "writes" } else { "replaces everything with" };
+                write!(formatter, "{verb} checkpoint {number} of {file}, of {size} bytes")
+            }
+            Self::Load { file, number: Some(number) } => {
+                write!(formatter, "reads checkpoint {number} of {file}")
+            }
+            Self::Load { file, number: None } => {
+                write!(formatter, "reads the newest checkpoint of {file}")
+            }
+        }
+    }
+}
+
+/// What some ranks ask for, all of them alike.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Demand {
+    /// The lowest of the ranks.
+    pub rank: Rank,
+    /// What they ask for.
+    pub intent: Intent,
+    /// The piece that ends last, and whose it is.
+    pub furthest: Option<(ByteRange, Rank)>,
+    /// Their bytes.
+    pub bytes: u64,
+    /// Their pieces.
+    pub pieces: u64,
+    /// Where those lie.
+    pub sketch: Sketch,
+}
+
+/// A demand, or the first thing found wrong with it.
+pub type Summary = Result<Demand, Failure>;
+
+impl Demand {
+    /// What one rank asks for.
+    pub fn new(rank: Rank, intent: Intent, table: &Table, stripe: u64) -> Self {
+        let count = |(bytes, pieces), range: ByteRange| (bytes + range.len(), pieces + 1);
+        let (bytes, pieces) = table.ranges().fold((0, 0), count);
+        let sketch = Sketch::of(table.ranges(), stripe / 4, rank.0.into());
+        Self {
+            rank,
+            intent,
+            furthest: table.furthest().map(|range| (range, rank)),
+            bytes,
+            pieces,
+            sketch,
+        }
+    }
+
+    /// What two sets of ranks ask for together.
+    pub fn merge(self, other: Self) -> Summary {
+        let (mut low, high) = if self.rank <= other.rank { (self, other) } else { (other, self) };
+        if low.intent != high.intent {
+            return Err(Status::Invalid.because(format!(
+                "ranks disagree: rank {} {}, but rank {} {}",
+                low.rank, low.intent, high.rank, high.intent
+            )));
+        }
+        low.furthest =
+            low.furthest.into_iter().chain(high.furthest).max_by_key(|(range, _)| range.end);
+        low.bytes = low.bytes.saturating_add(high.bytes);
+        low.pieces = low.pieces.saturating_add(high.pieces);
+        low.sketch.merge(high.sketch);
+        Ok(low)
+    }
+
+    /// Refuses a piece past the end of a file of `size` bytes.
+    pub fn check_size(&self, size: u64) -> Result<(), Failure> {
+        match self.furthest {
+            Some((range, rank)) if range.end > size => Err(Status::Invalid.because(format!(
+                "rank {rank}'s piece at {range} ends past the file's size of {size}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! One rank's pieces, checked, sorted and merged, with the place of each in the rank's memory.
+
+use crate::extents::Extents;
+use crate::{ByteRange, MAX_FILE_SIZE, Piece};
+
+/// No process has more memory than this, so a list that claims more is wrong.
+const MAX_BUFFER: u64 = 1 << 48;
+
+/// Bytes that are contiguous both in the file and in memory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Placed {
+    /// Where they are in the file.
+    pub range: ByteRange,
+    /// Where they start in memory.
+    pub position: u64,
+}
+
+impl Placed {
+    fn cut_to(self, within: ByteRange) -> Option<Self> {
+        let range = self.range.intersect(within)?;
+        Some(Self { range, position: self.position + (range.start - self.range.start) })
+    }
+}
+
+/// What to make of two pieces that share a byte.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Overlaps {
+    /// In a write, it is an error.
+    Refuse,
+    /// In a read, the byte is fetched once and then copied.
+    Echo,
+}
+
+/// What is wrong with a list of pieces. Reads well after "rank 17's".
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum BadPiece {
+    /// It ends past the end of the file.
+    #[error("piece at {0} ends past the file's size of {1}")]
+    PastTheEnd(Piece, u64),
+    /// With it, the pieces add up to more than any memory.
+    #[error("piece at {0} makes its pieces longer than any buffer")]
+    TooLong(Piece),
+    /// Two of the rank's own pieces overlap.
+    #[error("piece at {0} overlaps its own at {1}")]
+    Overlap(ByteRange, ByteRange),
+}
+
+/// A rank's pieces in file order. It takes 24 bytes a piece, at all times.
+#[derive(Debug, Default)]
+pub struct Table {
+    /// First the disjoint, sorted `primaries`; then the pieces that repeat bytes of those.
+    placed: Vec<Placed>,
+    primaries: usize,
+}
+
+impl Table {
+    /// The table of `pieces` that lie back to back in a buffer.
+    pub fn of_buffer(
+        pieces: &[Piece],
+        file_size: u64,
+        overlaps: Overlaps,
+    ) -> Result<Self, BadPiece> {
+        let placed = pieces.iter().scan(0u64, |next, piece| {
+            Some((*piece, std::mem::replace(next, next.saturating_add(piece.length))))
+        });
+        Self::new(placed, pieces.len(), file_size, overlaps)
+    }
+
+    /// The table of about `count` pieces, each with its position in memory.
+    pub fn new(
+        pieces: impl Iterator<Item = (Piece, u64)>,
+        count: usize,
+        file_size: u64,
+        overlaps: Overlaps,
+    ) -> Result<Self, BadPiece> {
+        let file_size = file_size.min(MAX_FILE_SIZE);
+        let (mut placed, mut total) = (Vec::with_capacity(count), 0);
+        for (piece, position) in pieces.filter(|(piece, _)| piece.length > 0) {
+            let range = ByteRange::at(piece.offset, piece.length);
+            if range.end > file_size {
+                return Err(BadPiece::PastTheEnd(piece, file_size));
+            }
+            total += piece.length;
+            if total > MAX_BUFFER {
+                return Err(BadPiece::TooLong(piece));
+            }
+            placed.push(Placed { range, position });
+        }
+        placed.sort_unstable_by_key(|placed| placed.range.start);
+        let mut table = Self { placed, primaries: 0 };
+        table.separate_echoes(overlaps)?;
+        Ok(table)
+    }
+
+    /// Moves the first piece to cover each byte to the front, in order.
+    fn separate_echoes(&mut self, overlaps: Overlaps) -> Result<(), BadPiece> {
+        let mut last = ByteRange::default();
+        for index in 0..self.placed.len() {
+            let piece = self.placed[index];
+            if let Some(echo) = piece.cut_to(ByteRange::new(0, last.end)) {
+                if overlaps == Overlaps::Refuse {
+                    return Err(BadPiece::Overlap(piece.range, last));
+                }
+                let Some(fresh) = piece.cut_to(ByteRange::new(last.end, u64::MAX)) else {
+                    continue;
+                };
+                self.placed[index] = fresh;
+                self.placed.push(echo);
+            }
+            last = self.placed[index].range;
+            self.placed.swap(self.primaries, index);
+            self.primaries += 1;
+        }
+        Ok(())
+    }
+
+    fn primaries(&self) -> &[Placed] {
+        &self.placed[..self.primaries]
+    }
+
+    /// Where each of the rank's bytes in `within` is, once, in file order.
+    pub fn within(&self, within: ByteRange) -> impl Iterator<Item = Placed> + '_ {
+        let first = self.primaries().partition_point(|placed| placed.range.end <= within.start);
+        self.primaries()[first..].iter().map_while(move |placed| placed.cut_to(within))
+    }
+
+    /// The copies that complete a read: from a position, to a position, and how many bytes.
+    pub fn echoes(&self) -> impl Iterator<Item = (u64, u64, u64)> + '_ {
+        self.placed[self.primaries..].iter().flat_map(|echo| {
+            self.within(echo.range).map(|source| {
+                let to = echo.position + (source.range.start - echo.range.start);
+                (source.position, to, source.range.len())
+            })
+        })
+    }
+
+    /// The bytes that the rank covers, with neighbours merged.
+    pub fn ranges(&self) -> impl Iterator<Item = ByteRange> + Clone + '_ {
+        let touching = self.primaries().chunk_by(|a, b| a.range.end == b.range.start);
+        touching.map(|run| ByteRange::new(run[0].range.start, run[run.len() - 1].range.end))
+    }
+
+    /// [`Self::ranges`] in compact form, `count` at a time.
+    pub fn batches(&self, count: usize) -> impl Iterator<Item = Extents> + '_ {
+        let mut ranges = self.ranges();
+        std::iter::from_fn(move || Some(ranges.by_ref().take(count).collect::<Extents>()))
+            .take_while(|batch| batch.count() > 0)
+    }
+
+    /// The piece that ends last.
+    pub fn furthest(&self) -> Option<ByteRange> {
+        self.primaries().last().map(|placed| placed.range)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn pieces(list: &[(u64, u64)]) -> Vec<Piece> {
+        list.iter().map(|&(offset, length)| Piece { offset, length }).collect()
+    }
+
+    proptest! {
+        #[test]
+        fn a_read_fills_every_piece_however_they_overlap(
+            list in prop::collection::vec((0..200u64, 0..40u64), 0..40),
+        ) {
+            let table = Table::of_buffer(&pieces(&list), 240, Overlaps::Echo).unwrap();
+            let expected: Vec<u64> = list.iter().flat_map(|&(at, length)| at..at + length).collect();
+            let mut memory = vec![u64::MAX; expected.len()];
+            for Placed { range, position } in table.within(ByteRange::ALL) {
+                for (step, offset) in (range.start..range.end).enumerate() {
+                    memory[position as usize + step] = offset;
+                }
+            }
+            for (from, to, length) in table.echoes() {
+                memory.copy_within(ByteRange::at(from, length).indices(), to as usize);
+            }
+            prop_assert_eq!(memory, expected);
+        }
+    }
+
+    #[test]
+    fn bad_pieces_are_named() {
+        let error = |list| Table::of_buffer(&pieces(list), 100, Overlaps::Refuse).unwrap_err();
+        assert_eq!(
+            error(&[(20, 10), (0, 21)]).to_string(),
+            "piece at 20+10 overlaps its own at 0+21"
+        );
+        assert!(matches!(error(&[(99, 2)]), BadPiece::PastTheEnd(..)));
+        assert!(matches!(error(&[(u64::MAX, 2)]), BadPiece::PastTheEnd(..)));
+        assert!(matches!(error(&[(2, u64::MAX)]), BadPiece::PastTheEnd(..)));
+    }
+}
