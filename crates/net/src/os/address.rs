@@ -18,15 +18,19 @@ pub async fn for_dialing(address: &Address) -> io::Result<Vec<SockAddr>> {
     }
 }
 
-/// The place to bind. A host name stands for every interface: many systems resolve their own
-/// name to a loopback address, where no other machine would find the listener.
+/// The place to bind.
 pub fn for_listening(address: &Address) -> io::Result<SockAddr> {
-    let text = match address {
-        Address::Network(text) => text,
-        Address::Local(name) => return abstract_name(name),
-    };
+    match address {
+        Address::Network(text) => listening_place(text).map(SockAddr::from),
+        Address::Local(name) => abstract_name(name),
+    }
+}
+
+/// Where to bind for `host:port`. A host name stands for every interface: many systems resolve
+/// their own name to a loopback address, where no other machine would find the listener.
+pub fn listening_place(text: &str) -> io::Result<SocketAddr> {
     let (host, port) = split(text)?;
-    Ok(SocketAddr::new(literal(host).unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port).into())
+    Ok(SocketAddr::new(literal(host).unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port))
 }
 
 /// `asked`, with the port that was really bound.

@@ -1,6 +1,7 @@
 //! The cluster's key: one certificate that every process shows, and the authority that signed it.
 //!
-//! The authority's own private key is never stored, so nobody can sign a second certificate.
+//! Both have the same private key. Its holder can do anything already, and so may as well sign a
+//! certificate for its own address, which etcd's members demand of each other.
 
 use std::error::Error;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
@@ -22,9 +23,7 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
 use sheaf_core::message::PROTOCOL_VERSION;
 
-const AUTHORITY_FILE: &str = "ca.pem";
 const CERTIFICATE_FILE: &str = "cert.pem";
-const KEY_FILE: &str = "key.pem";
 
 /// What a process shows, and what it demands of others.
 #[derive(Clone)]
@@ -37,6 +36,10 @@ pub struct Keys {
 impl Keys {
     /// The DNS name in every certificate.
     pub const NAME: &str = "sheaf";
+    /// The file that holds the authority's certificate.
+    pub const AUTHORITY_FILE: &str = "ca.pem";
+    /// The file that holds the private key.
+    pub const KEY_FILE: &str = "key.pem";
 
     /// Makes a new key in `secret_dir`, for its owner's eyes only. Never replaces one.
     pub fn generate(secret_dir: &Path) -> io::Result<()> {
@@ -54,11 +57,18 @@ impl Keys {
 
     /// Reads `ca.pem`, `cert.pem` and `key.pem`.
     pub fn load(secret_dir: &Path) -> io::Result<Self> {
-        let authority = read_pem(&secret_dir.join(AUTHORITY_FILE))?;
+        let authority = read_pem(&secret_dir.join(Self::AUTHORITY_FILE))?;
         let certificate = read_pem(&secret_dir.join(CERTIFICATE_FILE))?;
-        let key = read_pem(&secret_dir.join(KEY_FILE))?;
+        let key = read_pem(&secret_dir.join(Self::KEY_FILE))?;
         Self::configure(authority, certificate, key)
             .map_err(|error| complaint(secret_dir, io::ErrorKind::InvalidData, &*error))
+    }
+
+    /// A certificate, as PEM, that is also good for `host`, which is a name or an IP address.
+    pub fn certify(secret_dir: &Path, host: &str) -> io::Result<String> {
+        let key = fs::read_to_string(secret_dir.join(Self::KEY_FILE))?;
+        let issued = KeyPair::from_pem(&key).and_then(|key| certificate(&key, &[Self::NAME, host]));
+        issued.map_err(io::Error::other)
     }
 
     /// For reaching another program that holds this key, such as etcd. It names no application
@@ -107,23 +117,27 @@ impl Keys {
 
 /// The names and contents of a new key's files. rcgen's default curve is ten times slower.
 fn issue() -> Result<[(&'static str, String); 3], rcgen::Error> {
+    let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
+    Ok([
+        (Keys::AUTHORITY_FILE, authority(&key)?.pem()),
+        (CERTIFICATE_FILE, certificate(&key, &[Keys::NAME])?),
+        (Keys::KEY_FILE, key.serialize_pem()),
+    ])
+}
+
+fn authority(key: &KeyPair) -> Result<CertifiedIssuer<'static, &KeyPair>, rcgen::Error> {
     let mut authority = timeless("Sheaf cluster authority", &[])?;
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority =
-        CertifiedIssuer::self_signed(authority, KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)?;
+    CertifiedIssuer::self_signed(authority, key)
+}
 
-    let mut member = timeless(Keys::NAME, &[Keys::NAME, "localhost", "127.0.0.1"])?;
-    member.use_authority_key_identifier_extension = true;
+fn certificate(key: &KeyPair, names: &[&str]) -> Result<String, rcgen::Error> {
+    let mut member = timeless(Keys::NAME, names)?;
     member.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     member.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
-    Ok([
-        (AUTHORITY_FILE, authority.pem()),
-        (CERTIFICATE_FILE, member.signed_by(&key, &authority)?.pem()),
-        (KEY_FILE, key.serialize_pem()),
-    ])
+    Ok(member.signed_by(key, &*authority(key)?)?.pem())
 }
 
 /// A certificate that neither a wrong clock nor old age can make invalid.

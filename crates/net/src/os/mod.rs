@@ -18,6 +18,7 @@ mod sys;
 mod traps;
 mod writer;
 
+pub use address::listening_place;
 pub use frame::Protection;
 pub use keys::Keys;
 pub use reader::{FrameReader, Unseal};

@@ -8,6 +8,8 @@ use sheaf_core::{Cluster, Failure, Status};
 
 use super::Keys;
 
+const SECRET_DIR: &str = "secret";
+
 /// A cluster, as this machine's files describe it.
 #[derive(Clone)]
 pub struct Site {
@@ -28,10 +30,15 @@ impl Site {
         };
         let path = std::path::absolute(path).map_err(unreadable)?;
         let cluster = Cluster::parse(&fs::read_to_string(&path).map_err(unreadable)?)?;
-        let keys = Keys::load(&path.with_file_name("secret")).map_err(|error| {
+        let keys = Keys::load(&path.with_file_name(SECRET_DIR)).map_err(|error| {
             Status::Denied.because(format!("cannot load the cluster's key: {error}"))
         })?;
         Ok(Self { path, cluster: Arc::new(cluster), keys })
+    }
+
+    /// The folder that holds the key.
+    pub fn secret_dir(&self) -> PathBuf {
+        self.path.with_file_name(SECRET_DIR)
     }
 
     /// A data folder. A relative one starts at the cluster file's folder.
