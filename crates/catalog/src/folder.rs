@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use sheaf_core::cluster::CatalogMember;
@@ -59,6 +60,12 @@ impl Folder {
         sync(&self.path)
     }
 
+    /// When the stamp was written, or copied here. No program can choose this time.
+    pub(crate) fn stamped_at(&self) -> io::Result<String> {
+        let stamp = fs::metadata(self.path.join(STAMP))?;
+        Ok(format!("{}.{:09}", stamp.ctime(), stamp.ctime_nsec()))
+    }
+
     /// The folder is not fit for use, because it `is` so.
     pub(crate) fn refusal(&self, is: &str) -> Failure {
         Status::Invalid.because(format!("the catalog folder {} {is}", self.path.display()))
@@ -70,6 +77,7 @@ impl Folder {
     }
 }
 
-fn sync(folder: &Path) -> io::Result<()> {
+/// Makes the entries of `folder` durable.
+pub(crate) fn sync(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }

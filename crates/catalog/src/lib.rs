@@ -3,6 +3,7 @@
 //! A [`Catalog`] is a small, linearizable key-value store that knows nothing of Sheaf.
 
 pub mod embedded;
+mod etcd;
 mod folder;
 mod kv;
 mod ledger;

@@ -1,43 +1,69 @@
 //! The catalog that a cluster file describes: reaching it, and being one of its members.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use sheaf_core::cluster::CatalogMember;
-use sheaf_core::message::Identity;
+use sheaf_core::cluster::{CatalogKind, CatalogMember};
+use sheaf_core::message::{Identify, Identity};
 use sheaf_core::{Failure, Status};
-use sheaf_net::Host;
 use sheaf_net::os::Site;
+use sheaf_net::{Host, Peer};
 
 use crate::folder::Folder;
-use crate::{Catalog, embedded};
+use crate::{Catalog, embedded, etcd};
+
+const PROBE_LIMIT: Duration = Duration::from_secs(2);
 
 /// The cluster's catalog. Nothing is dialled until it is needed.
 pub fn connect(host: &Host, site: &Site) -> Arc<dyn Catalog> {
-    Arc::new(embedded::Client::new(host, &site.cluster.catalog.members[0].address))
+    let catalog = &site.cluster.catalog;
+    match catalog.kind {
+        CatalogKind::Embedded => Arc::new(embedded::Client::new(host, &catalog.members[0].address)),
+        CatalogKind::Etcd => Arc::new(etcd::Client::new(host, site)),
+    }
 }
 
-/// Makes a member's folder for a new cluster. Never use it to replace a folder that was lost.
+/// Makes a member's folder for a new cluster. Never use it to replace a folder that was lost: an
+/// etcd member needs none to rejoin, and an embedded catalog would start again from nothing.
 pub fn format(site: &Site, member: u16) -> Result<(), Failure> {
     let folder = Folder::of(site, find(site, member)?);
     if folder.is_stamped()? {
         return Err(folder.refusal("is already formatted"));
     }
-    folder.create().map_err(|error| folder.failure(error))?;
-    embedded::Disk::create(&folder.path).map_err(|error| folder.failure(error))?;
-    folder.stamp().map_err(|error| folder.failure(error))
+    let formatted = folder.create().and_then(|()| match site.cluster.catalog.kind {
+        CatalogKind::Embedded => embedded::Disk::create(&folder.path).map_err(io::Error::other),
+        CatalogKind::Etcd => etcd::Data::new(&folder).found(),
+    });
+    formatted.and_then(|()| folder.stamp()).map_err(|error| folder.failure(error))
 }
 
 /// Becomes a member of the catalog. If this returns, the process must end.
+///
+/// An etcd member waits until it is safe to take part, and then replaces this process with etcd.
 pub async fn run_member(host: &Host, site: &Site, member: u16) -> Result<Infallible, Failure> {
     let member = find(site, member)?;
-    run_embedded(host, member, &Folder::of(site, member)).await
+    let folder = Folder::of(site, member);
+    match site.cluster.catalog.kind {
+        CatalogKind::Embedded => run_embedded(host, member, &folder).await,
+        CatalogKind::Etcd => etcd::run(host, site, member, &folder).await,
+    }
 }
 
-/// The process of a member, if it is up and answers.
+/// The process of a member, if it serves: for etcd, if it is part of a quorum and has caught up.
+/// Takes up to two seconds. Only an embedded member tells its peak memory.
 pub async fn probe_member(host: &Host, site: &Site, member: u16) -> Option<Identity> {
-    let member = find(site, member).ok()?;
-    embedded::Client::new(host, &member.address).identify().await.ok()
+    let address = &find(site, member).ok()?.address;
+    let probe = async {
+        match site.cluster.catalog.kind {
+            CatalogKind::Embedded => {
+                Peer::new(host, address, PROBE_LIMIT).call(&Identify).await.ok()
+            }
+            CatalogKind::Etcd => etcd::identify(host, site, address).await,
+        }
+    };
+    host.timeout(PROBE_LIMIT, probe).await?
 }
 
 fn find(site: &Site, id: u16) -> Result<&CatalogMember, Failure> {
@@ -59,10 +85,14 @@ async fn run_embedded(
     let (disk, writer) =
         embedded::Disk::open(host, &folder.path).map_err(|error| folder.failure(error))?;
     tokio::select! {
-        biased;
-        error = writer.run() => Err(folder.failure(error)),
-        Err(error) = embedded::serve(host, &member.address, Arc::new(disk)) => {
-            Err(Status::Unavailable.because(format!("cannot listen at {}: {error}", member.address)))
-        }
+           biased;
+           error = writer.run() => Err(folder.failure(error)),
+           Err(error) = embedded::serve(host, &member.address, Arc::new(disk)) => {
+    Err(cannot_listen(&member.address, &error))
     }
+       }
+}
+
+pub(crate) fn cannot_listen(address: &str, error: &io::Error) -> Failure {
+    Status::Unavailable.because(format!("cannot listen at {address}: {error}"))
 }

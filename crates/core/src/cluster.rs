@@ -123,6 +123,16 @@ pub struct Aggregator {
     pub memory_mb: u64,
 }
 
+impl Catalog {
+    fn is_complete(&self) -> bool {
+        let have_peers = self.members.iter().all(|member| member.peer_address.is_some());
+        match self.kind {
+            CatalogKind::Embedded => self.members.len() == 1,
+            CatalogKind::Etcd => self.members.len() == 3 && have_peers,
+        }
+    }
+}
+
 impl Aggregator {
     /// The contract's limit.
     pub const fn default_memory_mb() -> u64 {
@@ -177,7 +187,10 @@ impl Cluster {
             (self.keep >= 1, "keep must be at least 1"),
             (matches!(self.parity, 1 | 2), "parity must be 1 or 2"),
             (times.iter().all(|time| (0.001..1e9).contains(time)), "times must be positive"),
-            (!self.catalog.members.is_empty(), "the catalog needs a member"),
+            (
+                self.catalog.is_complete(),
+                "the catalog needs one member, or for etcd three with peer addresses",
+            ),
             (distinct(self.catalog.members.iter().map(|m| m.id)), "catalog members share an id"),
             (distinct(self.servers.iter().map(|s| s.id)), "servers share an id"),
             (distinct(self.servers.iter().map(|s| &s.address)), "servers share an address"),

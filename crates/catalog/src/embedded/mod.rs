@@ -17,7 +17,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
-use sheaf_core::message::{Identify, Identity};
 use sheaf_core::requests;
 use sheaf_net::{Address, Answer, Host, Incoming, LinkError, MAX_BULK, Peer, Router};
 
@@ -113,10 +112,6 @@ impl Client {
     /// The catalog at `host:port`. It is dialled when it is first needed.
     pub fn new(host: &Host, address: &str) -> Self {
         Self { host: host.clone(), peer: Peer::new(host, address, SILENCE) }
-    }
-
-    pub(crate) async fn identify(&self) -> Result<Identity, Unknown> {
-        in_time(&self.host, async { Ok(self.peer.call(&Identify).await?) }).await
     }
 
     async fn read_pages(&self, read: Read) -> Result<Vec<Item>, Unknown> {

@@ -1,0 +1,175 @@
+//! gRPC to one etcd member, over one HTTP/2 connection that is kept until it fails.
+//!
+//! Nothing here has a time limit. Callers set their own, and say when they have lost faith.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+use h2::client::{ResponseFuture, SendRequest};
+use http::HeaderMap;
+use parking_lot::Mutex;
+use prost::Message;
+use sheaf_net::os::{Keys, Site};
+use sheaf_net::{Host, Task};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::{self, AlertDescription};
+
+use super::messages::{Method, Transaction};
+
+/// The bytes that may be in flight towards us.
+const WINDOW: u32 = 8 << 20;
+/// A message starts with a flag for compression, and its length.
+const PREFIX: usize = 5;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Fault {
+    /// The member has another key.
+    #[error("it has another key")]
+    Denied,
+    /// No other member would take the request either.
+    #[error("{0}")]
+    Rejected(String),
+    /// The request may or may not take effect.
+    #[error("{0}")]
+    Lost(String),
+}
+
+impl Fault {
+    fn lost(error: impl ToString) -> Self {
+        Self::Lost(error.to_string())
+    }
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        use AlertDescription::{BadCertificate, UnknownCA};
+        use rustls::Error::{AlertReceived, InvalidCertificate};
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(InvalidCertificate(_) | AlertReceived(BadCertificate | UnknownCA)) => Self::Denied,
+            _ => Self::lost(error),
+        }
+    }
+}
+
+pub struct Channel {
+    pub address: String,
+    host: Host,
+    tls: TlsConnector,
+    connection: Mutex<Option<Arc<Connection>>>,
+    /// Held while dialling, so that calls made together share a connection.
+    dialling: tokio::sync::Mutex<()>,
+}
+
+struct Connection {
+    requests: SendRequest<Bytes>,
+    _driver: Task<Result<(), h2::Error>>,
+}
+
+impl Channel {
+    pub fn new(host: &Host, site: &Site, address: &str) -> Self {
+        let mut tls = Arc::unwrap_or_clone(site.keys.client_config());
+        tls.alpn_protocols = vec![b"h2".to_vec()];
+        Self {
+            address: address.to_owned(),
+            host: host.clone(),
+            tls: Arc::new(tls).into(),
+            connection: Mutex::default(),
+            dialling: tokio::sync::Mutex::default(),
+        }
+    }
+
+    pub async fn call<M: Method>(&self, request: &M) -> Result<M::Reply, Fault> {
+        let connection = self.connection().await?;
+        let (trailers, body) = connection.exchange(request).await.map_err(|error| {
+            self.connection.lock().take_if(|current| Arc::ptr_eq(current, &connection));
+            Fault::lost(error)
+        })?;
+        check_status(&trailers)?;
+        let message = body.get(PREFIX..).ok_or_else(|| Fault::lost("an empty reply"))?;
+        M::Reply::decode(message).map_err(Fault::lost)
+    }
+
+    /// Succeeds if the member is part of a quorum, and has applied all that was committed before.
+    pub async fn barrier(&self) -> Result<(), Fault> {
+        self.call(&Transaction::through_the_log(Vec::new())).await.map(drop)
+    }
+
+    /// Whether an etcd with the cluster's key is awake at this address, quorum or no quorum.
+    pub async fn connects(&self) -> bool {
+        self.dial().await.is_ok()
+    }
+
+    /// Makes the next call dial afresh. Calls that are under way carry on.
+    pub fn distrust(&self) {
+        self.connection.lock().take();
+    }
+
+    async fn connection(&self) -> Result<Arc<Connection>, Fault> {
+        let _turn = self.dialling.lock().await;
+        if let Some(connection) = &*self.connection.lock() {
+            return Ok(connection.clone());
+        }
+        let connection = Arc::new(Connection::open(&self.host, self.dial().await?).await?);
+        Ok(self.connection.lock().insert(connection).clone())
+    }
+
+    /// A task, because a socket must be opened on one of the runtime's threads.
+    fn dial(&self) -> Task<io::Result<TlsStream<TcpStream>>> {
+        let (tls, address) = (self.tls.clone(), self.address.clone());
+        self.host.task(async move {
+            let socket = TcpStream::connect(address).await?;
+            socket.set_nodelay(true)?;
+            tls.connect(Keys::NAME.try_into().map_err(io::Error::other)?, socket).await
+        })
+    }
+}
+
+impl Connection {
+    async fn open(host: &Host, stream: TlsStream<TcpStream>) -> Result<Self, Fault> {
+        let mut settings = h2::client::Builder::new();
+        settings.initial_window_size(WINDOW).initial_connection_window_size(WINDOW);
+        let (requests, driver) = settings.handshake(stream).await.map_err(Fault::lost)?;
+        Ok(Self { requests, _driver: host.task(driver) })
+    }
+
+    async fn exchange<M: Method>(&self, request: &M) -> Result<(HeaderMap, Vec<u8>), h2::Error> {
+        let head = http::Request::post(format!("https://{}{}", Keys::NAME, M::PATH))
+            .header("content-type", "application/grpc")
+            .header("te", "trailers")
+            .body(())
+            .expect("the head is made of constants");
+        let mut body = vec![0];
+        body.put_u32(request.encoded_len() as u32);
+        body.extend(request.encode_to_vec());
+        let (response, mut stream) =
+            self.requests.clone().ready().await?.send_request(head, false)?;
+        stream.send_data(body.into(), true)?;
+        receive(response).await
+    }
+}
+
+async fn receive(response: ResponseFuture) -> Result<(HeaderMap, Vec<u8>), h2::Error> {
+    let (head, mut stream) = response.await?.into_parts();
+    let mut body = Vec::new();
+    while let Some(chunk) = stream.data().await.transpose()? {
+        stream.flow_control().release_capacity(chunk.len())?;
+        body.extend_from_slice(&chunk);
+    }
+    // A reply with no body may put its status in its head.
+    Ok((stream.trailers().await?.unwrap_or(head.headers), body))
+}
+
+fn check_status(trailers: &HeaderMap) -> Result<(), Fault> {
+    const OK: &str = "0";
+    const INVALID_ARGUMENT: &str = "3";
+    let field = |name| trailers.get(name).and_then(|value| value.to_str().ok());
+    let message = || field("grpc-message").unwrap_or("a reply with no status").to_owned();
+    match field("grpc-status") {
+        Some(OK) => Ok(()),
+        Some(INVALID_ARGUMENT) => Err(Fault::Rejected(message())),
+        _ => Err(Fault::Lost(message())),
+    }
+}

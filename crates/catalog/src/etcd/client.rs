@@ -1,0 +1,223 @@
+//! The catalog, as a client of etcd.
+//!
+//! - A client keeps to one member, chosen at random, until that one fails it.
+//! - A request that is slow is not yet lost. It is given up when a barrier that was sent after it
+//!   comes back before it. So a dead member costs a moment, and an overloaded cluster, where all
+//!   is slow, is not sent everything twice.
+//! - A swap that was given up may still be waiting inside a paused member. Were it applied after
+//!   its second copy had been acknowledged, it could bring back a key that has since been deleted.
+//!   So every swap expects the current *era*, and a client ends the era before it sends one again.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::stream::{FuturesUnordered, StreamExt};
+use sheaf_net::os::Site;
+use sheaf_net::{Backoff, Host};
+
+use super::channel::{Channel, Fault};
+use super::messages::{Condition, Entry, Operation, Outcome, Transaction};
+use crate::kv::in_time;
+use crate::{Catalog, Item, Selector, Swap, Unknown, Version};
+
+/// What the catalog's keys start with in etcd.
+const ITEMS: &str = "items/";
+/// The key whose version is the era.
+const ERA: &str = "era";
+/// How long a request has before the first barrier follows it, and the time between barriers.
+const HEAD_START: Duration = Duration::from_millis(400);
+/// How often every member may fail a call before it ends.
+const ROUNDS: usize = 3;
+
+pub struct Client {
+    host: Host,
+    members: Vec<Channel>,
+    favourite: AtomicUsize,
+    /// The latest that is known.
+    era: AtomicU64,
+}
+
+/// One call to the catalog, and what it has learnt.
+struct Call<'a> {
+    client: &'a Client,
+    /// Doubles whenever the request is overtaken, since it may just be a large one.
+    head_start: Duration,
+    backoff: Backoff,
+    faults: usize,
+    denials: BTreeSet<usize>,
+}
+
+impl Client {
+    pub fn new(host: &Host, site: &Site) -> Self {
+        let members = &site.cluster.catalog.members;
+        Self {
+            host: host.clone(),
+            members: members.iter().map(|m| Channel::new(host, site, &m.address)).collect(),
+            favourite: AtomicUsize::new(host.random() as usize % members.len()),
+            era: AtomicU64::new(0),
+        }
+    }
+
+    fn call(&self) -> Call<'_> {
+        let backoff = Backoff::up_to(HEAD_START);
+        Call { client: self, head_start: HEAD_START, backoff, faults: 0, denials: BTreeSet::new() }
+    }
+
+    /// A connection to a machine that has lost power can stay silent long after it is back.
+    async fn limit<T>(&self, call: impl Future<Output = Result<T, Unknown>>) -> Result<T, Unknown> {
+        let result = in_time(&self.host, call).await;
+        result.inspect_err(|_| self.members.iter().for_each(Channel::distrust))
+    }
+
+    /// Sends barriers to each member in turn, and names the first whose barrier comes back.
+    async fn overtake(&self, slow: usize, head_start: Duration) -> usize {
+        let mut barriers = FuturesUnordered::new();
+        let (mut next, mut pause) = (slow, self.host.sleep(head_start));
+        loop {
+            tokio::select! {
+                biased;
+                Some((member, result)) = barriers.next() => if let Ok(()) = result {
+                    return member;
+                },
+                () = &mut pause => {
+                    (next, pause) = (self.after(next), self.host.sleep(HEAD_START));
+                    barriers.push(async move { (next, self.members[next].barrier().await) });
+                }
+            }
+        }
+    }
+
+    fn after(&self, member: usize) -> usize {
+        (member + 1) % self.members.len()
+    }
+
+    /// Turns from `member` to `successor`, unless another call has already turned from it.
+    fn replace(&self, member: usize, successor: usize) {
+        self.favourite.compare_exchange(member, successor, Relaxed, Relaxed).ok();
+    }
+
+    /// The catalog's items in `outcome`, and the era too if it is there.
+    fn learn(&self, outcome: Outcome) -> Vec<Item> {
+        let mut items = Vec::new();
+        for Entry { key, modified, value } in outcome.into_entries() {
+            match key.strip_prefix(ITEMS) {
+                Some(key) => {
+                    items.push(Item { key: key.into(), value, version: Version(modified) })
+                }
+                None => _ = self.era.fetch_max(modified, Relaxed),
+            }
+        }
+        items
+    }
+}
+
+impl Call<'_> {
+    async fn read(mut self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+        let reads = selectors.iter().map(|selector| match selector {
+            Selector::Key(key) => Operation::read(Selector::Key(stored(key))),
+            Selector::Prefix(prefix) => Operation::read(Selector::Prefix(stored(prefix))),
+        });
+        let transaction = Transaction::through_the_log(reads.chain([read_era()]).collect());
+        Ok(self.client.learn(self.insist(&transaction).await?))
+    }
+
+    async fn swap(mut self, swap: &Swap) -> Result<bool, Unknown> {
+        let client = self.client;
+        loop {
+            let era = Version(client.era.load(Relaxed));
+            let Some(outcome) = self.send(&swap_during(era, swap)).await? else {
+                client.learn(self.insist(&end(era)).await?);
+                continue;
+            };
+            let swapped = outcome.conditions_held;
+            client.learn(outcome);
+            if swapped || Version(client.era.load(Relaxed)) == era {
+                return Ok(swapped);
+            }
+        }
+    }
+
+    /// For transactions that do no harm if they are applied twice, or late.
+    async fn insist(&mut self, transaction: &Transaction) -> Result<Outcome, Unknown> {
+        loop {
+            if let Some(outcome) = self.send(transaction).await? {
+                return Ok(outcome);
+            }
+        }
+    }
+
+    /// Tries the favourite. `None` means that there was no answer, and another try is in order.
+    async fn send(&mut self, transaction: &Transaction) -> Result<Option<Outcome>, Unknown> {
+        let (client, member) = (self.client, self.client.favourite.load(Relaxed));
+        tokio::select! {
+            biased;
+            answer = client.members[member].call(transaction) => match answer {
+                Ok(outcome) => return Ok(Some(outcome)),
+                Err(fault) => self.bear(member, &fault)?,
+            },
+            quicker = client.overtake(member, self.head_start) => {
+                client.members[member].distrust();
+                client.replace(member, quicker);
+                self.head_start *= 2;
+            }
+        }
+        self.backoff.wait(&client.host).await;
+        Ok(None)
+    }
+
+    /// Moves on from a member that failed, or ends the call if there is no point.
+    fn bear(&mut self, member: usize, fault: &Fault) -> Result<(), Unknown> {
+        let members = &self.client.members;
+        self.client.replace(member, self.client.after(member));
+        self.faults += 1;
+        self.denials.extend(matches!(fault, Fault::Denied).then_some(member));
+        if self.denials.len() > members.len() / 2 {
+            Err(Unknown::Denied)
+        } else if matches!(fault, Fault::Rejected(_)) || self.faults == ROUNDS * members.len() {
+            Err(Unknown::Unreachable(format!("etcd at {}: {fault}", members[member].address)))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+#[async_trait]
+impl Catalog for Client {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+        self.limit(self.call().read(selectors)).await
+    }
+
+    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+        self.limit(self.call().swap(swap)).await
+    }
+}
+
+fn stored(key: &str) -> String {
+    format!("{ITEMS}{key}")
+}
+
+fn read_era() -> Operation {
+    Operation::read(Selector::Key(ERA.into()))
+}
+
+fn swap_during(era: Version, swap: &Swap) -> Transaction {
+    let expected =
+        swap.expect.iter().map(|(key, version)| Condition::version(&stored(key), *version));
+    let writes =
+        swap.write.iter().map(|(key, value)| Operation::write(&stored(key), value.clone()));
+    let mut transaction = Transaction::through_the_log(writes.collect());
+    transaction.conditions.extend(expected.chain([Condition::version(ERA, era)]));
+    transaction.otherwise.push(read_era());
+    transaction
+}
+
+/// However many clients try to end the same era, it ends once.
+fn end(era: Version) -> Transaction {
+    Transaction {
+        conditions: vec![Condition::version(ERA, era)],
+        then: vec![Operation::write(ERA, Some(Vec::new())), read_era()],
+        otherwise: vec![read_era()],
+    }
+}

@@ -1,0 +1,156 @@
+//! What an etcd member has on its disk, as seen while etcd is not running.
+//!
+//! ```text
+//! stamp           whose folder this is
+//! origin          when the stamp was written here, which a copy of the folder gives away
+//! etcd/           etcd's own data
+//! etcd/founder    the member was formatted, and may start a new cluster if it has no log
+//! discarded/      the etcd/ that was last given up, kept for a person to rescue
+//! ```
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::PathBuf;
+
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+use crate::folder::{Folder, sync};
+
+/// How far a member's log goes. The order is Raft's: the later term, and then the longer log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Position {
+    /// It has nothing, and may have had something once.
+    Blank,
+    /// It was formatted and has never run.
+    Founder,
+    /// The last entry in its log.
+    Logged { term: u64, index: u64 },
+}
+
+pub struct Data<'a> {
+    folder: &'a Folder,
+    pub path: PathBuf,
+}
+
+impl<'a> Data<'a> {
+    pub fn new(folder: &'a Folder) -> Self {
+        Self { folder, path: folder.path.join("etcd") }
+    }
+
+    /// Makes the data of a member of a new cluster.
+    pub fn found(&self) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+        File::create(self.path.join("founder"))?;
+        sync(&self.path)
+    }
+
+    pub fn position(&self) -> io::Result<Position> {
+        let founder = self.path.join("founder").try_exists()?;
+        let mut position = if founder { Position::Founder } else { Position::Blank };
+        // The newest segment may have no entries yet, but then the one before it is full.
+        for segment in self.segments()?.iter().rev().take(2).rev() {
+            position = records(&fs::read(segment)?).fold(position, Record::advance);
+        }
+        Ok(position)
+    }
+
+    /// Whether these are the very files that etcd left here, rather than copies of them.
+    ///
+    /// A copy either rewrites the stamp, or sets the log's times back after writing it. A disk
+    /// that is rolled back beneath its file system passes for original.
+    pub fn is_original(&self) -> io::Result<bool> {
+        let Some(newest) = self.segments()?.pop() else { return Ok(true) };
+        let log = fs::metadata(newest)?;
+        let untouched = (log.ctime(), log.ctime_nsec()) == (log.mtime(), log.mtime_nsec());
+        let origin = fs::read_to_string(self.origin()).unwrap_or_default();
+        Ok(untouched && origin == self.folder.stamped_at()?)
+    }
+
+    /// Records that the log which is about to begin, begins here.
+    pub fn mark_original(&self) -> io::Result<()> {
+        fs::write(self.origin(), self.folder.stamped_at()?)?;
+        File::open(self.origin())?.sync_all()?;
+        sync(&self.folder.path)
+    }
+
+    /// Makes the member blank, in one step.
+    pub fn discard(&self) -> io::Result<()> {
+        let discarded = self.folder.path.join("discarded");
+        if self.path.try_exists()? {
+            if discarded.try_exists()? {
+                fs::remove_dir_all(&discarded)?;
+            }
+            fs::rename(&self.path, discarded)?;
+        }
+        sync(&self.folder.path)
+    }
+
+    fn origin(&self) -> PathBuf {
+        self.folder.path.join("origin")
+    }
+
+    /// The files of etcd's write-ahead log, oldest first.
+    fn segments(&self) -> io::Result<Vec<PathBuf>> {
+        let mut paths: Vec<_> = match fs::read_dir(self.path.join("member/wal")) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?,
+        };
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
+        paths.sort();
+        Ok(paths)
+    }
+}
+
+/// The records of a segment, up to its unused or torn end. Each follows a word that holds its
+/// length in the low seven bytes, and is padded to a whole number of words.
+fn records(mut rest: &[u8]) -> impl Iterator<Item = Record> {
+    std::iter::from_fn(move || {
+        let (word, after) = rest.split_first_chunk()?;
+        let length = (u64::from_le_bytes(*word) << 8 >> 8) as usize;
+        rest = after.get(length.next_multiple_of(8)..).filter(|_| length > 0)?;
+        Record::decode(&after[..length]).ok()
+    })
+}
+
+#[derive(Message)]
+struct Record {
+    #[prost(int64, tag = "1")]
+    kind: i64,
+    #[prost(bytes, tag = "3")]
+    body: Vec<u8>,
+}
+
+#[derive(Message)]
+struct Entry {
+    #[prost(uint64, tag = "2")]
+    term: u64,
+    #[prost(uint64, tag = "3")]
+    index: u64,
+}
+
+#[derive(Message)]
+struct Snapshot {
+    #[prost(uint64, tag = "1")]
+    index: u64,
+    #[prost(uint64, tag = "2")]
+    term: u64,
+}
+
+impl Record {
+    const ENTRY: i64 = 2;
+    const SNAPSHOT: i64 = 5;
+
+    /// An entry replaces all from its index on. A snapshot is ahead only if the leader sent it.
+    fn advance(before: Position, record: Self) -> Position {
+        let after = match record.kind {
+            Self::ENTRY => Entry::decode(&*record.body)
+                .map(|Entry { term, index }| Position::Logged { term, index }),
+            Self::SNAPSHOT => Snapshot::decode(&*record.body)
+                .map(|Snapshot { term, index }| before.max(Position::Logged { term, index })),
+            _ => Ok(before),
+        };
+        after.unwrap_or(before)
+    }
+}

@@ -1,0 +1,187 @@
+//! The few fields of etcd's protobuf messages that Sheaf uses.
+//!
+//! A `oneof` is written as optional fields, which is the same on the wire.
+
+use prost::Message;
+
+use crate::{Selector, Version};
+
+/// A gRPC method.
+pub trait Method: Message {
+    const PATH: &str;
+    type Reply: Message + Default + 'static;
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Transaction {
+    #[prost(message, repeated, tag = "1")]
+    pub conditions: Vec<Condition>,
+    #[prost(message, repeated, tag = "2")]
+    pub then: Vec<Operation>,
+    #[prost(message, repeated, tag = "3")]
+    pub otherwise: Vec<Operation>,
+}
+
+impl Transaction {
+    /// Performs `reads` in their place in the log, as if they were writes, and changes nothing.
+    ///
+    /// etcd answers a transaction that cannot write from the member's own state, which after a
+    /// pause can be stale (etcd issue 20418). A branch that is never taken is enough to prevent
+    /// that. It deletes rather than puts, because a full etcd refuses every put.
+    pub fn through_the_log(reads: Vec<Operation>) -> Self {
+        Self { conditions: Vec::new(), then: reads, otherwise: vec![Operation::write("-", None)] }
+    }
+}
+
+impl Method for Transaction {
+    const PATH: &str = "/etcdserverpb.KV/Txn";
+    type Reply = Outcome;
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Condition {
+    #[prost(int32, tag = "2")]
+    target: i32,
+    #[prost(string, tag = "3")]
+    key: String,
+    #[prost(uint64, optional, tag = "6")]
+    modified: Option<u64>,
+}
+
+impl Condition {
+    /// A version is the revision that last modified the key, which is zero if there is no key.
+    pub fn version(key: &str, version: Version) -> Self {
+        const MODIFIED: i32 = 2;
+        Self { target: MODIFIED, key: key.into(), modified: Some(version.0) }
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Operation {
+    #[prost(message, optional, tag = "1")]
+    read: Option<Range>,
+    #[prost(message, optional, tag = "2")]
+    put: Option<Put>,
+    #[prost(message, optional, tag = "3")]
+    delete: Option<Range>,
+}
+
+impl Operation {
+    pub fn read(selector: Selector) -> Self {
+        let range = match selector {
+            Selector::Key(key) => Range { key, end: Vec::new() },
+            // No text contains this byte.
+            Selector::Prefix(key) => Range { end: [key.as_bytes(), &[0xff]].concat(), key },
+        };
+        Self { read: Some(range), ..Self::default() }
+    }
+
+    pub fn write(key: &str, value: Option<Vec<u8>>) -> Self {
+        let key = key.to_owned();
+        match value {
+            Some(value) => Self { put: Some(Put { key, value }), ..Self::default() },
+            None => Self { delete: Some(Range { key, end: Vec::new() }), ..Self::default() },
+        }
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Range {
+    #[prost(string, tag = "1")]
+    key: String,
+    #[prost(bytes, tag = "2")]
+    end: Vec<u8>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Put {
+    #[prost(string, tag = "1")]
+    key: String,
+    #[prost(bytes, tag = "2")]
+    value: Vec<u8>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Outcome {
+    #[prost(bool, tag = "2")]
+    pub conditions_held: bool,
+    #[prost(message, repeated, tag = "3")]
+    results: Vec<OperationResult>,
+}
+
+impl Outcome {
+    /// All that was read, in order.
+    pub fn into_entries(self) -> impl Iterator<Item = Entry> {
+        self.results.into_iter().filter_map(|result| result.read).flat_map(|read| read.entries)
+    }
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct OperationResult {
+    #[prost(message, optional, tag = "1")]
+    read: Option<Entries>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Entries {
+    #[prost(message, repeated, tag = "2")]
+    entries: Vec<Entry>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Entry {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(uint64, tag = "3")]
+    pub modified: u64,
+    #[prost(bytes, tag = "5")]
+    pub value: Vec<u8>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Member {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(string, tag = "2")]
+    pub name: String,
+    #[prost(string, repeated, tag = "3")]
+    pub peer_urls: Vec<String>,
+    #[prost(string, repeated, tag = "4")]
+    pub client_urls: Vec<String>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct ListMembers {}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct Members {
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<Member>,
+}
+
+impl Method for ListMembers {
+    const PATH: &str = "/etcdserverpb.Cluster/MemberList";
+    type Reply = Members;
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct RemoveMember {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+}
+
+impl Method for RemoveMember {
+    const PATH: &str = "/etcdserverpb.Cluster/MemberRemove";
+    type Reply = ();
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct AddMember {
+    #[prost(string, tag = "1")]
+    pub peer_url: String,
+}
+
+impl Method for AddMember {
+    const PATH: &str = "/etcdserverpb.Cluster/MemberAdd";
+    type Reply = ();
+}

@@ -1,0 +1,133 @@
+//! Whether a member that is starting may use its disk.
+//!
+//! Raft trusts every disk. A member that votes with an old one can elect a member that lags, and
+//! the two will erase what the third had committed. A member cannot tell that its disk is old, so
+//! it waits, without voting, until one of these rules lets it go on:
+//!
+//! 1. **The other two have a quorum.** They hold all that was committed. It starts anew.
+//! 2. **All three are present, and one that is waiting is behind it.** It starts from its disk. The
+//!    member that is furthest behind stays out, so the longest log is in the first election and
+//!    wins it. While at most one disk is old or blank, that log holds all that was committed.
+//! 3. **Neither has happened for a while, and its files are no copy.** Some member is away, maybe
+//!    for good. It starts from its disk. This rule can be fooled by a disk that was rolled back
+//!    beneath its file system, and then the storage servers' count of commits gives it away.
+//!
+//! A blank member goes on by the first rule alone. Starting one is therefore also how an operator
+//! tells the others not to wait for a disk that is lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, select_all};
+use serde::{Deserialize, Serialize};
+use sheaf_core::cluster::CatalogMember;
+use sheaf_core::requests;
+use sheaf_net::os::Site;
+use sheaf_net::{Backoff, Host, Incoming, Listener, Peer, Router};
+
+use self::Attendance::{Away, Running, Waiting};
+use super::channel::Channel;
+use super::data::Position;
+
+/// How long the third rule waits.
+const GRACE: Duration = Duration::from_secs(10);
+/// How long one question to another member may take.
+const QUESTION_LIMIT: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+
+/// A waiting member's place in the line. Its number settles ties.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Standing {
+    pub position: Position,
+    pub member: u16,
+}
+
+/// Asked at a member's peer address, where it listens until etcd takes over.
+#[derive(Serialize, Deserialize)]
+struct RollCall;
+
+requests! {
+    99: RollCall => Standing;
+}
+
+#[derive(PartialEq)]
+enum Attendance {
+    Away,
+    Waiting(Standing),
+    Running,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Start {
+    Anew,
+    FromDisk,
+}
+
+pub struct Muster<'a> {
+    pub host: &'a Host,
+    pub site: &'a Site,
+    pub others: &'a [&'a CatalogMember],
+    pub standing: Standing,
+    pub original: bool,
+}
+
+impl Muster<'_> {
+    /// Waits until a rule applies, and meanwhile answers the others' roll calls.
+    pub async fn decide(&self, listener: Box<dyn Listener>) -> Start {
+        let answer = |standing: Arc<Standing>, _: Incoming<RollCall>| async move { *standing };
+        let service = Router::new(Arc::new(self.standing)).on(answer).build();
+        let has_disk = self.standing.position != Position::Blank;
+        let quorums =
+            self.others.iter().map(|other| Box::pin(self.until(|| self.has_quorum(other))));
+        tokio::select! {
+            biased;
+            never = sheaf_net::serve(self.host, listener, service, QUESTION_LIMIT) => match never {},
+            _ = select_all(quorums) => Start::Anew,
+            () = self.until(|| self.is_ahead_of_another()), if has_disk => Start::FromDisk,
+            () = self.wait_for_absentees(has_disk && self.original) => Start::FromDisk,
+        }
+    }
+
+    /// This member is not running, so any quorum is one without it.
+    async fn has_quorum(&self, other: &CatalogMember) -> bool {
+        Channel::new(self.host, self.site, &other.address).barrier().await.is_ok()
+    }
+
+    async fn is_ahead_of_another(&self) -> bool {
+        let roll = join_all(self.others.iter().map(|other| self.attendance(other))).await;
+        let is_behind = |other: &_| matches!(other, Waiting(standing) if *standing < self.standing);
+        !roll.contains(&Away) && roll.iter().any(is_behind)
+    }
+
+    async fn attendance(&self, other: &CatalogMember) -> Attendance {
+        let address = peer_address(other);
+        if Channel::new(self.host, self.site, address).connects().await {
+            return Running;
+        }
+        Peer::new(self.host, address, QUESTION_LIMIT).call(&RollCall).await.map_or(Away, Waiting)
+    }
+
+    async fn wait_for_absentees(&self, may_give_up: bool) {
+        loop {
+            self.host.sleep(GRACE).await;
+            if may_give_up {
+                return tracing::warn!("a member is away: trusting this one's disk without it");
+            }
+            tracing::warn!(
+                "this member's folder is empty or a copy, so it waits for both other members. \
+                 If one has lost its disk, start it with an empty folder"
+            );
+        }
+    }
+
+    async fn until<F: Future<Output = bool>>(&self, holds: impl Fn() -> F) {
+        let mut backoff = Backoff::up_to(LONGEST_PAUSE);
+        while self.host.timeout(QUESTION_LIMIT, holds()).await != Some(true) {
+            backoff.wait(self.host).await;
+        }
+    }
+}
+
+pub fn peer_address(member: &CatalogMember) -> &str {
+    member.peer_address.as_deref().expect("the cluster file was checked")
+}

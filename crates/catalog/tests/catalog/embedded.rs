@@ -1,0 +1,35 @@
+//! The embedded catalog has one disk, and must not pretend when that fails.
+
+use sheaf_catalog::Version;
+
+use crate::meaning::{get, set};
+use crate::rig::Rig;
+
+pub async fn a_failed_write_ends_the_process(rig: &Rig) {
+    rig.kill(&[0]);
+    rig.start_after(0, "trap '' XFSZ; ulimit -f 32768");
+    rig.until_serving(&[0]).await;
+    let (catalog, value) = (rig.client(), vec![1; 1 << 19]);
+    let mut saved = 0;
+    while catalog.swap(&set(&saved.to_string(), Version::ABSENT, Some(&value))).await.is_ok() {
+        saved += 1;
+        assert!(saved < 100, "the file should be full by now");
+    }
+    assert!(saved > 0);
+    rig.eventually(async || rig.has_ended(0).then_some(())).await;
+
+    rig.kill(&[0]);
+    rig.revive(&[0]).await;
+    let catalog = rig.client();
+    for key in 0..saved {
+        assert!(get(&catalog, &key.to_string()).await.unwrap().unwrap().value == value);
+    }
+}
+
+pub async fn an_empty_folder_is_refused(rig: &Rig) {
+    rig.kill(&[0]);
+    rig.shell("rm 0/catalog.redb");
+    assert!(rig.refusal(0).contains("No such file"));
+    rig.shell("rm -r 0");
+    assert!(rig.refusal(0).contains("not formatted"));
+}

@@ -1,0 +1,213 @@
+//! Three real etcd members. Going through all three in turn makes sure of hitting the leader, and
+//! shows that each one that came back can vote.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sheaf_catalog::{Catalog, Version};
+use sheaf_net::os::Keys;
+
+use crate::load::Load;
+use crate::meaning::{get, set};
+use crate::rig::Rig;
+
+const ALL: [u16; 3] = [0, 1, 2];
+/// Longer than a member waits for one that is away, and an election after that.
+const PAST_GRACE: Duration = Duration::from_secs(15);
+
+/// Kills each member in turn under load, runs `script` on its folder, and starts it again.
+async fn restart_each(rig: &Rig, script: impl Fn(u16) -> String) {
+    Load::during(rig, async |load| {
+        for member in ALL.into_iter().cycle().take(4) {
+            rig.kill(&[member]);
+            load.progress().await;
+            rig.shell(&script(member));
+            rig.revive(&[member]).await;
+        }
+    })
+    .await;
+}
+
+pub async fn each_member_may_die(rig: &Rig) {
+    restart_each(rig, |_| "true".into()).await;
+}
+
+pub async fn each_member_may_lose_its_disk(rig: &Rig) {
+    restart_each(rig, |member| format!("rm -r {member}")).await;
+}
+
+pub async fn each_member_may_return_with_an_old_disk(rig: &Rig) {
+    rig.shell("mkdir old && cp -a 0 1 2 old");
+    restart_each(rig, |member| format!("rm -r {member} && cp -a old/{member} .")).await;
+}
+
+pub async fn each_member_may_pause(rig: &Rig) {
+    Load::during(rig, async |load| {
+        for member in ALL {
+            rig.pause(member);
+            load.progress().await;
+            rig.resume(member);
+            rig.until_serving(&[member]).await;
+        }
+    })
+    .await;
+}
+
+pub async fn a_member_may_die_while_it_rejoins(rig: &Rig) {
+    Load::during(rig, async |load| {
+        for lifetime in (0..300).step_by(10) {
+            rig.kill(&[0]);
+            rig.start(0);
+            rig.host.sleep(Duration::from_millis(lifetime)).await;
+        }
+        rig.until_serving(&[0]).await;
+        rig.kill(&[1]);
+        load.progress().await;
+    })
+    .await;
+}
+
+pub async fn two_members_may_restart_together(rig: &Rig) {
+    Load::during(rig, async |load| {
+        for pair in [[0, 1], [1, 2], [2, 0]] {
+            rig.kill(&pair);
+            rig.revive(&pair).await;
+            load.progress().await;
+        }
+    })
+    .await;
+}
+
+pub async fn two_members_go_on_without_the_third(rig: &Rig) {
+    Load::during(rig, async |_| {
+        rig.kill(&ALL);
+        rig.revive(&[1, 2]).await;
+    })
+    .await;
+}
+
+/// Leaves member 0 with a write that member 2 never saw. Member 1 acknowledged it, and then has
+/// `script` run on its folder. Nothing is left running.
+async fn strand_a_write(rig: &Rig, script: &str) {
+    rig.kill(&[2]);
+    save(rig, "member 1 is now ahead of member 2").await;
+    rig.shell("cp -a 1 old");
+    save(rig, "precious").await;
+    rig.kill(&[0, 1]);
+    rig.shell(script);
+}
+
+async fn save(rig: &Rig, key: &str) {
+    let (catalog, swap) = (rig.client(), set(key, Version::ABSENT, Some(b"")));
+    rig.eventually(async || catalog.swap(&swap).await.ok()).await;
+    assert!(exists(rig, key).await);
+}
+
+async fn exists(rig: &Rig, key: &str) -> bool {
+    let catalog = rig.client();
+    rig.eventually(async || get(&catalog, key).await.ok()).await.is_some()
+}
+
+async fn two_wait_for_the_third(rig: &Rig) {
+    rig.start(1);
+    rig.start(2);
+    rig.host.sleep(PAST_GRACE).await;
+    assert!(get(&rig.client(), "precious").await.is_err());
+    rig.start(0);
+    rig.until_serving(&ALL).await;
+    assert!(exists(rig, "precious").await);
+}
+
+pub async fn an_old_disk_and_a_lagging_one_wait_for_the_third(rig: &Rig) {
+    strand_a_write(rig, "rm -r 1 && mv old 1").await;
+    two_wait_for_the_third(rig).await;
+}
+
+pub async fn a_blank_disk_and_a_lagging_one_wait_for_the_third(rig: &Rig) {
+    strand_a_write(rig, "rm -r 1").await;
+    two_wait_for_the_third(rig).await;
+}
+
+pub async fn a_rollback_that_leaves_no_trace_loses_the_election(rig: &Rig) {
+    strand_a_write(rig, "rm -r 1/etcd && cp -r old/etcd 1/etcd").await;
+    // Plain etcd would use this time to elect member 1.
+    rig.start(1);
+    rig.start(2);
+    rig.host.sleep(Duration::from_secs(3)).await;
+    rig.start(0);
+    rig.until_serving(&ALL).await;
+    assert!(exists(rig, "precious").await);
+}
+
+pub async fn a_whole_catalog_may_be_moved(rig: &Rig) {
+    save(rig, "precious").await;
+    rig.kill(&ALL);
+    rig.shell("mkdir old && mv 0 1 2 old && cp -r old/* .");
+    rig.revive(&ALL).await;
+    assert!(exists(rig, "precious").await);
+}
+
+pub async fn a_swap_inside_a_paused_member_is_void(rig: &Rig) {
+    let create_and_delete = async |catalog: &Arc<dyn Catalog>, key: String| {
+        catalog.swap(&set(&key, Version::ABSENT, Some(b""))).await.ok()?;
+        let version = get(catalog, &key).await.ok()??.version;
+        catalog.swap(&set(&key, version, None)).await.ok()?;
+        Some(key)
+    };
+    for member in ALL {
+        let clients: Vec<_> = (0..64).map(|_| rig.client()).collect();
+        join_all(clients.iter().map(|catalog| get(catalog, "connect"))).await;
+        rig.pause(member);
+        let keys = (0..).map(|client| format!("{member}/{client}"));
+        let work = clients.iter().zip(keys).map(|(catalog, key)| create_and_delete(catalog, key));
+        let deleted: Vec<_> = join_all(work).await.into_iter().flatten().collect();
+        assert!(!deleted.is_empty());
+        rig.resume(member);
+        rig.until_serving(&[member]).await;
+        for key in deleted {
+            assert!(!exists(rig, &key).await, "{key} came back");
+        }
+    }
+}
+
+pub async fn reads_go_through_the_log(rig: &Rig) {
+    get(&rig.client(), "a key that was only ever read").await.unwrap();
+    rig.shell("grep -rq 'a key that was only ever read' */etcd/member/wal");
+}
+
+pub async fn no_port_serves_a_stranger(rig: &Rig) {
+    let (ours, theirs) = (rig.site.secret_dir(), rig.stranger().secret_dir());
+    let curl = |url: &str, secret: Option<&std::path::Path>| {
+        let mut command = Command::new("curl");
+        command.args(["--silent", "--insecure", "--noproxy", "*", "--max-time", "60", url]);
+        // The peer port takes HTTP/2 for gRPC, so curl would fail there even with the key.
+        command.arg("--http1.1");
+        if let Some(secret) = secret {
+            command.arg("--cert").arg(secret.join("cert.pem"));
+            command.arg("--key").arg(secret.join(Keys::KEY_FILE));
+        }
+        command.output().unwrap().status.success()
+    };
+    let paths = ["version", "metrics", "debug/vars", "members", "raft", "v2/keys", "v3/kv/range"];
+    for member in &rig.site.cluster.catalog.members {
+        for address in [&member.address, member.peer_address.as_ref().unwrap()] {
+            assert!(curl(&format!("https://{address}/version"), Some(&ours)));
+            for url in paths.map(|path| format!("https://{address}/{path}")) {
+                assert!(!curl(&url, None) && !curl(&url, Some(&theirs)), "{url}");
+            }
+            assert!(!answers_in_the_clear(address), "{address}");
+        }
+    }
+}
+
+fn answers_in_the_clear(address: &str) -> bool {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.write_all(b"GET /version HTTP/1.0\r\n\r\n").unwrap();
+    let mut answer = Vec::new();
+    socket.read_to_end(&mut answer).ok();
+    String::from_utf8_lossy(&answer).contains("etcd")
+}

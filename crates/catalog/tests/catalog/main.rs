@@ -1,0 +1,90 @@
+//! One set of tests for every kind of catalog, and then the faults that each kind must survive.
+
+#![allow(clippy::unwrap_used, reason = "all of this is test code")]
+
+mod embedded;
+mod etcd;
+mod load;
+mod meaning;
+mod rig;
+
+use std::sync::Arc;
+
+use libtest_mimic::{Arguments, Trial};
+use sheaf_catalog::{Catalog, Memory};
+use sheaf_core::cluster::CatalogKind::{self, Embedded, Etcd};
+
+use crate::rig::Rig;
+
+/// Applies `$make` to each test, with its name.
+macro_rules! each {
+    ($make:expr; $($test:path),* $(,)?) => { [$($make(stringify!($test), $test)),*] };
+}
+
+fn main() {
+    rig::become_member_if_asked();
+    let everywhere = each!(on_every_kind;
+        meaning::a_swap_is_all_or_nothing,
+        meaning::a_version_never_recurs,
+        meaning::selectors_select_exactly,
+        meaning::a_swap_may_be_wide,
+        meaning::a_long_answer_is_from_one_moment,
+        meaning::racing_increments_are_never_lost,
+    );
+    let embedded = each!(on_embedded;
+        load::a_crash_of_everything_loses_nothing,
+        embedded::a_failed_write_ends_the_process,
+        embedded::an_empty_folder_is_refused,
+        meaning::a_folder_that_is_not_ours_is_refused,
+        meaning::a_wrong_key_is_denied,
+    );
+    let etcd = each!(on_etcd;
+        load::a_crash_of_everything_loses_nothing,
+        meaning::a_folder_that_is_not_ours_is_refused,
+        meaning::a_wrong_key_is_denied,
+        etcd::each_member_may_die,
+        etcd::each_member_may_pause,
+        etcd::each_member_may_lose_its_disk,
+        etcd::each_member_may_return_with_an_old_disk,
+        etcd::a_member_may_die_while_it_rejoins,
+        etcd::two_members_may_restart_together,
+        etcd::two_members_go_on_without_the_third,
+        etcd::an_old_disk_and_a_lagging_one_wait_for_the_third,
+        etcd::a_blank_disk_and_a_lagging_one_wait_for_the_third,
+        etcd::a_rollback_that_leaves_no_trace_loses_the_election,
+        etcd::a_whole_catalog_may_be_moved,
+        etcd::a_swap_inside_a_paused_member_is_void,
+        etcd::reads_go_through_the_log,
+        etcd::no_port_serves_a_stranger,
+    );
+    let trials = everywhere.into_iter().flatten().chain(embedded).chain(etcd).collect();
+    libtest_mimic::run(&Arguments::from_args(), trials).exit();
+}
+
+fn on_every_kind(
+    name: &str,
+    test: impl AsyncFn(&Arc<dyn Catalog>) + Copy + Send + 'static,
+) -> [Trial; 3] {
+    let in_memory = Trial::test(format!("{name}::memory"), move || {
+        Rig::bare(Embedded).runtime.block_on(test(&(Arc::new(Memory::default()) as _)));
+        Ok(())
+    });
+    let served = async move |rig: &Rig| test(&rig.client()).await;
+    [in_memory, on_embedded(name, served), on_etcd(name, served)]
+}
+
+fn on_embedded(name: &str, test: impl AsyncFn(&Rig) + Send + 'static) -> Trial {
+    on(Embedded, name, test)
+}
+
+fn on_etcd(name: &str, test: impl AsyncFn(&Rig) + Send + 'static) -> Trial {
+    on(Etcd, name, test)
+}
+
+fn on(kind: CatalogKind, name: &str, test: impl AsyncFn(&Rig) + Send + 'static) -> Trial {
+    Trial::test(format!("{name}::{kind:?}").to_lowercase(), move || {
+        let rig = Rig::new(kind);
+        rig.runtime.block_on(test(&rig));
+        Ok(())
+    })
+}
