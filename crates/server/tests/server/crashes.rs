@@ -1,0 +1,117 @@
+//! Power fails at every operation of the disk, and what was promised must still be there.
+
+use futures::future::join_all;
+use sheaf_core::Commits;
+use sheaf_core::image::Part;
+use sheaf_core::message::server::{Confirm, Delete, Scrub, Seal, Witness};
+
+use crate::rig::{Life, STRIPE, Site, object};
+
+const STRIPES: [(u64, u64); 3] = [(2, 7), (0, STRIPE), (3, 40)];
+const SEEDS: u64 = 24;
+
+/// What a client has been told.
+#[derive(Default)]
+struct Promises {
+    sealed: Vec<Part>,
+    deleted: Vec<Part>,
+    commits: Commits,
+}
+
+impl Promises {
+    async fn save(&mut self, life: &Life, serials: [u32; 2], commits: u64) {
+        let writes =
+            serials.map(|serial| STRIPES.map(|(slot, length)| life.put(serial, slot, length)));
+        if join_all(writes.into_iter().flatten()).await.iter().all(Result::is_ok) {
+            let parts = serials.map(|serial| life.part(serial, STRIPE + 47));
+            let refused = life.ask(Seal(parts.to_vec())).await;
+            let is_sealed = |part: &Part| refused.iter().all(|(id, _)| *id != part.object);
+            self.sealed.extend(parts.into_iter().filter(is_sealed));
+        }
+        if life.ask(Witness { commits: Commits(commits), decided: None }).await.is_ok() {
+            self.commits = Commits(commits);
+        }
+    }
+
+    async fn reclaim(&mut self, life: &Life) {
+        if let Some(part) = self.sealed.pop()
+            && life.ask(Delete(vec![part.object])).await.is_ok()
+        {
+            self.deleted.push(part);
+        }
+    }
+
+    async fn are_kept_by(&self, life: &Life) -> bool {
+        let listed = life.inventory().await;
+        let stripes = self.sealed.iter().flat_map(|part| {
+            STRIPES.map(|(slot, length)| life.get(part.object.serial, slot, length))
+        });
+        join_all(stripes).await.iter().all(Result::is_ok)
+            && life.ask(Confirm(self.sealed.clone())).await.is_empty()
+            && self.deleted.iter().all(|part| !listed.contains(&part.object))
+            && life.health().await.commits >= self.commits
+            // Nor may a crash leave anything that passes for sealed and is not whole.
+            && life.ask(Scrub(listed)).await.is_empty()
+    }
+}
+
+/// Runs from an empty disk for `operations`, cuts the power, and restarts. Says whether all
+/// promises were kept, and whether the work was cut short.
+async fn survives(site: &Site, operations: u64, seed: u64) -> (bool, bool) {
+    let (disk, mut promises) = (site.disk.mount(), Promises::default());
+    site.disk.stop_after(operations);
+    if let Ok(life) = site.start_on(disk).await {
+        promises.save(&life, [0, 1], 1).await;
+        promises.save(&life, [2, 3], 2).await;
+        promises.reclaim(&life).await;
+        promises.save(&life, [4, 5], 3).await;
+    }
+    let cut_short = site.disk.operations() == operations;
+    if seed.is_multiple_of(2) {
+        // Only the process dies at first, and what the next one confirms is a promise too.
+        let life = site.start().await;
+        let listed = life.inventory().await;
+        let found = (0..6).filter(|serial| listed.contains(&object(*serial)));
+        let boot = promises.sealed.first().map(|part| part.boot);
+        promises.sealed.extend(found.filter_map(|n| Some(Part { boot: boot?, ..life.part(n, 1) })));
+        promises.commits = promises.commits.max(life.health().await.commits);
+    }
+    site.disk.crash(seed);
+    (promises.are_kept_by(&site.start().await).await, cut_short)
+}
+
+/// How many crashes were tried, and how many of them broke a promise.
+async fn crash_everywhere(prepare: impl Fn(&Site)) -> (u32, u32) {
+    let (mut tried, mut broken) = (0, 0);
+    for seed in 0..SEEDS {
+        for operations in 0.. {
+            let site = Site::new(seed).await;
+            prepare(&site);
+            let (kept, cut_short) = survives(&site, operations, seed * 1001 + operations).await;
+            (tried, broken) = (tried + 1, broken + u32::from(!kept));
+            if !cut_short {
+                break;
+            }
+        }
+    }
+    (tried, broken)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_crash_breaks_a_promise() {
+    let (tried, broken) = crash_everywhere(|_| ()).await;
+    println!("{broken} of {tried} crashes broke a promise");
+    assert!(tried > 50 * SEEDS as u32);
+    assert_eq!(broken, 0);
+}
+
+/// Flaws exist only in debug builds.
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn a_missing_sync_is_caught() {
+    for flaw in [sheaf_net::Flaw::NoDataSync, sheaf_net::Flaw::NoFolderSync] {
+        let (tried, broken) = crash_everywhere(|site| *site.bench.flaw.lock() = Some(flaw)).await;
+        println!("{flaw:?}: {broken} of {tried} crashes broke a promise");
+        assert!(broken > 0);
+    }
+}

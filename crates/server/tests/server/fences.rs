@@ -1,0 +1,146 @@
+//! Who may write. The lease is two seconds, and the server's patience four.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::join_all;
+use sheaf_core::message::server::{Fence, Refusal, Witness, Write};
+use sheaf_core::{AttemptId, Call, Commits, Epoch, ObjectId};
+
+use crate::rig::{ATTEMPT, EPOCH, Rig, content, object, seconds};
+
+async fn fence(rig: &Rig) {
+    rig.site.fence_in_catalog().await;
+    rig.ask(Fence { attempt: ATTEMPT, epochs: BTreeSet::from([EPOCH]) }).await;
+}
+
+async fn put(rig: &Rig, object: ObjectId) -> Result<(), Refusal> {
+    rig.write(Write { object, offset: 0, client: 1 }, content(0, 0, 1)).await.map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_holds_at_once_and_across_an_empty_disk() {
+    let rig = Rig::new().await;
+    rig.put(0, 0, 1).await.unwrap();
+    fence(&rig).await;
+    assert_eq!(rig.put(0, 1, 1).await, Err(Refusal::Fenced));
+    assert_eq!(put(&rig, ObjectId { epoch: Epoch(2), ..object(0) }).await, Ok(()));
+    assert_eq!(rig.health().await.counters.fenced_writes, 1);
+
+    rig.site.disk.wipe();
+    let rig = rig.restart().await;
+    assert_eq!(rig.put(0, 1, 1).await, Err(Refusal::Fenced));
+    assert_eq!(rig.inventory().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_was_not_told_finds_out_within_a_lease() {
+    let rig = Rig::new().await;
+    rig.site.catalog.delay_ms.store(1_500, Relaxed);
+    let change = async {
+        rig.site.host.sleep(seconds(0.01)).await;
+        rig.site.fence_in_catalog().await;
+        rig.site.host.sleep(rig.site.cluster.fence_lease()).await;
+        rig.put(0, 1, 1).await
+    };
+    assert_eq!(tokio::join!(rig.put(0, 0, 1), change), (Ok(rig.boot), Err(Refusal::Fenced)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_answer_does_not_undo_a_fence() {
+    let rig = Rig::new().await;
+    rig.site.catalog.delay_ms.store(200, Relaxed);
+    let overtake = async {
+        rig.site.host.sleep(seconds(0.1)).await;
+        fence(&rig).await;
+        rig.site.host.sleep(seconds(0.2)).await;
+        rig.put(0, 1, 1).await
+    };
+    let refused = Err(Refusal::Fenced);
+    assert_eq!(tokio::join!(rig.put(0, 0, 1), overtake), (refused.clone(), refused));
+}
+
+/// Steps exist only in debug builds.
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn a_write_that_queued_is_checked_again() {
+    for (told, fenced, wait) in [(true, true, 0.0), (false, true, 3.0), (false, false, 3.0)] {
+        let rig = Rig::new().await;
+        rig.site.bench.held.update(|held| *held = Some(sheaf_net::Step::ServerWriting));
+        let meanwhile = async {
+            rig.site.host.sleep(seconds(0.1)).await;
+            match (told, fenced) {
+                (true, _) => fence(&rig).await,
+                (_, true) => rig.site.fence_in_catalog().await,
+                _ => {}
+            }
+            rig.site.host.sleep(seconds(wait)).await;
+            rig.site.bench.held.update(Option::take);
+        };
+        let (written, ()) = tokio::join!(rig.put(0, 0, 1), meanwhile);
+        assert_eq!(written.err(), fenced.then_some(Refusal::Fenced));
+        assert_eq!(rig.get(0, 0, 1).await.is_err(), fenced);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attempt_that_is_not_open_may_not_write() {
+    let rig = Rig::new().await;
+    let unknown = ObjectId { attempt: AttemptId { call: Call(2), ..ATTEMPT }, ..object(0) };
+    assert_eq!(put(&rig, unknown).await, Err(Refusal::Fenced));
+    rig.put(0, 0, 1).await.unwrap();
+    rig.ask(Witness { commits: Commits(1), decided: Some(ATTEMPT) }).await.unwrap();
+    assert_eq!(rig.put(0, 1, 1).await, Err(Refusal::Fenced));
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_share_one_question_and_never_wait_for_the_next() {
+    let rig = Rig::new().await;
+    rig.site.catalog.delay_ms.store(300, Relaxed);
+    join_all((0..50).map(|serial| rig.put(serial, 0, 1))).await;
+    assert_eq!(rig.site.catalog.reads.load(Relaxed), 1);
+    for slot in 1..100 {
+        rig.site.host.timeout(seconds(0.01), rig.put(0, slot, 1)).await.unwrap().unwrap();
+        rig.site.host.sleep(seconds(0.1)).await;
+    }
+    assert!(rig.site.catalog.reads.load(Relaxed) <= 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_the_catalog_writes_stop_and_reads_go_on() {
+    let rig = Rig::new().await;
+    rig.put(0, 0, 1).await.unwrap();
+    rig.site.catalog.down.store(true, Relaxed);
+    assert_eq!(rig.put(0, 1, 1).await, Ok(rig.boot));
+    rig.site.host.sleep(rig.site.cluster.fence_lease()).await;
+    assert_eq!(rig.put(0, 2, 1).await, Err(Refusal::OutOfTouch));
+    assert_eq!(rig.get(0, 1, 1).await, Ok(()));
+
+    let comeback = async {
+        rig.site.host.sleep(seconds(3.0)).await;
+        rig.site.catalog.down.store(false, Relaxed);
+    };
+    assert_eq!(tokio::join!(rig.put(0, 2, 1), comeback).0, Ok(rig.boot));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_that_was_forgotten_is_learnt_again() {
+    let rig = Rig::new().await;
+    rig.put(0, 0, 1).await.unwrap();
+    fence(&rig).await;
+    for call in 2..2_000 {
+        let attempt = AttemptId { call: Call(call), ..ATTEMPT };
+        rig.ask(Fence { attempt, epochs: BTreeSet::new() }).await;
+    }
+    assert_eq!(rig.put(0, 1, 1).await, Err(Refusal::Fenced));
+    assert_eq!(rig.site.catalog.reads.load(Relaxed), 2);
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn the_flaw_lets_a_fenced_write_through() {
+    let rig = Rig::new().await;
+    *rig.site.bench.flaw.lock() = Some(sheaf_net::Flaw::NoFence);
+    fence(&rig).await;
+    assert_eq!(rig.put(0, 0, 1).await, Ok(rig.boot));
+}

@@ -1,0 +1,65 @@
+//! Whose folder it is, and what it has witnessed.
+
+use futures::future::join_all;
+use sheaf_core::message::server::{Confirm, Refusal, Witness};
+use sheaf_core::{Commits, ServerId, Status};
+
+use crate::rig::{Life, Rig, STRIPE, Site, object};
+
+async fn refusal(site: &Site, id: u16) -> String {
+    let (disk, catalog) = (site.disk.mount(), site.catalog.clone());
+    let failure =
+        Life::begin(&site.host, &site.cluster, ServerId(id), disk, catalog).await.err().unwrap();
+    assert_eq!(failure.status, Status::Invalid);
+    failure.message
+}
+
+#[tokio::test(start_paused = true)]
+async fn anothers_folder_is_refused_and_left_alone() {
+    let mut site = Site::new(0).await;
+    site.start().await.put(0, 0, 1).await.unwrap();
+    let names = site.disk.names();
+    assert!(refusal(&site, 1).await.contains("belongs to server 0"));
+    site.cluster.stripe *= 2;
+    assert!(refusal(&site, 0).await.contains("stripe: 64"));
+    site.cluster.id = "other".into();
+    assert!(refusal(&site, 0).await.contains("belongs to cluster test"));
+    assert_eq!(site.disk.names(), names);
+    site.disk.mount().remove("stamp").unwrap();
+    assert!(refusal(&site, 0).await.contains("no stamp"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rotten_copy_of_the_stamp_is_mended() {
+    let mut rig = Rig::new().await;
+    for at in 0..rig.files.stat("stamp").unwrap().length {
+        rig.flip("stamp", 0, at);
+        rig = rig.restart().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_life_ends_with_its_disk_and_the_next_claims_only_what_it_has() {
+    let site = Site::new(0).await;
+    let life = site.start().await;
+    let (old, snapshot) = (life.store(0, &[STRIPE]).await, site.disk.snapshot());
+    let new = life.store(1, &[STRIPE]).await;
+    site.disk.restore(&snapshot);
+    assert_eq!(life.ask(Confirm(vec![old, new])).await.len(), 2);
+    assert_eq!(life.serving.await.status, Status::Unavailable);
+    let confirmed = site.start().await.ask(Confirm(vec![old, new])).await;
+    assert_eq!(confirmed, [(object(1), Refusal::Missing)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_highest_count_is_kept_through_failed_writes_and_syncs() {
+    let rig = Rig::new().await;
+    let witness = |commits| rig.ask(Witness { commits: Commits(commits), decided: None });
+    assert!(join_all([3, 900, 7].map(witness)).await.iter().all(Result::is_ok));
+    rig.site.disk.fail_writes(1);
+    assert!(witness(901).await.is_err());
+    rig.site.disk.fail_syncs(1);
+    assert!(witness(902).await.is_err());
+    rig.site.disk.crash(0);
+    assert_eq!(rig.restart().await.health().await.commits, Commits(900));
+}

@@ -1,0 +1,14 @@
+//! The real server, asked over links: on a virtual clock and a disk in memory, and then for real.
+
+#![allow(clippy::unwrap_used)]
+
+mod crashes;
+mod damage;
+mod fences;
+mod folder;
+mod format;
+mod machine;
+mod real;
+mod rig;
+mod sealing;
+mod writing;

@@ -1,0 +1,178 @@
+//! Real files, threads and sockets.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use futures::future::join_all;
+use sheaf_core::cluster::{Catalog, CatalogMember};
+use sheaf_core::message::Identify;
+use sheaf_core::message::server::{Confirm, Delete, Refusal, Scrub, Seal, Witness, Write};
+use sheaf_core::{Cluster, Commits, ServerId};
+use sheaf_net::os::{Keys, Runtime, Site};
+use sheaf_server::OsDisk;
+use sheaf_server::format::Kind;
+use tempfile::TempDir;
+
+use crate::rig::{Faraway, Life, content, object};
+
+const STRIPE: u64 = 1 << 20;
+
+struct Machine {
+    site: Site,
+    dir: PathBuf,
+    _root: TempDir,
+}
+
+impl Machine {
+    fn under(parent: impl AsRef<Path>) -> Self {
+        let root = TempDir::new_in(parent).unwrap();
+        let secret = root.path().join("secret");
+        Keys::generate(&secret).unwrap();
+        let address = "127.0.0.1:1".into();
+        let members =
+            vec![CatalogMember { id: 0, address, peer_address: None, dir: "catalog".into() }];
+        let catalog = Catalog { members, ..Catalog::default() };
+        let cluster =
+            Cluster { id: "test".into(), catalog, suspect_after: 20.0, ..Cluster::default() };
+        let (path, keys) = (root.path().join("cluster.toml"), Keys::load(&secret).unwrap());
+        let site = Site { path, cluster: Arc::new(cluster), keys };
+        Self { site, dir: root.path().join("servers/0"), _root: root }
+    }
+
+    fn new() -> Self {
+        Self::under(env!("CARGO_TARGET_TMPDIR"))
+    }
+
+    /// One life of the server's process.
+    fn live<T>(&self, story: impl AsyncFnOnce(Life) -> T) -> T {
+        let runtime = Runtime::new(&self.site, 2).unwrap();
+        let (host, disk) = (runtime.host(), Arc::new(OsDisk::open(&self.dir).unwrap()));
+        runtime.block_on(async {
+            let catalog = Faraway::open(&host).await;
+            let life = Life::begin(&host, &self.site.cluster, ServerId(0), disk, catalog).await;
+            story(life.unwrap()).await
+        })
+    }
+
+    fn sealed(&self, serial: u32) -> PathBuf {
+        self.dir.join(Kind::Sealed.name(object(serial)))
+    }
+}
+
+fn saves_and_restarts(machine: &Machine) {
+    let stripes = [(4, 100_001), (0, STRIPE), (1, 1), (2, 64 << 10)];
+    let part = machine.live(async |life| {
+        let written = join_all(stripes.map(|(slot, length)| life.put(0, slot, length))).await;
+        assert!(written.iter().all(Result::is_ok));
+        let part = life.part(0, stripes.iter().map(|(_, length)| length).sum());
+        assert_eq!(life.ask(Seal(vec![part])).await, []);
+        life.put(1, 0, 5).await.unwrap();
+        life.ask(Witness { commits: Commits(4), decided: None }).await.unwrap();
+        assert_eq!(life.ask(Identify).await.pid, std::process::id());
+        part
+    });
+    assert_eq!(fs::metadata(machine.sealed(0)).unwrap().len(), 4 * STRIPE + 26 * 4096);
+    machine.live(async |life| {
+        assert_eq!(
+            (life.inventory().await, life.health().await.commits),
+            (vec![object(0)], Commits(4))
+        );
+        assert_eq!(life.ask(Confirm(vec![part])).await, []);
+        for (slot, length) in stripes {
+            assert_eq!(life.get(0, slot, length).await, Ok(()));
+        }
+        let middle = content(0, 4, 100_001).slice(65_000..99_000);
+        assert_eq!(life.read_at(0, 4 * STRIPE + 65_000, 34_000).await, Ok(middle));
+        life.ask(Delete(vec![object(0)])).await.unwrap();
+    });
+    assert!(!machine.sealed(0).exists());
+}
+
+#[test]
+fn saves_and_restarts_on_a_disk() {
+    saves_and_restarts(&Machine::new());
+}
+
+#[test]
+fn saves_and_restarts_on_tmpfs() {
+    saves_and_restarts(&Machine::under("/dev/shm"));
+}
+
+#[test]
+fn unaligned_writes_are_merged() {
+    Machine::new().live(async |life| {
+        let (whole, piece) = (content(0, 0, 2 * STRIPE), 300_001);
+        let writes = (0..).zip(whole.chunks(piece)).map(|(client, bytes)| {
+            let write = Write { object: object(0), offset: client * piece as u64, client };
+            life.write(write, whole.slice_ref(bytes))
+        });
+        assert!(join_all(writes).await.iter().all(Result::is_ok));
+        assert_eq!(life.ask(Seal(vec![life.part(0, 2 * STRIPE)])).await, []);
+        assert_eq!(life.read_at(0, 0, STRIPE).await.unwrap(), whole[..1 << 20]);
+        assert_eq!(life.read_at(0, STRIPE, STRIPE).await.unwrap(), whole[1 << 20..]);
+    });
+}
+
+#[test]
+fn files_that_were_changed_cut_or_removed_are_noticed() {
+    let machine = Machine::new();
+    machine.live(async |life| {
+        let parts = join_all((0..4).map(|serial| life.store(serial, &[STRIPE]))).await;
+        let file = |serial| fs::File::options().write(true).open(machine.sealed(serial)).unwrap();
+        file(0).write_all_at(b"rot", 500_000).unwrap();
+        file(1).write_all_at(b"rot", STRIPE + 100).unwrap();
+        file(2).set_len(1000).unwrap();
+        fs::remove_file(machine.sealed(3)).unwrap();
+        assert_eq!(life.get(0, 0, STRIPE).await, Err(Refusal::Damaged));
+        assert_eq!(life.ask(Scrub(vec![object(1)])).await.len(), 1);
+        assert_eq!(life.get(2, 0, STRIPE).await, Err(Refusal::Damaged));
+        assert_eq!(life.ask(Confirm(parts)).await.len(), 4);
+        assert_eq!(life.health().await.damage_found, 4);
+    });
+}
+
+#[test]
+fn a_copy_of_the_folder_is_not_the_same_disk() {
+    let machine = Machine::new();
+    machine.live(async |life| {
+        let (part, aside) = (life.store(0, &[9]).await, machine.dir.with_extension("aside"));
+        fs::rename(&machine.dir, &aside).unwrap();
+        fs::create_dir(&machine.dir).unwrap();
+        for file in fs::read_dir(aside).unwrap().flatten() {
+            fs::copy(file.path(), machine.dir.join(file.file_name())).unwrap();
+        }
+        // The server may have left already, which confirms nothing either.
+        assert_ne!(life.link.call(&Confirm(vec![part])).await, Ok(vec![]));
+        assert!(life.serving.await.message.contains("removed or replaced"));
+    });
+}
+
+#[test]
+fn a_folder_has_one_server() {
+    let machine = Machine::new();
+    let _first = OsDisk::open(&machine.dir).unwrap();
+    assert!(OsDisk::open(&machine.dir).err().unwrap().to_string().contains("another server"));
+}
+
+/// Markers work only in debug builds.
+#[cfg(debug_assertions)]
+#[test]
+fn markers_make_the_disk_fail() {
+    let machine = Machine::new();
+    let mark = |name: &str| fs::write(machine.dir.join(name), "").unwrap();
+    machine.live(async |life| {
+        life.store(0, &[9]).await;
+        mark("fault.full");
+        assert_eq!(life.put(1, 0, 9).await, Err(Refusal::NoSpace));
+    });
+    machine.live(async |life| {
+        assert_eq!(life.ask(Witness { commits: Commits(1), decided: None }).await, Ok(()));
+        assert_eq!(life.ask(Delete(vec![object(0)])).await, Ok(()));
+        fs::remove_file(machine.dir.join("fault.full")).unwrap();
+        mark("fault.fsync");
+        life.put(2, 0, 9).await.unwrap();
+        assert_eq!(life.ask(Seal(vec![life.part(2, 9)])).await.len(), 1);
+    });
+}

@@ -1,0 +1,238 @@
+//! One server, its catalog, and a client.
+
+use std::collections::BTreeSet;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use sheaf_catalog::{Catalog, Item, Ledger, Memory, Selector, Swap, Unknown};
+use sheaf_core::codec::{checksum, scramble};
+use sheaf_core::image::Part;
+use sheaf_core::message::Request;
+use sheaf_core::message::server::{Health, Inventory, Probe, Read, Refusal, Seal, Write};
+use sheaf_core::records::Purpose;
+use sheaf_core::{
+    AttemptId, Boot, Call, Checkpoint, Cluster, Commits, Epoch, Failure, FileName, ObjectId, RunId,
+    ServerId,
+};
+use sheaf_net::{Host, Link, Service, Task};
+use sheaf_server::{Disk, MemoryDisk, Server};
+
+use crate::machine::Bench;
+
+pub const STRIPE: u64 = 64;
+pub const ATTEMPT: AttemptId = AttemptId { run: RunId(0xabc), call: Call(1) };
+pub const EPOCH: Epoch = Epoch(1);
+
+pub fn object(serial: u32) -> ObjectId {
+    ObjectId { attempt: ATTEMPT, epoch: EPOCH, serial }
+}
+
+/// Bytes that differ for each object, slot and place.
+pub fn content(serial: u32, slot: u64, length: u64) -> Bytes {
+    (0..length).map(|at| scramble((u64::from(serial) << 48) ^ (slot << 24) ^ at) as u8).collect()
+}
+
+pub fn seconds(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds)
+}
+
+/// A catalog whose answers to the server can be late, or not come.
+#[derive(Default)]
+pub struct Faraway {
+    memory: Arc<Memory>,
+    pub reads: AtomicU64,
+    pub delay_ms: AtomicU64,
+    pub down: AtomicBool,
+}
+
+#[async_trait]
+impl Catalog for Faraway {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+        self.reads.fetch_add(1, Relaxed);
+        let answer = self.memory.read(selectors).await;
+        tokio::time::sleep(Duration::from_millis(self.delay_ms.load(Relaxed))).await;
+        if self.down.load(Relaxed) { Err(Unknown::Unreachable("down".into())) } else { answer }
+    }
+
+    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+        self.memory.swap(swap).await
+    }
+}
+
+impl Faraway {
+    /// A catalog in which [`ATTEMPT`] is open.
+    pub async fn open(host: &Host) -> Arc<Self> {
+        let catalog = Arc::new(Self::default());
+        let (ledger, file) = (catalog.ledger(host), FileName::new("file").unwrap());
+        ledger.start_run("job", ATTEMPT.run, None).await.unwrap();
+        let purpose = Purpose::Save(Checkpoint(1));
+        ledger.open(ATTEMPT, &file, purpose, seconds(20.0), Commits(0)).await.unwrap();
+        catalog
+    }
+
+    /// The coordinator's view, which is never late.
+    pub fn ledger(&self, host: &Host) -> Ledger {
+        Ledger::new(host, self.memory.clone())
+    }
+}
+
+/// One life of a server, and a link to it.
+pub struct Life {
+    pub link: Link,
+    pub boot: Boot,
+    pub serving: Task<Failure>,
+    stripe: u64,
+}
+
+impl Life {
+    pub async fn begin(
+        host: &Host,
+        cluster: &Cluster,
+        id: ServerId,
+        disk: Arc<dyn Disk>,
+        catalog: Arc<Faraway>,
+    ) -> Result<Self, Failure> {
+        let ledger = Ledger::new(host, catalog);
+        let server = Server::start(host, Arc::new(cluster.clone()), id, disk, ledger).await?;
+        let listener = host.listen_anywhere().unwrap();
+        let address = listener.address();
+        let serving = host.task(server.serve(listener));
+        let link = Link::dial(host, &address, Service::default(), seconds(600.0)).await.unwrap();
+        let boot = link.call(&Probe).await.unwrap().boot;
+        Ok(Self { link, boot, serving, stripe: cluster.stripe })
+    }
+
+    pub async fn ask<R: Request>(&self, request: R) -> R::Reply {
+        self.link.call(&request).await.unwrap()
+    }
+
+    pub async fn health(&self) -> Health {
+        self.ask(Probe).await
+    }
+
+    pub async fn inventory(&self) -> Vec<ObjectId> {
+        self.ask(Inventory { after: None }).await.unwrap()
+    }
+
+    pub async fn write(&self, write: Write, bytes: Bytes) -> Result<Boot, Refusal> {
+        self.link.exchange(&write, vec![bytes]).await.unwrap().0
+    }
+
+    /// Writes a stripe as the library does.
+    pub async fn put(&self, serial: u32, slot: u64, length: u64) -> Result<Boot, Refusal> {
+        let write = Write { object: object(serial), offset: slot * self.stripe, client: 1 };
+        self.write(write, content(serial, slot, length)).await
+    }
+
+    pub async fn read(&self, read: Read) -> Result<Bytes, Refusal> {
+        let (reply, bytes) = self.link.exchange(&read, Vec::new()).await.unwrap();
+        reply.map(|()| bytes)
+    }
+
+    pub async fn read_at(&self, serial: u32, offset: u64, length: u64) -> Result<Bytes, Refusal> {
+        let length = length as u32;
+        self.read(Read { object: object(serial), offset, length, checksum: None }).await
+    }
+
+    /// Reads what [`Self::put`] wrote. Any bytes that come must be right.
+    pub async fn get(&self, serial: u32, slot: u64, length: u64) -> Result<(), Refusal> {
+        let (expected, offset) = (content(serial, slot, length), slot * self.stripe);
+        let (length, checksum) = (length as u32, Some(checksum(&expected)));
+        let bytes = self.read(Read { object: object(serial), offset, length, checksum }).await?;
+        assert_eq!(bytes, expected);
+        Ok(())
+    }
+
+    pub fn part(&self, serial: u32, bytes: u64) -> Part {
+        Part { server: ServerId(0), object: object(serial), boot: self.boot, bytes }
+    }
+
+    /// Writes and seals an object of stripes with these lengths.
+    pub async fn store(&self, serial: u32, lengths: &[u64]) -> Part {
+        for (slot, length) in (0..).zip(lengths) {
+            self.put(serial, slot, *length).await.unwrap();
+        }
+        let part = self.part(serial, lengths.iter().sum());
+        assert_eq!(self.ask(Seal(vec![part])).await, []);
+        part
+    }
+}
+
+/// What outlives a server.
+pub struct Site {
+    pub bench: Arc<Bench>,
+    pub host: Host,
+    pub cluster: Cluster,
+    pub catalog: Arc<Faraway>,
+    pub disk: MemoryDisk,
+}
+
+impl Site {
+    pub async fn new(seed: u64) -> Self {
+        let bench = Bench::new(seed);
+        let host = Host::new(bench.clone());
+        let cluster = Cluster { id: "test".into(), stripe: STRIPE, ..Cluster::default() };
+        Self {
+            catalog: Faraway::open(&host).await,
+            bench,
+            host,
+            cluster,
+            disk: MemoryDisk::default(),
+        }
+    }
+
+    pub async fn start_on(&self, disk: Arc<dyn Disk>) -> Result<Life, Failure> {
+        Life::begin(&self.host, &self.cluster, ServerId(0), disk, self.catalog.clone()).await
+    }
+
+    /// Kills any earlier life, and starts another.
+    pub async fn start(&self) -> Life {
+        self.start_on(self.disk.mount()).await.unwrap()
+    }
+
+    pub async fn fence_in_catalog(&self) {
+        assert!(self.catalog.ledger(&self.host).renew(ATTEMPT, &BTreeSet::from([EPOCH])).await);
+    }
+}
+
+/// A site with a server running, and a way to its files behind its back.
+pub struct Rig {
+    pub site: Site,
+    pub files: Arc<dyn Disk>,
+    life: Life,
+}
+
+impl Rig {
+    pub async fn new() -> Self {
+        Self::on(Site::new(0).await).await
+    }
+
+    pub async fn on(site: Site) -> Self {
+        let files = site.disk.mount();
+        Self { life: site.start_on(files.clone()).await.unwrap(), files, site }
+    }
+
+    pub async fn restart(self) -> Self {
+        drop(self.life);
+        Self::on(self.site).await
+    }
+
+    /// Flips a bit in the write that begins at `start`.
+    pub fn flip(&self, name: &str, start: u64, at: u64) {
+        let mut bytes = self.files.read(name, start, at + 1).unwrap().to_vec();
+        bytes[at as usize] ^= 1 << (at % 8);
+        self.files.write(name, start, &bytes).unwrap();
+    }
+}
+
+impl Deref for Rig {
+    type Target = Life;
+
+    fn deref(&self) -> &Life {
+        &self.life
+    }
+}

@@ -1,0 +1,183 @@
+//! Sealing and deleting, against each other, late writes and a failing disk.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use sheaf_core::Commits;
+use sheaf_core::image::Part;
+use sheaf_core::message::server::{Confirm, Delete, Inventory, Refusal, Seal, Witness};
+
+use crate::rig::{Rig, STRIPE, Site, object, seconds};
+
+#[tokio::test(start_paused = true)]
+async fn sealing_twice_is_harmless_and_a_late_write_is_refused() {
+    let rig = Rig::new().await;
+    rig.put(0, 0, 9).await.unwrap();
+    let part = rig.part(0, 9);
+    assert_eq!(rig.ask(Confirm(vec![part])).await, [(object(0), Refusal::Missing)]);
+    let twice = tokio::join!(rig.ask(Seal(vec![part, part])), rig.ask(Seal(vec![part])));
+    assert_eq!(twice, (vec![], vec![]));
+    assert!(rig.put(0, 1, 9).await.is_err());
+    assert_eq!(rig.health().await.counters.syncs, 1);
+
+    let rig = rig.restart().await;
+    assert!(rig.put(0, 1, 9).await.is_err());
+    assert_eq!(rig.ask(Seal(vec![part])).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_life_vouches_only_for_the_writes_that_it_took() {
+    let rig = Rig::new().await;
+    rig.put(0, 0, STRIPE).await.unwrap();
+    let (earlier, missing) = (rig.part(0, STRIPE), [(object(0), Refusal::Missing)]);
+
+    let rig = rig.restart().await;
+    assert_eq!(rig.inventory().await, []);
+    rig.put(0, 1, STRIPE).await.unwrap();
+    assert_eq!(rig.ask(Seal(vec![earlier])).await, missing);
+    assert_eq!(rig.ask(Seal(vec![rig.part(0, STRIPE)])).await, []);
+    assert_eq!(rig.ask(Confirm(vec![earlier])).await, missing);
+    assert_eq!(rig.ask(Confirm(vec![Part { bytes: 2 * STRIPE, ..rig.part(0, 0) }])).await, missing);
+}
+
+/// Steps exist only in debug builds.
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn a_seal_waits_for_a_write_in_progress() {
+    let rig = Rig::new().await;
+    rig.site.bench.held.update(|held| *held = Some(sheaf_net::Step::ServerWriting));
+    let seal = async {
+        rig.site.host.sleep(seconds(0.1)).await;
+        rig.ask(Seal(vec![rig.part(0, 9)])).await
+    };
+    let release = async {
+        rig.site.host.sleep(seconds(0.2)).await;
+        rig.site.bench.held.update(Option::take);
+    };
+    assert_eq!(tokio::join!(rig.put(0, 0, 9), seal, release), (Ok(rig.boot), vec![], ()));
+    assert_eq!(rig.get(0, 0, 9).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn whatever_is_confirmed_during_a_withdrawn_seal_is_durable() {
+    let mut confirmed = 0;
+    for seed in 0..200 {
+        let rig = Rig::on(Site::new(seed).await).await;
+        rig.put(0, 0, 9).await.unwrap();
+        let part = rig.part(0, 9);
+        rig.site.host.timeout(Duration::from_millis(seed % 10), rig.ask(Seal(vec![part]))).await;
+        if rig.ask(Confirm(vec![part])).await.is_empty() {
+            confirmed += 1;
+        } else {
+            assert_eq!(rig.ask(Seal(vec![part])).await, []);
+        }
+        rig.site.disk.crash(seed);
+        assert_eq!(rig.restart().await.get(0, 0, 9).await, Ok(()));
+    }
+    assert!(confirmed > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_wins_against_writes_and_seals_in_any_order() {
+    for seed in 0..200 {
+        let rig = Rig::on(Site::new(seed).await).await;
+        let (host, empty) = (&rig.site.host, rig.site.disk.used());
+        let dawdle = || host.sleep(Duration::from_millis(host.random() % 12));
+        let writes = join_all((0..4).map(async |slot| {
+            dawdle().await;
+            host.timeout(Duration::from_millis(slot + 1), rig.put(0, slot, STRIPE)).await;
+        }));
+        let seal = async {
+            dawdle().await;
+            rig.ask(Seal(vec![rig.part(0, 1)])).await;
+        };
+        let deletes = join_all((0..2).map(async |_| {
+            dawdle().await;
+            assert_eq!(rig.ask(Delete(vec![object(0)])).await, Ok(()));
+            assert_eq!(rig.site.disk.used(), empty);
+        }));
+        tokio::join!(writes, seal, deletes);
+        host.sleep(seconds(0.1)).await;
+        assert!(rig.put(0, 5, STRIPE).await.is_err());
+        assert_eq!((rig.inventory().await, rig.site.disk.used()), (vec![], empty));
+        assert_eq!(rig.health().await.damage_found, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_sync_is_never_retried() {
+    let rig = Rig::new().await;
+    rig.put(0, 0, STRIPE).await.unwrap();
+    rig.site.disk.fail_syncs(1);
+    for _ in 0..2 {
+        let refused = rig.ask(Seal(vec![rig.part(0, STRIPE)])).await;
+        assert!(matches!(refused[..], [(_, Refusal::Failed(_))]));
+        assert!(rig.put(0, 0, STRIPE).await.is_err());
+    }
+    rig.store(1, &[STRIPE]).await;
+    assert_eq!(rig.restart().await.inventory().await, [object(1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn whichever_sync_fails_no_seal_claims_too_much() {
+    let mut refused = 0;
+    for seed in 0..300 {
+        let rig = Rig::on(Site::new(seed).await).await;
+        join_all((0..3).map(|serial| rig.put(serial, 0, STRIPE))).await;
+        let seals = join_all((0..3).map(|serial| rig.ask(Seal(vec![rig.part(serial, STRIPE)]))));
+        let failure = async {
+            rig.site.host.sleep(Duration::from_millis(seed % 8)).await;
+            rig.site.disk.fail_syncs(1);
+        };
+        let (answers, ()) = tokio::join!(seals, failure);
+        rig.site.disk.fail_syncs(0);
+        rig.site.disk.crash(seed);
+        let rig = rig.restart().await;
+        for (serial, answer) in (0..).zip(answers) {
+            refused += answer.len();
+            assert!(rig.get(serial, 0, STRIPE).await.is_ok() || !answer.is_empty());
+        }
+    }
+    assert!(refused > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_write_drops_its_object_for_good() {
+    let rig = Rig::new().await;
+    let empty = rig.site.disk.used();
+    rig.put(0, 0, STRIPE).await.unwrap();
+    rig.site.disk.fail_writes(1);
+    assert!(matches!(rig.put(0, 1, STRIPE).await, Err(Refusal::Failed(_))));
+    assert_eq!(rig.site.disk.used(), empty);
+    assert!(rig.put(0, 1, STRIPE).await.is_err());
+    assert_eq!(rig.ask(Seal(vec![rig.part(0, STRIPE)])).await.len(), 1);
+    assert_eq!(rig.inventory().await, [object(0)]);
+    rig.ask(Delete(vec![object(0)])).await.unwrap();
+    assert!(rig.put(0, 1, STRIPE).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_can_start_witness_and_delete() {
+    let rig = Rig::new().await;
+    rig.store(0, &[STRIPE; 4]).await;
+    rig.put(1, 0, 1).await.unwrap();
+    rig.site.disk.limit(Some(rig.site.disk.used()));
+    assert_eq!(rig.put(2, 0, 1).await, Err(Refusal::NoSpace));
+    assert_eq!(rig.ask(Seal(vec![rig.part(1, 1)])).await, [(object(1), Refusal::NoSpace)]);
+
+    rig.site.disk.limit(Some(rig.site.disk.used()));
+    let rig = rig.restart().await;
+    assert_eq!(rig.ask(Witness { commits: Commits(u64::MAX), decided: None }).await, Ok(()));
+    assert_eq!(rig.ask(Delete(vec![object(0)])).await, Ok(()));
+    rig.store(3, &[STRIPE; 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_inventory_is_in_order_and_can_be_continued() {
+    let rig = Rig::new().await;
+    rig.store(10, &[1]).await;
+    rig.put(9, 0, 1).await.unwrap();
+    rig.store(100, &[1]).await;
+    assert_eq!(rig.inventory().await, [9, 10, 100].map(object));
+    assert_eq!(rig.ask(Inventory { after: Some(object(10)) }).await, Ok(vec![object(100)]));
+}
