@@ -15,6 +15,7 @@ use rcgen::{
     KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
 use rustls::client::Resumption;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -86,7 +87,10 @@ impl Keys {
             deprecated,
             reason = "ring lacks post-quantum key exchange, but is simple to build"
         )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut provider = rustls::crypto::ring::default_provider();
+        // The default starts with P-384, which makes a handshake several times as slow.
+        provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+        let provider = Arc::new(provider);
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
         let roots = Arc::new(roots);
@@ -115,7 +119,7 @@ impl Keys {
     }
 }
 
-/// The names and contents of a new key's files. rcgen's default curve is ten times slower.
+/// The names and contents of a new key's files. rcgen's default, P-384, is slow to check.
 fn issue() -> Result<[(&'static str, String); 3], rcgen::Error> {
     let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
     Ok([
