@@ -136,6 +136,16 @@ fn a_listener_keeps_the_name_it_was_given() {
 }
 
 #[test]
+fn a_host_name_stands_for_every_interface_and_an_ip_for_one() {
+    let rig = Rig::new("");
+    for (host, is_everywhere) in [("node17", true), ("127.0.0.1", false)] {
+        let listener = rig.host.listen(&Address::Network(format!("{host}:0"))).unwrap();
+        let elsewhere = Address::Network(listener.address().to_string().replace(host, "127.0.0.9"));
+        assert_eq!(rig.run(rig.host.dial(&elsewhere)).is_ok(), is_everywhere);
+    }
+}
+
+#[test]
 fn listening_anywhere_keeps_to_the_clusters_network_and_ports() {
     let rig = Rig::new("");
     let first = rig.host.listen_anywhere().unwrap();
