@@ -115,6 +115,8 @@ impl<S: Send + Sync + 'static> Router<S> {
     }
 
     /// Takes in a request's bulk data only when `budget` has room, and charges it while it lives.
+    /// Until then nothing else arrives on that link, so a handler that holds bulk data must not
+    /// wait for a reply over it.
     pub fn admitting(self, budget: Budget) -> Self {
         Self { admission: Some(budget), ..self }
     }
