@@ -1,0 +1,182 @@
+//! The folder of a cluster on this machine: making it, changing it, and stopping what runs in it.
+//!
+//! The cluster file appears last, and at once, so a folder that has one has a formatted catalog.
+//! Nothing formats it ever again: an empty catalog would have every checkpoint reclaimed.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use sheaf_core::Cluster;
+use sheaf_core::cluster::CatalogKind;
+use sheaf_net::os::{Keys, Site};
+
+use crate::{Life, Process, Shape, State};
+
+/// The name of the cluster file in a cluster's folder.
+pub const CLUSTER_FILE: &str = "cluster.toml";
+
+type Launcher = Arc<dyn Fn(Process) -> Command + Send + Sync>;
+
+/// A cluster whose processes run on this machine. Dropping this stops nothing.
+#[derive(Clone)]
+pub struct LocalCluster {
+    site: Site,
+    pub(crate) launcher: Launcher,
+}
+
+impl LocalCluster {
+    /// The cluster in `dir`.
+    pub fn open(dir: &Path) -> Result<Self> {
+        Ok(Self::at(Site::load(&dir.join(CLUSTER_FILE))?))
+    }
+
+    /// The cluster that `site` describes. Its processes will run this very program.
+    pub fn at(site: Site) -> Self {
+        let program = std::env::current_exe().unwrap_or_else(|_| "sheaf".into());
+        Self { site, launcher: Arc::new(move |_| Command::new(&program)) }
+    }
+
+    /// The cluster in `dir`. If there is none, it is first made as `describe` says, but not started.
+    pub fn open_or_make(dir: &Path, describe: impl FnOnce() -> Result<Cluster>) -> Result<Self> {
+        fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        let _lock = lock(dir)?;
+        if !dir.join(CLUSTER_FILE).exists() {
+            let cluster = describe()?;
+            require_programs(&cluster)?;
+            write_site(dir, &cluster, |site| {
+                let mut members = site.cluster.catalog.members.iter();
+                Ok(members.try_for_each(|member| sheaf_catalog::format(site, member.id))?)
+            })?;
+        }
+        Self::open(dir)
+    }
+
+    /// Starts each process with what `launcher` gives: a command that is, or ends in an `exec` of,
+    /// the `sheaf` program. The role's arguments are added to it.
+    pub fn launching_with(
+        self,
+        launcher: impl Fn(Process) -> Command + Send + Sync + 'static,
+    ) -> Self {
+        Self { launcher: Arc::new(launcher), ..self }
+    }
+
+    /// Its cluster file and key.
+    pub fn site(&self) -> &Site {
+        &self.site
+    }
+
+    /// Its folder, as an absolute path.
+    pub fn dir(&self) -> &Path {
+        self.site.path.parent().expect("a file is in a folder")
+    }
+
+    /// All its processes, running or not.
+    pub fn processes(&self) -> Vec<Process> {
+        Process::all(&self.site.cluster)
+    }
+
+    /// Where a process's output goes.
+    pub fn log_file(&self, process: Process) -> PathBuf {
+        self.dir().join(format!("log/{process}.log"))
+    }
+
+    pub(crate) fn pid_file(&self, process: Process) -> PathBuf {
+        self.dir().join(format!("run/{process}.pid"))
+    }
+
+    /// The life of a process that is running or paused.
+    pub fn life(&self, process: Process) -> Option<Life> {
+        Life::recorded(&self.pid_file(process)).filter(|life| life.state() != State::Dead)
+    }
+
+    /// Kills a process, and waits until it is dead.
+    pub fn kill(&self, process: Process) -> Result<()> {
+        Life::end_all(self.life(process).as_slice())
+    }
+
+    /// Stops whatever was started in `dir`, even if its cluster file or key is gone, and says how
+    /// many processes that was. The data stays.
+    pub fn down(dir: &Path) -> Result<usize> {
+        let _lock = lock(dir)?;
+        let pid_files = fs::read_dir(dir.join("run")).into_iter().flatten().flatten();
+        let mut lives: Vec<_> = pid_files.filter_map(|file| Life::recorded(&file.path())).collect();
+        lives.retain(|life| life.state() != State::Dead);
+        Life::end_all(&lives)?;
+        Ok(lives.len())
+    }
+
+    /// Gives the cluster another shape, or says why that cannot be done.
+    ///
+    /// Jobs read `keep` when they join, and servers read `model` when they start.
+    pub fn reshape(&mut self, wanted: Shape) -> Result<()> {
+        let _lock = lock(self.dir())?;
+        let shape = Shape::of(&self.site.cluster);
+        if wanted == shape {
+            return Ok(());
+        }
+        wanted.check()?;
+        let Shape { model, keep, .. } = wanted;
+        ensure!(
+            wanted == Shape { model, keep, ..shape },
+            "this cluster was made with {} servers, {} aggregators and an {} catalog. Leave those \
+             options out, or edit {}",
+            shape.servers,
+            shape.aggregators,
+            format!("{:?}", shape.catalog).to_lowercase(),
+            self.site.path.display(),
+        );
+        ensure!(
+            model == shape.model || self.processes().iter().all(|one| self.life(*one).is_none()),
+            "the model cannot change while the cluster runs: first run `sheaf down`"
+        );
+        let cluster = Cluster { model, keep, ..Cluster::clone(&self.site.cluster) };
+        publish(self.dir(), &cluster, |_| Ok(()))?;
+        self.site.cluster = Arc::new(cluster);
+        Ok(())
+    }
+}
+
+/// Writes a new key into `dir`, and then, once `prepare` has succeeded, the cluster file.
+pub fn write_site(
+    dir: &Path,
+    cluster: &Cluster,
+    prepare: impl FnOnce(&Site) -> Result<()>,
+) -> Result<()> {
+    Cluster::parse(&cluster.to_toml())?;
+    let secret = dir.join("secret");
+    ensure!(
+        !secret.exists() && !dir.join(CLUSTER_FILE).exists(),
+        "{} holds a cluster, or the remains of one. Choose another folder, or remove this one",
+        dir.display()
+    );
+    Keys::generate(&secret).with_context(|| format!("cannot write {}", secret.display()))?;
+    publish(dir, cluster, prepare)
+}
+
+fn publish(dir: &Path, cluster: &Cluster, prepare: impl FnOnce(&Site) -> Result<()>) -> Result<()> {
+    let draft = dir.join(CLUSTER_FILE).with_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(cluster.to_toml().as_bytes())?;
+    file.sync_all()?;
+    prepare(&Site::load(&draft)?)?;
+    fs::rename(draft, dir.join(CLUSTER_FILE))?;
+    Ok(File::open(dir)?.sync_all()?)
+}
+
+/// Keeps out others who would make, start or stop the cluster, until it is dropped.
+pub(crate) fn lock(dir: &Path) -> Result<File> {
+    let folder = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
+    folder.with_context(|| format!("cannot use the folder {}", dir.display()))
+}
+
+fn require_programs(cluster: &Cluster) -> Result<()> {
+    if cluster.catalog.kind == CatalogKind::Etcd {
+        let found = Command::new("etcd").arg("--version").output();
+        found.context("etcd is not installed (on Debian: apt-get install etcd-server)")?;
+    }
+    Ok(())
+}

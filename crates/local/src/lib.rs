@@ -1,0 +1,29 @@
+//! A Sheaf cluster, and the ranks of a job, as processes of this machine.
+//!
+//! A [`LocalCluster`] is a folder. No process watches over it, so any number of programs can
+//! start, inspect and stop the same cluster.
+//!
+//! | path | contents |
+//! | --- | --- |
+//! | `cluster.toml`, `secret/` | all that a client needs |
+//! | `data/server-0/` | a process's disk; removing it is the loss of that disk and nothing else |
+//! | `log/server-0.log` | what every life of that process has printed |
+//! | `run/server-0.pid` | its latest life |
+
+mod cluster;
+mod life;
+mod ports;
+mod process;
+mod ranks;
+mod shape;
+mod start;
+mod sys;
+mod throwaway;
+
+pub use cluster::{CLUSTER_FILE, LocalCluster, write_site};
+pub use life::{Life, State};
+pub use nix::sys::signal::Signal;
+pub use process::{Process, Role};
+pub use ranks::{Ranks, Share, fresh_job_name};
+pub use shape::{Shape, describe};
+pub use throwaway::Throwaway;

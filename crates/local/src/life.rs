@@ -1,0 +1,141 @@
+//! One life of a process, told apart from every other that has or had the same process id.
+//!
+//! A pid file is the process's own `/proc/self/stat`, followed by the id of the machine's boot.
+//! The process writes it before it runs its program, so none runs unrecorded, whatever becomes of
+//! the one that starts it.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, waitpid};
+use nix::unistd::Pid;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// A killed process first finishes the disk operations that it has begun.
+const DYING_LIMIT: Duration = Duration::from_secs(60);
+
+/// A process of this machine, which may have ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Life {
+    pid: Pid,
+    /// In ticks since the machine booted.
+    started: u64,
+}
+
+/// How a process is, according to the kernel.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    /// It runs, or waits for something to do.
+    Running,
+    /// A signal or a debugger has stopped it.
+    Paused,
+    /// It holds no port and no lock any more.
+    Dead,
+}
+
+impl Life {
+    /// The life in a pid file, unless there is none or the machine has booted since.
+    pub(crate) fn recorded(pid_file: &Path) -> Option<Self> {
+        let record = fs::read_to_string(pid_file).ok()?;
+        Some(parse_stat(record.strip_suffix(&fs::read_to_string(BOOT_ID).ok()?)?)?.0)
+    }
+
+    /// A function that records its caller. It allocates nothing, so it may follow a `fork`.
+    pub(crate) fn recorder(
+        pid_file: &Path,
+    ) -> io::Result<impl FnMut() -> io::Result<()> + Send + Sync + use<>> {
+        let (mut record, boot) = (File::create(pid_file)?, fs::read(BOOT_ID)?);
+        Ok(move || {
+            let mut stat = [0; 2048];
+            let length = File::open("/proc/self/stat")?.read(&mut stat)?;
+            record.write_all(&stat[..length])?;
+            record.write_all(&boot)
+        })
+    }
+
+    /// Its process id.
+    pub fn pid(self) -> u32 {
+        self.pid.as_raw().unsigned_abs()
+    }
+
+    /// How it is now.
+    pub fn state(self) -> State {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).unwrap_or_default();
+        let Some((_, state)) = parse_stat(&stat).filter(|(life, _)| *life == self) else {
+            return State::Dead;
+        };
+        if state == State::Dead {
+            // If this process started it, nobody else can clear the zombie away.
+            waitpid(self.pid, Some(WaitPidFlag::WNOHANG)).ok();
+        }
+        state
+    }
+
+    /// Sends it a signal, unless it is dead.
+    pub fn signal(self, signal: Signal) -> io::Result<()> {
+        match self.state() {
+            State::Dead => Ok(()),
+            _ => match kill(self.pid, signal) {
+                Ok(()) | Err(nix::Error::ESRCH) => Ok(()),
+                Err(error) => Err(error.into()),
+            },
+        }
+    }
+
+    /// Kills them all, paused or not, and waits until they are dead.
+    ///
+    /// No role has a gentler way to stop: each must survive a crash anyway.
+    pub(crate) fn end_all(lives: &[Self]) -> anyhow::Result<()> {
+        lives.iter().try_for_each(|life| life.signal(Signal::SIGKILL))?;
+        let deadline = Instant::now() + DYING_LIMIT;
+        for life in lives {
+            while life.state() != State::Dead {
+                ensure!(Instant::now() < deadline, "process {} is stuck in the kernel", life.pid);
+                thread::sleep(Duration::from_millis(1));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// See proc_pid_stat(5). The program's name, in brackets, may contain anything.
+fn parse_stat(stat: &str) -> Option<(Life, State)> {
+    let pid = Pid::from_raw(stat.split(' ').next()?.parse().ok()?);
+    let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
+    let state = match (state, threads) {
+        // The first thread is a zombie while the others are still closing the descriptors.
+        ("Z" | "X", "0" | "1") => State::Dead,
+        ("T" | "t", _) => State::Paused,
+        _ => State::Running,
+    };
+    Some((Life { pid, started: started.parse().ok()? }, state))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_owner_of_the_same_id_is_not_the_recorded_process() {
+        let folder = tempfile::tempdir().unwrap();
+        let pid_file = folder.path().join("pid");
+        Life::recorder(&pid_file).unwrap()().unwrap();
+        let this = Life::recorded(&pid_file).unwrap();
+        assert_eq!((this.pid(), this.state()), (std::process::id(), State::Running));
+
+        let earlier = Life { started: this.started - 1, ..this };
+        assert_eq!(earlier.state(), State::Dead);
+        earlier.signal(Signal::SIGKILL).unwrap();
+
+        let record = fs::read_to_string(&pid_file).unwrap();
+        fs::write(&pid_file, format!("{}\nanother boot\n", record.lines().next().unwrap()))
+            .unwrap();
+        assert_eq!(Life::recorded(&pid_file), None);
+    }
+}

@@ -1,0 +1,74 @@
+//! Loopback ports that will still be free when a cluster is started again.
+//!
+//! They lie below those that the kernel hands to outgoing connections. A cluster that is down
+//! holds no socket, so each block of ports is also claimed by a link to the cluster's folder, and
+//! the claim lapses when that folder is removed.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use socket2::{Domain, Socket, Type};
+
+const PORTS: Range<u16> = 10_240..32_768;
+const BLOCK: u16 = 32;
+
+/// Claims `count` ports for the cluster in `owner`, which is an absolute path that exists.
+pub fn claim(owner: &Path, count: usize) -> Result<Vec<u16>> {
+    let claims = PathBuf::from(format!("/tmp/sheaf-ports-{}", nix::unistd::getuid()));
+    claim_in(&claims, owner, count)
+        .with_context(|| format!("cannot claim {count} ports in {}", claims.display()))
+}
+
+fn claim_in(claims: &Path, owner: &Path, count: usize) -> Result<Vec<u16>> {
+    fs::create_dir_all(claims)?;
+    let lock = File::open(claims)?;
+    lock.lock()?;
+    let link = |block: u16| claims.join(block.to_string());
+    // In random order, to keep out of the way of other users, whose claims are not here.
+    let mut blocks: Vec<u16> = PORTS.step_by(BLOCK.into()).collect();
+    fastrand::shuffle(&mut blocks);
+    // When all are claimed, those of a cluster that is down are better than none.
+    blocks.sort_by_cached_key(|&block| link(block).exists());
+    let mut free = blocks.into_iter().filter(|&block| (block..block + BLOCK).all(is_free));
+
+    let mut ports = Vec::new();
+    while ports.len() < count {
+        let block = free.next().context("too few are free")?;
+        if link(block).is_symlink() {
+            fs::remove_file(link(block))?;
+        }
+        symlink(owner, link(block))?;
+        ports.extend(block..block + BLOCK);
+    }
+    ports.truncate(count);
+    Ok(ports)
+}
+
+/// Binds without listening, which stands in nobody's way, even if a child inherits the socket.
+fn is_free(port: u16) -> bool {
+    let bind = |socket: Socket| {
+        socket.set_reuse_address(true)?;
+        socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())
+    };
+    Socket::new(Domain::IPV4, Type::STREAM, None).and_then(bind).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn clusters_that_are_not_running_get_different_ports() {
+        let (claims, owner) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let claim = |_| claim_in(claims.path(), owner.path(), 300).unwrap();
+        let ports: BTreeSet<_> = (0..20).flat_map(claim).collect();
+        assert_eq!(ports.len(), 20 * 300);
+        assert!(ports.iter().all(|port| PORTS.contains(port)));
+    }
+}

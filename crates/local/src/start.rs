@@ -1,0 +1,134 @@
+//! Starting whatever has died, and waiting until it answers.
+//!
+//! A paused process has not died: it is neither replaced nor waited for. One that is alive but
+//! silent gets a moment to answer or to die, since it may have been killed an instant ago.
+
+use std::fs::{self, File};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use sheaf_core::cluster::CatalogKind;
+use sheaf_net::os::Runtime;
+use sheaf_net::{Backoff, Host};
+
+use crate::cluster::lock;
+use crate::{Life, LocalCluster, Process, Role, State, sys};
+
+const START_LIMIT: Duration = Duration::from_secs(60);
+/// How long a process that was already there may be silent before it is left as it is.
+const SILENCE_LIMIT: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+const LOG_LINES_SHOWN: usize = 5;
+
+impl LocalCluster {
+    /// Starts the processes that are dead or have lost their folder, and says which those were.
+    /// Returns once they answer. If one cannot start, the others are still left running.
+    pub fn up(&self) -> Result<Vec<Process>> {
+        self.revive(&self.processes())
+    }
+
+    /// As [`Self::up`], for some of the processes.
+    pub fn revive(&self, processes: &[Process]) -> Result<Vec<Process>> {
+        let _lock = lock(self.dir())?;
+        processes.iter().try_for_each(|&process| self.check_folder(process))?;
+        let dead: Vec<_> = processes.iter().filter(|&&one| self.life(one).is_none()).collect();
+        dead.iter().try_for_each(|&&process| self.start(process))?;
+
+        let runtime = Runtime::new(self.site(), 2)?;
+        let host = runtime.host();
+        let revive = |process| self.see_through(&host, process, dead.contains(&&process));
+        let started = runtime.block_on(join_all(processes.iter().copied().map(revive)));
+        started.into_iter().filter_map(Result::transpose).collect()
+    }
+
+    /// Starts a process that is dead, and does not wait for it.
+    pub fn start(&self, process: Process) -> Result<()> {
+        self.spawn(process).with_context(|| format!("cannot start {process}"))
+    }
+
+    fn spawn(&self, process: Process) -> std::io::Result<()> {
+        let (log_file, pid_file) = (self.log_file(process), self.pid_file(process));
+        [&log_file, &pid_file]
+            .iter()
+            .filter_map(|file| file.parent())
+            .try_for_each(fs::create_dir_all)?;
+        let log = File::options().create(true).append(true).open(log_file)?;
+        let mut command = (self.launcher)(process);
+        command.args([&process.role.to_string(), "--id", &process.id.to_string(), "--cluster"]);
+        command.arg(&self.site().path).current_dir(self.dir());
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        sys::detach(&mut command, &pid_file)?;
+        command.spawn().map(drop)
+    }
+
+    /// Ends a process that has outlived its folder, so that an empty one takes its place.
+    fn check_folder(&self, process: Process) -> Result<()> {
+        let Some(dir) = process.dir(self.site()) else { return Ok(()) };
+        let is_gone = match fs::read_dir(&dir) {
+            Ok(mut entries) => entries.next().is_none(),
+            Err(error) => error.kind() == std::io::ErrorKind::NotFound,
+        };
+        match (process.role, self.site().cluster.catalog.kind) {
+            _ if !is_gone => Ok(()),
+            (Role::Catalog, CatalogKind::Embedded) => bail!(
+                "THE CATALOG IS LOST: {} is gone, and an embedded catalog has no other copy. \
+                 Restore that folder. Without it no checkpoint can be found, so nothing was started",
+                dir.display()
+            ),
+            _ => self.kill(process),
+        }
+    }
+
+    /// Waits for a process as the rules above say. Gives it back if it had to be started.
+    async fn see_through(
+        &self,
+        host: &Host,
+        process: Process,
+        started: bool,
+    ) -> Result<Option<Process>> {
+        if !started {
+            match host.timeout(SILENCE_LIMIT, self.settled(host, process)).await {
+                Some(State::Dead) => self.start(process)?,
+                Some(State::Running) => return Ok(None),
+                Some(State::Paused) | None => {
+                    tracing::warn!("{process} is alive but does not answer, and is left as it is");
+                    return Ok(None);
+                }
+            }
+        }
+        match host.timeout(START_LIMIT, self.settled(host, process)).await {
+            Some(State::Running | State::Paused) => Ok(Some(process)),
+            Some(State::Dead) => {
+                bail!("{process} ended as it started. {}", self.last_words(process))
+            }
+            None => bail!("{process} is not ready after a minute. {}", self.last_words(process)),
+        }
+    }
+
+    /// Waits until the process is dead, is paused, or runs and answers.
+    async fn settled(&self, host: &Host, process: Process) -> State {
+        let mut backoff = Backoff::up_to(LONGEST_PAUSE);
+        loop {
+            let life = self.life(process);
+            let state = life.map_or(State::Dead, Life::state);
+            if state != State::Running {
+                return state;
+            }
+            let answerer = process.identify(host, self.site()).await.map(|identity| identity.pid);
+            if answerer == life.map(Life::pid) {
+                return state;
+            }
+            backoff.wait(host).await;
+        }
+    }
+
+    fn last_words(&self, process: Process) -> String {
+        let log_file = self.log_file(process);
+        let log = fs::read_to_string(&log_file).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let last = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n  ");
+        format!("{} ends:\n  {last}", log_file.display())
+    }
+}

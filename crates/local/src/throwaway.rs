@@ -1,0 +1,80 @@
+//! A cluster that leaves nothing behind.
+
+use std::ops::Deref;
+use std::path::Path;
+use std::process::Command;
+use std::{fs, io, thread};
+
+use anyhow::Result;
+use sheaf_core::Cluster;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use signal_hook::low_level::emulate_default_handler;
+use tempfile::TempDir;
+
+use crate::{LocalCluster, Shape};
+
+/// A running cluster in a folder of its own. Dropping it stops the one and removes the other.
+pub struct Throwaway {
+    cluster: LocalCluster,
+    folder: TempDir,
+}
+
+impl Throwaway {
+    /// Makes a cluster somewhere in `parent`, and starts it with the `sheaf` program at `program`.
+    pub fn start(parent: &Path, program: &Path, shape: Shape) -> Result<Self> {
+        Self::start_adjusted(parent, program, shape, |_| {})
+    }
+
+    /// As [`Self::start`], with settings in the cluster file that a [`Shape`] does not have.
+    pub fn start_adjusted(
+        parent: &Path,
+        program: &Path,
+        shape: Shape,
+        adjust: impl FnOnce(&mut Cluster),
+    ) -> Result<Self> {
+        let folder = TempDir::with_prefix_in("sheaf-", parent)?;
+        let cluster = LocalCluster::open_or_make(folder.path(), || {
+            let mut cluster = shape.on_loopback(folder.path())?;
+            adjust(&mut cluster);
+            Ok(cluster)
+        })?;
+        let program = program.to_owned();
+        let cluster = cluster.launching_with(move |_| Command::new(&program));
+        let throwaway = Self { cluster, folder };
+        throwaway.up()?;
+        Ok(throwaway)
+    }
+
+    /// Cleans up also if a signal ends this process. For programs: it installs signal handlers.
+    pub fn clean_up_on_signal(&self) -> io::Result<()> {
+        let (mut signals, dir) = (Signals::new([SIGHUP, SIGINT, SIGTERM])?, self.dir().to_owned());
+        thread::spawn(move || {
+            let Some(signal) = signals.forever().next() else { return };
+            stop(&dir);
+            fs::remove_dir_all(dir).ok();
+            emulate_default_handler(signal).ok();
+        });
+        Ok(())
+    }
+}
+
+impl Deref for Throwaway {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.cluster
+    }
+}
+
+impl Drop for Throwaway {
+    fn drop(&mut self) {
+        stop(self.folder.path());
+    }
+}
+
+fn stop(dir: &Path) {
+    if let Err(error) = LocalCluster::down(dir) {
+        tracing::warn!("cannot stop the cluster in {}: {error:#}", dir.display());
+    }
+}
