@@ -1,0 +1,97 @@
+//! `sheaf init`: the cluster file and the key for real machines.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use sheaf_core::Cluster;
+use sheaf_core::cluster::CatalogKind;
+use sheaf_local::{CLUSTER_FILE, Process, Role, Shape, describe, write_site};
+
+use crate::show;
+
+/// Write the cluster file and the key for a cluster of real machines. Starts nothing
+///
+/// Hosts are separated by commas. A host that is named twice runs two processes, and the servers of
+/// one host are one failure domain.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  sheaf init /etc/sheaf --catalog c0,c1,c2 --servers s0,s1,s2,s3,s4 --aggregators n0,n2")]
+pub struct Args {
+    /// The folder for cluster.toml and secret/
+    dir: PathBuf,
+    /// One host for an embedded catalog, or three for etcd
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOSTS")]
+    catalog: Vec<String>,
+    /// The hosts of the storage servers
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOSTS")]
+    servers: Vec<String>,
+    /// The hosts of the aggregators, named as ranks name their nodes
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOSTS")]
+    aggregators: Vec<String>,
+    /// Where each host keeps its data folders
+    #[arg(long, default_value = "/var/lib/sheaf", value_name = "FOLDER")]
+    data: PathBuf,
+    /// The first port on each host; its other processes take the next
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..60_000))]
+    port: u16,
+    /// How many checkpoints of each file to keep
+    #[arg(long, default_value_t = Cluster::default().keep, value_name = "N")]
+    keep: u32,
+    /// Parity stripes in a group: 1 or 2
+    #[arg(long, default_value_t = Cluster::default().parity, value_name = "N")]
+    parity: u8,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        write_site(&self.dir, &self.describe()?, |_| Ok(()))?;
+        let file = std::path::absolute(self.dir.join(CLUSTER_FILE))?;
+        show::line(format_args!(
+            "Wrote {0}. Copy it, with secret/ beside it, to every host. Then:
+  export SHEAF_CLUSTER={0}
+  sheaf catalog --format    on each catalog host; ever after, without --format
+  sheaf server              on each server host
+  sheaf aggregator          on each aggregator host",
+            file.display()
+        ))
+    }
+
+    fn describe(&self) -> Result<Cluster> {
+        let mut next_ports = BTreeMap::new();
+        let mut cluster = describe(self.shape()?, &self.data, |process| {
+            let host = self.host(process);
+            let port = next_ports.entry(host).and_modify(|port| *port += 1);
+            format!("{host}:{}", port.or_insert(u32::from(self.port)))
+        });
+        for (server, host) in cluster.servers.iter_mut().zip(&self.servers) {
+            server.failure_domain = Some(host.clone());
+        }
+        for (aggregator, host) in cluster.aggregators.iter_mut().zip(&self.aggregators) {
+            aggregator.node.clone_from(host);
+        }
+        Ok(Cluster { parity: self.parity, ..cluster })
+    }
+
+    fn shape(&self) -> Result<Shape> {
+        let catalog = match self.catalog.len() {
+            1 => CatalogKind::Embedded,
+            3 => CatalogKind::Etcd,
+            count => bail!("the catalog takes one host or three, not {count}"),
+        };
+        let (servers, aggregators) =
+            (self.servers.len().try_into()?, self.aggregators.len().try_into()?);
+        let shape = Shape { servers, aggregators, catalog, keep: self.keep, ..Shape::default() };
+        shape.check().map(|()| shape)
+    }
+
+    fn host(&self, process: Process) -> &str {
+        let hosts = match process.role {
+            Role::Catalog => &self.catalog,
+            Role::Server => &self.servers,
+            Role::Aggregator => &self.aggregators,
+        };
+        &hosts[usize::from(process.id)]
+    }
+}

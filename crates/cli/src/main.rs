@@ -1,0 +1,80 @@
+//! The `sheaf` command. Results go to stdout, and everything else to stderr.
+
+mod init;
+mod logging;
+mod options;
+mod role;
+mod run;
+mod show;
+mod sys;
+mod up;
+
+use std::io;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use sheaf_local::Role;
+
+const AFTER_HELP: &str = "\
+Examples:
+  sheaf demo
+  sheaf up /tmp/cluster
+  export SHEAF_CLUSTER=/tmp/cluster/cluster.toml
+  sheaf run -n 16 --nodes 4 -- ./model
+  sheaf ls
+  sheaf down /tmp/cluster
+
+Environment:
+  SHEAF_CLUSTER     the cluster file, with secret/ beside it
+  SHEAF_LOG         what to log, such as debug or warn,sheaf_server=info
+  SHEAF_LOG_FORMAT  json, for one object a line";
+
+/// Durable, all-or-nothing checkpoints for parallel jobs.
+#[derive(Parser)]
+#[command(name = "sheaf", version, after_help = AFTER_HELP)]
+struct Sheaf {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Up(up::Up),
+    Down(up::Down),
+    Run(run::Args),
+    Init(init::Args),
+    /// Run one storage server in the foreground
+    #[command(after_help = "Example:\n  sheaf server --cluster /etc/sheaf/cluster.toml --id 3")]
+    Server(role::Args),
+    /// Run one aggregator in the foreground
+    #[command(after_help = "Example:\n  sheaf aggregator --cluster /etc/sheaf/cluster.toml")]
+    Aggregator(role::Args),
+    Catalog(role::Catalog),
+}
+
+impl Command {
+    fn run(self) -> Result<()> {
+        let is_role = matches!(self, Self::Server(_) | Self::Aggregator(_) | Self::Catalog(_));
+        logging::start(if is_role { "info" } else { "warn" });
+        match self {
+            Self::Up(args) => args.run(),
+            Self::Down(args) => args.run(),
+            Self::Run(args) => args.run(),
+            Self::Init(args) => args.run(),
+            Self::Server(args) => args.run(Role::Server),
+            Self::Aggregator(args) => args.run(Role::Aggregator),
+            Self::Catalog(args) => args.run(),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    sheaf_net::os::raise_descriptor_limit();
+    let Err(error) = Sheaf::parse().command.run() else { return ExitCode::SUCCESS };
+    // Whoever closed the pipe has seen enough.
+    if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
+        eprintln!("sheaf: {error:#}");
+    }
+    ExitCode::from(error.downcast_ref::<run::Failed>().map_or(1, |failed| failed.status))
+}

@@ -1,0 +1,119 @@
+//! `sheaf server`, `sheaf aggregator` and `sheaf catalog`: one process of a cluster.
+//!
+//! A role never stops of its own accord, and has no orderly way to: a signal simply ends it.
+
+use std::convert::Infallible;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::{panic, process, thread};
+
+use anyhow::{Context, Result, bail};
+use sheaf_catalog::Ledger;
+use sheaf_core::{Cluster, ServerId};
+use sheaf_local::{Process, Role};
+use sheaf_net::Host;
+use sheaf_net::os::{Runtime, Site};
+use sheaf_server::OsDisk;
+
+use crate::options::ClusterOption;
+use crate::sys;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    /// Its number in the cluster file [default: that of the one on this host]
+    #[arg(long, value_name = "N")]
+    id: Option<u16>,
+}
+
+impl Args {
+    pub fn run(self, role: Role) -> Result<()> {
+        let (site, process) = self.find(role)?;
+        play(&site, process)
+    }
+
+    fn find(&self, role: Role) -> Result<(Site, Process)> {
+        let site = self.cluster.load()?;
+        let process = match self.id {
+            Some(id) => role.number(id),
+            None => only_one_on(&nix::unistd::gethostname()?.to_string_lossy(), role, &site)?,
+        };
+        process.address(&site.cluster).with_context(|| format!("the cluster has no {process}"))?;
+        Ok((site, process))
+    }
+}
+
+/// Run one member of the catalog in the foreground
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  sheaf catalog --cluster /etc/sheaf/cluster.toml --id 0")]
+pub struct Catalog {
+    #[command(flatten)]
+    member: Args,
+    /// First make its folder. Only for a new cluster, never to replace a lost disk
+    #[arg(long)]
+    format: bool,
+}
+
+impl Catalog {
+    pub fn run(self) -> Result<()> {
+        let (site, process) = self.member.find(Role::Catalog)?;
+        if self.format {
+            sheaf_catalog::format(&site, process.id)?;
+        }
+        play(&site, process)
+    }
+}
+
+fn only_one_on(host: &str, role: Role, site: &Site) -> Result<Process> {
+    let is_here = |process: &Process| {
+        let address = process.address(&site.cluster).unwrap_or_default();
+        process.role == role && address.split(['.', ':']).next() == host.split('.').next()
+    };
+    match Process::all(&site.cluster).into_iter().filter(is_here).collect::<Vec<_>>()[..] {
+        [process] => Ok(process),
+        [] => bail!("the cluster file puts no {role} on {host}: say which to run with --id"),
+        _ => bail!("the cluster file puts more than one {role} on {host}: choose with --id"),
+    }
+}
+
+fn play(site: &Site, process: Process) -> Result<()> {
+    abort_on_panic();
+    sys::return_freed_memory();
+    let runtime = Runtime::new(site, threads(process.role, &site.cluster))?;
+    tracing::info!(pid = process::id(), "starting {process} of cluster {}", site.cluster.id);
+    let Err(error) = runtime.block_on(serve(&runtime.host(), site, process));
+    // Dropping the runtime would wait for a disk that may be the very thing that has failed.
+    std::mem::forget(runtime);
+    Err(error)
+}
+
+async fn serve(host: &Host, site: &Site, process: Process) -> Result<Infallible> {
+    Ok(match process.role {
+        Role::Catalog => sheaf_catalog::run_member(host, site, process.id).await?,
+        Role::Server => serve_storage(host, site, process).await?,
+        Role::Aggregator => bail!("this build has no aggregator"),
+    })
+}
+
+async fn serve_storage(host: &Host, site: &Site, process: Process) -> Result<Infallible> {
+    let (id, dir) = (ServerId(process.id), process.dir(site).expect("a server has a folder"));
+    let disk = OsDisk::open(&dir).with_context(|| format!("cannot use {}", dir.display()))?;
+    let ledger = Ledger::new(host, sheaf_catalog::connect(host, site));
+    Ok(sheaf_server::run(host, site.cluster.clone(), id, Arc::new(disk), ledger).await?)
+}
+
+/// An aggregator gets more threads when it is one of few, since each then has much to do.
+fn threads(role: Role, cluster: &Cluster) -> usize {
+    let most = if role == Role::Aggregator && cluster.aggregators.len() <= 32 { 8 } else { 4 };
+    thread::available_parallelism().map_or(1, NonZero::get).min(most)
+}
+
+/// The cluster copes with a process that is dead, but not with one that has lost a task.
+fn abort_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::abort();
+    }));
+}

@@ -1,0 +1,82 @@
+//! `sheaf up` and `sheaf down`: a cluster on this machine.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use sheaf_core::cluster::{CatalogKind, Model};
+use sheaf_local::{LocalCluster, Shape};
+
+use crate::show;
+
+/// Start a cluster on this machine, or whatever of it has died
+///
+/// The processes run in the background and listen on loopback only. A server whose folder is gone
+/// is started as an empty replacement. Of a cluster that exists, --keep can change at any time, for
+/// the jobs that join afterwards, and --model while it is down.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  sheaf up /tmp/cluster
+  sheaf up /tmp/large --servers 32 --aggregators 16 --catalog etcd")]
+pub struct Up {
+    /// The folder for cluster.toml, the key, the data and the logs
+    dir: PathBuf,
+    /// How many storage servers [default: 10]
+    #[arg(long, value_name = "N")]
+    servers: Option<u16>,
+    /// How many aggregators; the first is on node n0 [default: 4]
+    #[arg(long, value_name = "N")]
+    aggregators: Option<u16>,
+    /// One process, or three etcd members [default: embedded]
+    #[arg(long, value_parser = choice([("embedded", CatalogKind::Embedded), ("etcd", CatalogKind::Etcd)]))]
+    catalog: Option<CatalogKind>,
+    /// Whether servers add the costs of a disk-based parallel file system [default: none]
+    #[arg(long, value_parser = choice([("none", Model::None), ("pfs", Model::Pfs)]))]
+    model: Option<Model>,
+    /// How many checkpoints of each file to keep [default: 2]
+    #[arg(long, value_name = "N")]
+    keep: Option<u32>,
+}
+
+impl Up {
+    pub fn run(self) -> Result<()> {
+        let describe = || self.applied_to(Shape::default()).on_loopback(&self.dir);
+        let mut cluster = LocalCluster::open_or_make(&self.dir, describe)?;
+        cluster.reshape(self.applied_to(Shape::of(&cluster.site().cluster)))?;
+        let (started, all) = (cluster.up()?.len(), cluster.processes().len());
+        show::line(format_args!("Started {started} of {all} processes. To use the cluster:"))?;
+        show::line(format_args!("  export SHEAF_CLUSTER={}", cluster.site().path.display()))
+    }
+
+    fn applied_to(&self, shape: Shape) -> Shape {
+        Shape {
+            servers: self.servers.unwrap_or(shape.servers),
+            aggregators: self.aggregators.unwrap_or(shape.aggregators),
+            catalog: self.catalog.unwrap_or(shape.catalog),
+            model: self.model.unwrap_or(shape.model),
+            keep: self.keep.unwrap_or(shape.keep),
+        }
+    }
+}
+
+fn choice<T: Copy + Send + Sync + 'static>(
+    [first, second]: [(&'static str, T); 2],
+) -> impl TypedValueParser<Value = T> {
+    let pick = move |name: String| if name == first.0 { first.1 } else { second.1 };
+    PossibleValuesParser::new([first.0, second.0]).map(pick)
+}
+
+/// Stop a cluster that `sheaf up` started. Its data stays
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  sheaf down /tmp/cluster")]
+pub struct Down {
+    /// The cluster's folder
+    dir: PathBuf,
+}
+
+impl Down {
+    pub fn run(self) -> Result<()> {
+        show::line(format_args!("Stopped {} processes.", LocalCluster::down(&self.dir)?))
+    }
+}
