@@ -1,11 +1,14 @@
 //! gRPC to one etcd member, over one HTTP/2 connection that is kept until it fails.
 //!
-//! Nothing here has a time limit. Callers set their own, and say when they have lost faith.
+//! A call has no time limit here: callers set their own, and say when they have lost faith. A dial
+//! outlives the call that began it, so that in a crowd no handshake is thrown away half done.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use futures::future::{FutureExt, Shared};
 use h2::client::{ResponseFuture, SendRequest};
 use http::HeaderMap;
 use parking_lot::Mutex;
@@ -19,12 +22,13 @@ use tokio_rustls::rustls::{self, AlertDescription};
 
 use super::messages::{Method, Transaction};
 
+const DIAL_LIMIT: Duration = Duration::from_secs(8);
 /// The bytes that may be in flight towards us.
 const WINDOW: u32 = 8 << 20;
 /// A message starts with a flag for compression, and its length.
 const PREFIX: usize = 5;
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, Clone, thiserror::Error)]
 pub enum Fault {
     /// The member has another key.
     #[error("it has another key")]
@@ -58,10 +62,12 @@ pub struct Channel {
     pub address: String,
     host: Host,
     tls: TlsConnector,
-    connection: Mutex<Option<Arc<Connection>>>,
-    /// Held while dialling, so that calls made together share a connection.
-    dialling: tokio::sync::Mutex<()>,
+    /// The connection, or the dial for which all calls wait.
+    dial: Mutex<Option<Dial>>,
 }
+
+type Stream = TlsStream<TcpStream>;
+type Dial = Shared<Task<Result<Arc<Connection>, Fault>>>;
 
 struct Connection {
     requests: SendRequest<Bytes>,
@@ -76,17 +82,13 @@ impl Channel {
             address: address.to_owned(),
             host: host.clone(),
             tls: Arc::new(tls).into(),
-            connection: Mutex::default(),
-            dialling: tokio::sync::Mutex::default(),
+            dial: Mutex::default(),
         }
     }
 
     pub async fn call<M: Method>(&self, request: &M) -> Result<M::Reply, Fault> {
-        let connection = self.connection().await?;
-        let (trailers, body) = connection.exchange(request).await.map_err(|error| {
-            self.connection.lock().take_if(|current| Arc::ptr_eq(current, &connection));
-            Fault::lost(error)
-        })?;
+        let exchange = self.connection().await?.exchange(request).await;
+        let (trailers, body) = exchange.inspect_err(|_| self.distrust()).map_err(Fault::lost)?;
         check_status(&trailers)?;
         let message = body.get(PREFIX..).ok_or_else(|| Fault::lost("an empty reply"))?;
         M::Reply::decode(message).map_err(Fault::lost)
@@ -99,40 +101,46 @@ impl Channel {
 
     /// Whether an etcd with the cluster's key is awake at this address, quorum or no quorum.
     pub async fn connects(&self) -> bool {
-        self.dial().await.is_ok()
+        self.host.task(self.handshake()).await.is_ok()
     }
 
     /// Makes the next call dial afresh. Calls that are under way carry on.
     pub fn distrust(&self) {
-        self.connection.lock().take();
+        self.dial.lock().take_if(|dial| dial.clone().now_or_never().is_some());
     }
 
-    async fn connection(&self) -> Result<Arc<Connection>, Fault> {
-        let _turn = self.dialling.lock().await;
-        if let Some(connection) = &*self.connection.lock() {
-            return Ok(connection.clone());
-        }
-        let connection = Arc::new(Connection::open(&self.host, self.dial().await?).await?);
-        Ok(self.connection.lock().insert(connection).clone())
+    fn connection(&self) -> Dial {
+        let mut dial = self.dial.lock();
+        dial.take_if(|dial| matches!(dial.clone().now_or_never(), Some(Err(_))));
+        dial.get_or_insert_with(|| {
+            let connection = Connection::open(self.host.clone(), self.handshake());
+            self.host.task(connection).shared()
+        })
+        .clone()
     }
 
-    /// A task, because a socket must be opened on one of the runtime's threads.
-    fn dial(&self) -> Task<io::Result<TlsStream<TcpStream>>> {
+    /// Must run as a task, because a socket is opened on one of the runtime's threads.
+    fn handshake(&self) -> impl Future<Output = io::Result<Stream>> + use<> {
         let (tls, address) = (self.tls.clone(), self.address.clone());
-        self.host.task(async move {
+        async move {
             let socket = TcpStream::connect(address).await?;
             socket.set_nodelay(true)?;
             tls.connect(Keys::NAME.try_into().map_err(io::Error::other)?, socket).await
-        })
+        }
     }
 }
 
 impl Connection {
-    async fn open(host: &Host, stream: TlsStream<TcpStream>) -> Result<Self, Fault> {
+    async fn open(
+        host: Host,
+        handshake: impl Future<Output = io::Result<Stream>>,
+    ) -> Result<Arc<Self>, Fault> {
+        let stream = host.timeout(DIAL_LIMIT, handshake).await;
+        let stream = stream.ok_or_else(|| Fault::lost("no connection"))??;
         let mut settings = h2::client::Builder::new();
         settings.initial_window_size(WINDOW).initial_connection_window_size(WINDOW);
         let (requests, driver) = settings.handshake(stream).await.map_err(Fault::lost)?;
-        Ok(Self { requests, _driver: host.task(driver) })
+        Ok(Arc::new(Self { requests, _driver: host.task(driver) }))
     }
 
     async fn exchange<M: Method>(&self, request: &M) -> Result<(HeaderMap, Vec<u8>), h2::Error> {
