@@ -1,6 +1,8 @@
 //! The catalog: the one place where outcomes are decided.
 //!
-//! A [`Catalog`] is a small, linearizable key-value store that knows nothing of Sheaf.
+//! A [`Catalog`] is a small, linearizable key-value store that knows nothing of Sheaf. It is one
+//! [`embedded`] process or three etcd members, as the cluster file says, and [`Memory`] in tests.
+//! The [`Ledger`] keeps Sheaf's records in it.
 
 pub mod embedded;
 mod etcd;

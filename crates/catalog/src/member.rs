@@ -33,10 +33,12 @@ pub fn format(site: &Site, member: u16) -> Result<(), Failure> {
         return Err(folder.refusal("is already formatted"));
     }
     let formatted = folder.create().and_then(|()| match site.cluster.catalog.kind {
-        CatalogKind::Embedded => embedded::Disk::create(&folder.path).map_err(io::Error::other),
+        CatalogKind::Embedded => embedded::Disk::create(&folder.path)
+            .map_err(io::Error::other)
+            .and_then(|()| folder.stamp()),
         CatalogKind::Etcd => etcd::Data::new(&folder).found(),
     });
-    formatted.and_then(|()| folder.stamp()).map_err(|error| folder.failure(error))
+    formatted.map_err(|error| folder.failure(error))
 }
 
 /// Becomes a member of the catalog. If this returns, the process must end.

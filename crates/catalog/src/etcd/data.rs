@@ -39,11 +39,13 @@ impl<'a> Data<'a> {
         Self { folder, path: folder.path.join("etcd") }
     }
 
-    /// Makes the data of a member of a new cluster.
+    /// Formats the folder, for a member of a new cluster.
     pub fn found(&self) -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
         File::create(self.path.join("founder"))?;
-        sync(&self.path)
+        sync(&self.path)?;
+        self.folder.stamp()?;
+        self.mark_original()
     }
 
     pub fn position(&self) -> io::Result<Position> {
@@ -61,9 +63,9 @@ impl<'a> Data<'a> {
     /// A copy either rewrites the stamp, or sets the log's times back after writing it. A disk
     /// that is rolled back beneath its file system passes for original.
     pub fn is_original(&self) -> io::Result<bool> {
-        let Some(newest) = self.segments()?.pop() else { return Ok(true) };
-        let log = fs::metadata(newest)?;
-        let untouched = (log.ctime(), log.ctime_nsec()) == (log.mtime(), log.mtime_nsec());
+        let newest = self.segments()?.pop().map(fs::metadata).transpose()?;
+        let untouched = newest
+            .is_none_or(|log| (log.ctime(), log.ctime_nsec()) == (log.mtime(), log.mtime_nsec()));
         let origin = fs::read_to_string(self.origin()).unwrap_or_default();
         Ok(untouched && origin == self.folder.stamped_at()?)
     }

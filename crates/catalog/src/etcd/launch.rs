@@ -21,7 +21,7 @@ use sheaf_net::os::{Keys, Site, listening_place};
 use sheaf_net::{Address, Backoff, Host};
 
 use super::channel::{Channel, Fault};
-use super::data::{Data, Position};
+use super::data::Data;
 use super::messages::{AddMember, ListMembers, RemoveMember};
 use super::muster::{Muster, Standing, Start, peer_address};
 use crate::folder::Folder;
@@ -120,11 +120,8 @@ impl Launch<'_> {
         let start = Muster { host, site, others, standing, original }.decide(listener).await;
         tracing::info!(?start, ?standing.position, "starting etcd");
         if start == Start::Anew {
-            data.discard().map_err(failure)?;
+            data.discard().and_then(|()| data.mark_original()).map_err(failure)?;
             self.rejoin().await;
-        }
-        if start == Start::Anew || standing.position == Position::Founder {
-            data.mark_original().map_err(failure)?;
         }
         Ok(start)
     }
