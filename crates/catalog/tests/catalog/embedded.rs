@@ -1,6 +1,9 @@
 //! The embedded catalog has one disk, and must not pretend when that fails.
 
-use sheaf_catalog::Version;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use sheaf_catalog::{Catalog, Selector, Version};
 
 use crate::meaning::{get, set};
 use crate::rig::Rig;
@@ -24,6 +27,17 @@ pub async fn a_failed_write_ends_the_process(rig: &Rig) {
     for key in 0..saved {
         assert!(get(&catalog, &key.to_string()).await.unwrap().unwrap().value == value);
     }
+}
+
+pub async fn a_crowd_may_connect_at_once(rig: &Rig) {
+    let clients: Vec<_> = (0..8192).map(|_| rig.client()).collect();
+    let arrive = async |(number, catalog): (usize, &Arc<dyn Catalog>)| {
+        let swap = set(&number.to_string(), Version::ABSENT, Some(b""));
+        rig.eventually(async || catalog.swap(&swap).await.ok()).await;
+    };
+    join_all(clients.iter().enumerate().map(arrive)).await;
+    let everything = clients[0].read(&[Selector::Prefix(String::new())]).await;
+    assert_eq!(everything.unwrap().len(), clients.len());
 }
 
 pub async fn an_empty_folder_is_refused(rig: &Rig) {

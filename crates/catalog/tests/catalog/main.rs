@@ -34,6 +34,7 @@ fn main() {
     let embedded = each!(on_embedded;
         load::a_crash_of_everything_loses_nothing,
         embedded::a_failed_write_ends_the_process,
+        embedded::a_crowd_may_connect_at_once,
         embedded::an_empty_folder_is_refused,
         meaning::a_folder_that_is_not_ours_is_refused,
         meaning::a_wrong_key_is_denied,
