@@ -3,14 +3,15 @@
 //! The first touch of fresh memory is slower than the network, and an allocator may keep what it
 //! is given back. So large buffers come straight from the kernel, and are recycled here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::pages::{HUGE_PAGE, Pages};
 
 /// Buffers shorter than this come from the allocator.
 const SMALL: usize = 32 << 10;
@@ -25,38 +26,43 @@ pub fn retain_buffers(bytes: usize) {
 }
 
 struct Shelf {
-    /// By size.
-    idle: BTreeMap<usize, Vec<MmapMut>>,
+    /// By size, and then the longest idle first.
+    idle: BTreeMap<usize, VecDeque<Pages>>,
     /// Bytes in idle and busy buffers together.
     mapped: usize,
     limit: usize,
 }
 
 impl Shelf {
-    fn take(size: usize) -> MmapMut {
+    fn take(size: usize) -> Pages {
         let mut evicted = Vec::new();
         let mut shelf = SHELF.lock();
-        if let Some(map) = shelf.idle.get_mut(&size).and_then(Vec::pop) {
+        if let Some(map) = shelf.idle.get_mut(&size).and_then(VecDeque::pop_back) {
             return map;
+        }
+        // A stripe in small pages has more pieces than a disk takes in one request, and goes a third
+        // slower. So stripes come two to a huge page, if there is room to keep the second.
+        if size == HUGE_PAGE / 2 && shelf.mapped + HUGE_PAGE <= shelf.limit {
+            let [first, second] = Pages::halves();
+            shelf.mapped += HUGE_PAGE;
+            shelf.idle.entry(size).or_default().push_back(second);
+            return first;
         }
         shelf.mapped += size;
         while shelf.mapped > shelf.limit {
             let fullest = shelf.idle.iter_mut().max_by_key(|(size, maps)| *size * maps.len());
-            let Some(map) = fullest.and_then(|(_, maps)| maps.pop()) else { break };
+            let Some(map) = fullest.and_then(|(_, maps)| maps.pop_front()) else { break };
             shelf.mapped -= map.len();
             evicted.push(map);
         }
         drop((shelf, evicted));
-        let map = MmapMut::map_anon(size).expect("out of memory");
-        // Only a hint: without huge pages the buffer is slower to touch, and as good.
-        map.advise(Advice::HugePage).ok();
-        map
+        Pages::new(size)
     }
 
-    fn give_back(map: MmapMut) {
+    fn give_back(map: Pages) {
         let mut shelf = SHELF.lock();
         if shelf.mapped <= shelf.limit {
-            shelf.idle.entry(map.len()).or_default().push(map);
+            shelf.idle.entry(map.len()).or_default().push_back(map);
         } else {
             shelf.mapped -= map.len();
         }
@@ -74,7 +80,7 @@ pub struct Buffer {
 
 enum Memory {
     Small(Vec<u8>),
-    Large(MmapMut),
+    Large(Pages),
 }
 
 impl Buffer {

@@ -10,6 +10,7 @@ mod fault;
 mod host;
 mod link;
 pub mod os;
+mod pages;
 mod peer;
 mod pipe;
 mod service;

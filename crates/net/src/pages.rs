@@ -1,0 +1,78 @@
+//! Memory straight from the kernel, in huge pages where it can be, that can be cut in two.
+
+#![allow(unsafe_code)]
+
+use std::ops::{Deref, DerefMut};
+use std::{ptr, slice};
+
+/// The size of a huge page, on most machines.
+pub const HUGE_PAGE: usize = 2 << 20;
+
+/// Whole pages that nothing else refers to. They start out as zeros.
+pub struct Pages {
+    start: *mut u8,
+    length: usize,
+}
+
+// SAFETY: it owns its bytes, as a `Vec<u8>` does.
+unsafe impl Send for Pages {}
+// SAFETY: likewise.
+unsafe impl Sync for Pages {}
+
+impl Pages {
+    /// `length` bytes, rounded up to whole pages.
+    pub fn new(length: usize) -> Self {
+        let access = libc::PROT_READ | libc::PROT_WRITE;
+        let kind = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+        // SAFETY: a new anonymous mapping overlaps nothing.
+        let start = unsafe { libc::mmap(ptr::null_mut(), length, access, kind, -1, 0) };
+        assert_ne!(start, libc::MAP_FAILED, "out of memory");
+        // SAFETY: only a hint. Without huge pages the memory is slower, and as good.
+        unsafe { libc::madvise(start, length, libc::MADV_HUGEPAGE) };
+        Self { start: start.cast(), length }
+    }
+
+    /// The two halves of one huge page. Each is unmapped by itself.
+    pub fn halves() -> [Self; 2] {
+        const HALF: usize = HUGE_PAGE / 2;
+        let whole = std::mem::ManuallyDrop::new(Self::new(HUGE_PAGE));
+        [0, HALF].map(|offset| Self { start: whole.start.wrapping_add(offset), length: HALF })
+    }
+}
+
+impl Deref for Pages {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: the bytes are mapped, and ours alone, until we are dropped.
+        unsafe { slice::from_raw_parts(self.start, self.length) }
+    }
+}
+
+impl DerefMut for Pages {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as for reading, and `self` is borrowed uniquely.
+        unsafe { slice::from_raw_parts_mut(self.start, self.length) }
+    }
+}
+
+impl Drop for Pages {
+    fn drop(&mut self) {
+        // SAFETY: the pages are ours alone, and no borrow of them is left.
+        unsafe { libc::munmap(self.start.cast(), self.length) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_half_outlives_the_other() {
+        let [mut first, mut second] = Pages::halves();
+        second.fill(2);
+        first.fill(1);
+        drop(first);
+        assert!(second.len() == HUGE_PAGE / 2 && second.iter().all(|byte| *byte == 2));
+    }
+}
