@@ -112,11 +112,11 @@ impl Server {
     }
 
     fn service(self: &Arc<Self>) -> Service {
-        let incoming = INCOMING_STRIPES * self.geometry.stripe as usize;
-        retain_buffers(incoming);
+        let stripe = self.geometry.stripe as usize;
+        retain_buffers((INCOMING_STRIPES + OUTGOING_STRIPES) * stripe);
         Router::new(self.clone())
             .identifying(&self.host)
-            .admitting(Budget::new(incoming))
+            .admitting(Budget::new(INCOMING_STRIPES * stripe))
             .on(|server, Incoming::<Write> { request, bulk, .. }| server.write(request, bulk))
             .on(|server, asked: Incoming<Read>| async move {
                 match server.read(asked.request).await {
