@@ -52,7 +52,7 @@ async fn restart(rig: &Rig) {
     report("restart of all members", times);
 }
 
-/// Strikes each member in turn, and takes the longest wait among clients spread over all three.
+/// Strikes each member in turn, and takes the longest wait among many clients.
 async fn failover(rig: &Rig) {
     let clients: Vec<_> = (0..24).map(|_| rig.client()).collect();
     let longest = async || {
