@@ -109,3 +109,24 @@ impl FolderSyncs {
         (output, Ok(()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn a_failed_sync_fails_every_change_that_it_might_have_lost() {
+        let (memory, syncs) = (MemoryDisk::default(), FolderSyncs::default());
+        let disk = &*memory.mount();
+        let (theirs, ours) = syncs.after(disk, || {
+            disk.create("ours").unwrap();
+            memory.fail_syncs(1);
+            syncs.after(disk, || ()).1
+        });
+        assert!(theirs.is_err() && ours.is_err());
+        assert!(syncs.after(disk, || disk.create("later")).1.is_ok());
+        memory.crash(0);
+        assert_eq!(memory.names(), ["later"]);
+    }
+}

@@ -164,6 +164,7 @@ impl Life {
 
 /// What outlives a server.
 pub struct Site {
+    #[cfg_attr(not(debug_assertions), expect(dead_code, reason = "for steps and flaws"))]
     pub bench: Arc<Bench>,
     pub host: Host,
     pub cluster: Cluster,
