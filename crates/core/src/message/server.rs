@@ -45,6 +45,8 @@ pub struct Read {
 pub struct Seal(pub Vec<Part>);
 
 /// Looks at the disk afresh, and names the parts that are not there, sealed and undamaged.
+///
+/// An object that another boot wrote, or that took fewer bytes than the part says, is missing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Confirm(pub Vec<Part>);
 
