@@ -1,5 +1,6 @@
 //! A process that may come and go.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,9 @@ use crate::{Address, Host, Link, LinkError, Service};
 
 type Dialing = Shared<BoxFuture<'static, Result<Link, LinkError>>>;
 
+/// The pause between tries to reach a peer that is down.
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+
 /// A link that is dialled when it is first needed, and again after it breaks.
 ///
 /// A request is sent at most once: whether to repeat it is for the caller to say.
@@ -20,18 +24,26 @@ pub struct Peer {
     address: Address,
     silence: Duration,
     dialing: Mutex<Option<Dialing>>,
+    /// When it last failed to answer, unless it has been reached since.
+    failed: Arc<Mutex<Option<Duration>>>,
 }
 
 impl Peer {
     /// The process at `host:port`, which is given up on after `silence`.
     pub fn new(host: &Host, address: &str, silence: Duration) -> Self {
         let address = Address::Network(address.to_owned());
-        Self { host: host.clone(), address, silence, dialing: Mutex::default() }
+        Self {
+            host: host.clone(),
+            address,
+            silence,
+            dialing: Mutex::default(),
+            failed: Arc::default(),
+        }
     }
 
     /// See [`Link::call`].
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, LinkError> {
-        self.link().await?.call(request).await
+        Ok(self.exchange(request, Vec::new()).await?.0)
     }
 
     /// See [`Link::exchange`].
@@ -40,7 +52,18 @@ impl Peer {
         request: &R,
         bulk: Vec<Bytes>,
     ) -> Result<(R::Reply, Bytes), LinkError> {
-        self.link().await?.exchange(request, bulk).await
+        let answer = self.link().await?.exchange(request, bulk).await;
+        *self.failed.lock() = answer.is_err().then(|| self.host.now());
+        answer
+    }
+
+    /// Whether it failed to answer last time. Asking tries it again in the background, so a peer
+    /// that comes back is soon found to be up, and nobody has had to wait for one that has not.
+    pub fn is_down(&self) -> bool {
+        let failed = *self.failed.lock();
+        let retry = failed.is_some_and(|failed| self.host.now() >= failed + REDIAL_AFTER);
+        let reached = retry && matches!(self.link().now_or_never(), Some(Ok(_)));
+        failed.is_some() && !reached
     }
 
     /// The open link, or the result of one dial that all who ask meanwhile share.
@@ -55,7 +78,12 @@ impl Peer {
 
     fn dial(&self) -> Dialing {
         let (host, address, silence) = (self.host.clone(), self.address.clone(), self.silence);
-        let dial = async move { Link::dial(&host, &address, Service::default(), silence).await };
+        let failed = self.failed.clone();
+        let dial = async move {
+            let link = Link::dial(&host, &address, Service::default(), silence).await;
+            *failed.lock() = link.is_err().then(|| host.now());
+            link
+        };
         self.host.task(dial).boxed().shared()
     }
 }

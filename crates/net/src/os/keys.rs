@@ -32,6 +32,7 @@ pub struct Keys {
     pub(super) dialing: Arc<ClientConfig>,
     pub(super) listening: Arc<ServerConfig>,
     foreign: Arc<ClientConfig>,
+    authority: CertificateDer<'static>,
 }
 
 impl Keys {
@@ -78,6 +79,11 @@ impl Keys {
         self.foreign.clone()
     }
 
+    /// The authority's certificate, which differs from cluster to cluster and is never sent.
+    pub fn authority(&self) -> &[u8] {
+        &self.authority
+    }
+
     fn configure(
         authority: CertificateDer<'static>,
         certificate: CertificateDer<'static>,
@@ -92,7 +98,7 @@ impl Keys {
         provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
         let provider = Arc::new(provider);
         let mut roots = RootCertStore::empty();
-        roots.add(authority)?;
+        roots.add(authority.clone())?;
         let roots = Arc::new(roots);
         let ours = CertifiedKey::from_der(vec![certificate], key, &provider)?;
         let ours = Arc::new(SingleCertAndKey::from(ours));
@@ -115,7 +121,12 @@ impl Keys {
             .with_cert_resolver(ours);
         listening.send_tls13_tickets = 0;
         listening.alpn_protocols = dialing.alpn_protocols.clone();
-        Ok(Self { dialing: dialing.into(), listening: listening.into(), foreign: foreign.into() })
+        Ok(Self {
+            dialing: dialing.into(),
+            listening: listening.into(),
+            foreign: foreign.into(),
+            authority,
+        })
     }
 }
 
