@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
+use sheaf_core::{Failure, Status};
 use sheaf_net::{Host, LinkError};
 
 /// The longest that a call to a catalog takes.
@@ -103,4 +104,12 @@ pub trait Catalog: Send + Sync {
     /// `false` says only that the expectations do not hold now. An implementation may have sent
     /// the swap twice, so it can be this very swap that changed the versions.
     async fn swap(&self, swap: &Swap) -> Result<bool, Unknown>;
+}
+
+impl From<Unknown> for Failure {
+    /// For those who may fail without knowing: a job that has not joined yet, or a command.
+    fn from(unknown: Unknown) -> Self {
+        let status = if unknown == Unknown::Denied { Status::Denied } else { Status::Unavailable };
+        status.because(unknown.to_string())
+    }
 }

@@ -2,13 +2,14 @@
 
 use std::fmt;
 
+use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
 /// The size of the largest file.
 pub const MAX_FILE_SIZE: u64 = 1 << 60;
 
 /// Some bytes of a file, as an application declares them. Nothing about it has been checked.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, Pod, Zeroable)]
 #[repr(C)]
 pub struct Piece {
     /// Where it starts in the file.

@@ -4,7 +4,7 @@ use crate::extents::Extents;
 use crate::{ByteRange, MAX_FILE_SIZE, Piece};
 
 /// No process has more memory than this, so a list that claims more is wrong.
-const MAX_BUFFER: u64 = 1 << 48;
+pub const MAX_BUFFER: u64 = 1 << 48;
 
 /// Bytes that are contiguous both in the file and in memory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -145,6 +145,12 @@ impl Table {
         let mut ranges = self.ranges();
         std::iter::from_fn(move || Some(ranges.by_ref().take(count).collect::<Extents>()))
             .take_while(|batch| batch.count() > 0)
+    }
+
+    /// Whether building it again for this size and these rules would succeed.
+    pub fn suits(&self, file_size: u64, overlaps: Overlaps) -> bool {
+        (overlaps == Overlaps::Echo || self.primaries == self.placed.len())
+            && self.furthest().is_none_or(|range| range.end <= file_size)
     }
 
     /// The piece that ends last.

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::records::{Duty, File, OpenAttempt, Rendezvous, Run};
-use sheaf_core::{Commits, FileName, RunId};
+use sheaf_core::{Commits, Failure, FileName, RunId};
 use sheaf_net::Backoff;
 
 use super::Ledger;
@@ -203,6 +203,23 @@ impl Ledger {
         rule: impl Fn(&mut Transaction) -> Result<T, Unknown>,
     ) -> T {
         self.insist(|| self.try_change(keys, &rule)).await
+    }
+
+    /// Asks until the catalog answers or refuses the key, or `patience` runs out.
+    pub async fn ask_for<T, F: Future<Output = Result<T, Unknown>>>(
+        &self,
+        patience: Duration,
+        ask: impl Fn() -> F,
+    ) -> Result<T, Failure> {
+        let deadline = self.host.now() + patience;
+        let mut backoff = Backoff::up_to(Duration::from_millis(500));
+        loop {
+            let is_last_try = self.host.now() >= deadline;
+            match ask().await {
+                Err(Unknown::Unreachable(_)) if !is_last_try => backoff.wait(&self.host).await,
+                result => return Ok(result?),
+            }
+        }
     }
 
     /// Asks until the catalog answers, and logs now and then why it is waiting.

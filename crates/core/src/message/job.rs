@@ -22,6 +22,8 @@ pub struct Enlist {
     pub run: RunId,
     /// The node.
     pub node: Node,
+    /// Where its own children can attach.
+    pub door: String,
 }
 
 /// One node of a run.
@@ -29,7 +31,7 @@ pub struct Enlist {
 pub struct Node {
     /// Its name.
     pub name: String,
-    /// Where its leader listens.
+    /// Where its leader listens to aggregators.
     pub address: String,
 }
 
@@ -38,7 +40,7 @@ pub struct Node {
 pub struct Seat {
     /// The node's number.
     pub node: NodeId,
-    /// Where its parent listens.
+    /// Where it can attach to its parent.
     pub parent: String,
 }
 
@@ -51,7 +53,7 @@ pub struct Attach {
     pub name: String,
 }
 
-/// A rank has arrived. Passed up to the root, which counts them.
+/// A rank has arrived. Passed up to the root, which counts them, and refuses one too many.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Arrive {
     /// The rank.
@@ -134,6 +136,14 @@ pub struct Pull {
     pub shares: Vec<Share>,
 }
 
+impl Pull {
+    /// How many bytes it is for, which is never more than a stripe's worth.
+    pub fn length(&self) -> Result<usize, Stale> {
+        let length: u64 = self.shares.iter().map(|share| u64::from(share.bytes)).sum();
+        (length <= 1 << 20).then_some(length as usize).ok_or(Stale)
+    }
+}
+
 /// The reverse of [`Pull`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Deliver(pub Pull);
@@ -147,7 +157,7 @@ requests! {
     32: Greet => Result<RunId, Failure>;
     33: Enlist => Option<Seat>;
     34: Attach => bool;
-    35: Arrive => ();
+    35: Arrive => bool;
     36: Describe => ();
     37: Enter => Outcome;
     38: Stir => ();

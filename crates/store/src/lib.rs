@@ -1,0 +1,26 @@
+//! The client of the storage servers.
+//!
+//! A [`Writer`] turns bytes into stripes with parity, a [`Reader`] turns them back, and an
+//! [`Image`] finds the bytes of a file among them. None of these waits for a server that is down
+//! or slow if the others can do without it. What is written is not durable until
+//! [`Servers::seal`] says so.
+
+mod image;
+mod mend;
+mod parity;
+mod reader;
+mod servers;
+mod writer;
+
+use std::time::Duration;
+
+pub use image::Image;
+pub use mend::mend;
+pub use reader::Reader;
+pub use servers::{Lacking, Servers};
+pub use writer::Writer;
+
+/// How much longer to wait for a group's last stripes, when the others took `elapsed`.
+fn patience_for_stragglers(elapsed: Duration) -> Duration {
+    (elapsed * 2).max(Duration::from_millis(200))
+}

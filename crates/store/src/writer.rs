@@ -1,0 +1,295 @@
+//! Bytes become stripes with parity.
+//!
+//! Every stripe is placed by itself, written once from its start, and never touched again. One
+//! that is refused, or is much slower than the rest of its group, is written to another server;
+//! whichever copy is answered first is the one that the group names.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use sheaf_core::codec::{checksum, encode};
+use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Part, Root, Segment, Stripe};
+use sheaf_core::message::server::{Refusal, Write};
+use sheaf_core::placement::Ticket;
+use sheaf_core::{Boot, ByteRange, Failure, ObjectId, ServerId, Status};
+
+use crate::parity::Shape;
+use crate::{Servers, patience_for_stragglers};
+
+/// Stands for "more than one boot". No server has it, so none will seal the part.
+const MIXED_BOOTS: Boot = Boot(0);
+
+/// What one server has been sent of the object.
+#[derive(Default)]
+struct Sent {
+    slots: u32,
+    bytes: u64,
+    boot: Option<Boot>,
+    /// Why it gets nothing more, if it does not.
+    refusal: Option<Refusal>,
+}
+
+/// Writes one object, spread over the servers.
+pub struct Writer {
+    servers: Arc<Servers>,
+    object: ObjectId,
+    avoid: BTreeSet<ServerId>,
+    sent: Mutex<BTreeMap<ServerId, Sent>>,
+    traffic: AtomicU64,
+}
+
+impl Writer {
+    /// A writer of `object`, which must be a new name, that uses none of the servers to `avoid`.
+    pub fn new(servers: &Arc<Servers>, object: ObjectId, avoid: BTreeSet<ServerId>) -> Self {
+        Self {
+            servers: servers.clone(),
+            object,
+            avoid,
+            sent: Mutex::default(),
+            traffic: AtomicU64::new(0),
+        }
+    }
+
+    /// How many bytes it has sent.
+    pub fn traffic(&self) -> u64 {
+        self.traffic.load(Relaxed)
+    }
+
+    /// Stores `bytes`, in groups as wide as the servers that are up allow.
+    pub async fn put(&self, mut bytes: Bytes) -> Result<Blob, Failure> {
+        let (cluster, mut blob) = (&self.servers.cluster, Blob::default());
+        let (full, parity) = (cluster.width(), usize::from(cluster.parity));
+        // Each failure rules a server out, so this is enough unless servers keep coming back.
+        let mut tries = 2 * cluster.servers.len();
+        while !bytes.is_empty() {
+            let width = self.choose(full + parity, &[]).len().saturating_sub(parity);
+            if width == 0 || tries == 0 {
+                return Err(self.shortage());
+            }
+            let length = bytes.len().min(width * cluster.stripe as usize);
+            match self.put_group(bytes.slice(..length), width).await? {
+                Some(group) => {
+                    blob.groups.push(group);
+                    bytes = bytes.slice(length..);
+                }
+                None => tries -= 1,
+            }
+        }
+        Ok(blob)
+    }
+
+    /// Small groups get fewer stripes rather than tiny ones.
+    async fn put_group(&self, data: Bytes, width: usize) -> Result<Option<Group>, Failure> {
+        let stripe = self.servers.cluster.stripe as usize;
+        let width = width.min(data.len().div_ceil(stripe / 16));
+        let page = if width > 1 { (stripe / 256).max(2) } else { 2 };
+        let length = data.len().div_ceil(width).next_multiple_of(page);
+        let mut stripes: Vec<_> = data.chunks(length).map(|chunk| data.slice_ref(chunk)).collect();
+        let shape =
+            Shape { width: stripes.len(), parity: self.servers.cluster.parity.into(), length };
+        stripes.extend(shape.encode(&stripes));
+        let placed = self.place(&stripes, Vec::new()).await?;
+        Ok(placed.map(|stripes| Group {
+            length: data.len() as u32,
+            stripe_length: length as u32,
+            stripes,
+        }))
+    }
+
+    /// Writes `stripes`, each to a failure domain of its own that none of `beside` is in.
+    /// Gives `None` if there are too few of those.
+    pub(crate) async fn place(
+        &self,
+        stripes: &[Bytes],
+        mut beside: Vec<ServerId>,
+    ) -> Result<Option<Vec<Stripe>>, Failure> {
+        let (host, mut writes) = (&self.servers.host, FuturesUnordered::new());
+        let (started, mut hedge_at) = (host.now(), None);
+        let (mut placed, mut in_flight) = (vec![None; stripes.len()], vec![0; stripes.len()]);
+        let mut to_send: Vec<_> = (0..stripes.len()).collect();
+        while placed.contains(&None) {
+            if !to_send.is_empty() {
+                let chosen = self.choose(to_send.len(), &beside);
+                for (index, server) in to_send.drain(..).zip(chosen) {
+                    beside.push(server);
+                    in_flight[index] += 1;
+                    let write = self.write(server, stripes[index].clone());
+                    writes.push(async move { (index, write.await) });
+                }
+            }
+            let unplaced = (0..stripes.len()).filter(|index| placed[*index].is_none());
+            if unplaced.clone().any(|index| in_flight[index] == 0) {
+                return Ok(None);
+            }
+            let hedge = hedge_at.map(|at: Duration| host.sleep(at.saturating_sub(host.now())));
+            tokio::select! {
+                biased;
+                Some((index, written)) = writes.next() => {
+                    in_flight[index] -= 1;
+                    match written? {
+                        Some(stripe) => _ = placed[index].get_or_insert(stripe),
+                        None if placed[index].is_none() => to_send.push(index),
+                        None => {}
+                    }
+                    if placed.iter().flatten().count() == stripes.len().div_ceil(2) {
+                        hedge_at = Some(host.now() + patience_for_stragglers(host.now() - started));
+                    }
+                }
+                Some(()) = OptionFuture::from(hedge) => (to_send, hedge_at) = (unplaced.collect(), None),
+            }
+        }
+        Ok(placed.into_iter().collect())
+    }
+
+    fn choose(&self, count: usize, beside: &[ServerId]) -> Vec<ServerId> {
+        let sent = self.sent.lock();
+        let usable = |server| {
+            !self.avoid.contains(&server)
+                && sent.get(&server).is_none_or(|sent| sent.refusal.is_none())
+                && !self.servers.is_down(server)
+        };
+        self.servers.placement.lock().choose(count, beside, usable, self.servers.host.now())
+    }
+
+    /// Writes one stripe. Gives `None` if this server will not do.
+    fn write(
+        &self,
+        server: ServerId,
+        bytes: Bytes,
+    ) -> impl Future<Output = Result<Option<Stripe>, Failure>> {
+        let slot = self.note(server, |sent| {
+            sent.slots += 1;
+            sent.slots - 1
+        });
+        let mut flight = Flight::start(&self.servers, server);
+        self.traffic.fetch_add(bytes.len() as u64, Relaxed);
+        async move {
+            let (object, length) = (self.object, bytes.len() as u64);
+            let stripe = Stripe { server, object, slot, checksum: checksum(&bytes) };
+            let offset = u64::from(slot) * self.servers.cluster.stripe;
+            let request = Write { object, offset, client: self.servers.client };
+            let reply = async { self.servers.peer(server)?.exchange(&request, vec![bytes]).await };
+            match reply.await {
+                Ok((Ok(boot), _)) => {
+                    flight.answered();
+                    self.note(server, |sent| {
+                        sent.bytes += length;
+                        sent.boot = Some(if sent.boot.unwrap_or(boot) == boot {
+                            boot
+                        } else {
+                            MIXED_BOOTS
+                        });
+                    });
+                    return Ok(Some(stripe));
+                }
+                Ok((Err(Refusal::Fenced), _)) => {
+                    return Err(
+                        Status::Unavailable.because(format!("server {server} has fenced {object}"))
+                    );
+                }
+                Ok((Err(refusal), _)) => {
+                    tracing::warn!("server {server} refused a stripe: {refusal}");
+                    self.note(server, |sent| sent.refusal = Some(refusal));
+                }
+                Err(error) => tracing::debug!("server {server} did not take a stripe: {error}"),
+            }
+            Ok(None)
+        }
+    }
+
+    fn note<T>(&self, server: ServerId, change: impl FnOnce(&mut Sent) -> T) -> T {
+        change(self.sent.lock().entry(server).or_default())
+    }
+
+    fn shortage(&self) -> Failure {
+        let sent = self.sent.lock();
+        let full = sent.values().filter(|sent| sent.refusal == Some(Refusal::NoSpace)).count();
+        let (all, needed) = (self.servers.cluster.servers.len(), self.servers.cluster.parity + 1);
+        let status = if full > 0 { Status::NoSpace } else { Status::Unavailable };
+        status.because(format!(
+            "too few storage servers can take writes: {needed} failure domains are needed, and of \
+             {all} servers {} are down and {full} are full",
+            self.servers.down().union(&self.avoid).count()
+        ))
+    }
+
+    /// The parts that `stripes` are in: its own, or among the `older`.
+    pub fn parts_of<'a>(
+        &self,
+        stripes: impl Iterator<Item = &'a Stripe>,
+        older: &[Part],
+    ) -> Vec<Part> {
+        let used: BTreeSet<_> = stripes.map(|stripe| (stripe.server, stripe.object)).collect();
+        let sent = self.sent.lock();
+        let own = sent.iter().filter_map(|(&server, sent)| {
+            Some(Part { server, object: self.object, boot: sent.boot?, bytes: sent.bytes })
+        });
+        older
+            .iter()
+            .copied()
+            .chain(own)
+            .filter(|part| used.contains(&(part.server, part.object)))
+            .collect()
+    }
+
+    /// Stores the index of `entries`, which are in file order and use its own or `older` parts.
+    pub async fn finish(&self, entries: &[Entry], older: &[Part]) -> Result<Arc<Segment>, Failure> {
+        let encoded = Bytes::from(encode(&entries));
+        let (index, stored) = if encoded.len() as u64 <= self.servers.cluster.stripe / 1024 + 128 {
+            (Index::Inline(encoded), Blob::default())
+        } else {
+            let blob = self.put(encoded).await?;
+            (Index::Stored(blob.clone()), blob)
+        };
+        let stripes = entries.iter().flat_map(|entry| entry.data.stripes()).chain(stored.stripes());
+        let hulls = entries.iter().map(|entry| entry.extents.hull());
+        Ok(Arc::new(Segment {
+            id: self.object,
+            hull: hulls
+                .reduce(|first, last| ByteRange::new(first.start, last.end))
+                .unwrap_or_default(),
+            bytes: entries.iter().map(|entry| entry.extents.bytes()).sum(),
+            index,
+            parts: self.parts_of(stripes, older),
+        }))
+    }
+
+    /// Stores a manifest.
+    pub async fn root(&self, manifest: &Manifest) -> Result<Root, Failure> {
+        let blob = self.put(encode(manifest).into()).await?;
+        let parts = self.parts_of(blob.stripes(), &[]);
+        let named = manifest.slices().flat_map(|slice| &slice.segment.parts);
+        Ok(Root { blob, parts, attempts: named.map(|part| part.object.attempt).collect() })
+    }
+}
+
+/// Tells the placement how long a write took, also if it is abandoned.
+struct Flight<'a> {
+    servers: &'a Servers,
+    ticket: Ticket,
+    answered: bool,
+}
+
+impl<'a> Flight<'a> {
+    fn start(servers: &'a Servers, server: ServerId) -> Self {
+        let ticket = servers.placement.lock().started(server, servers.host.now());
+        Self { servers, ticket, answered: false }
+    }
+
+    fn answered(&mut self) {
+        self.answered = true;
+    }
+}
+
+impl Drop for Flight<'_> {
+    fn drop(&mut self) {
+        self.servers.placement.lock().ended(self.ticket, self.answered, self.servers.host.now());
+    }
+}
