@@ -1,0 +1,44 @@
+//! Loading a cell: read each window, and deliver it while the next ones are read.
+
+use std::sync::Arc;
+
+use sheaf_core::message::aggregator::{Done, Trouble};
+use sheaf_core::message::job::{Deliver, Pull};
+use sheaf_core::table::Overlaps;
+use sheaf_core::window::{Parcel, Window};
+use sheaf_net::{Buffer, Step};
+
+use crate::windows::{Pipeline, Walker, few_at_a_time};
+
+pub async fn load(walker: Arc<Walker>) -> Result<Done, Trouble> {
+    let (mut walk, mut pipeline) = (walker.walk(Overlaps::Echo), Pipeline::new());
+    while let Some((window, buffer)) = walker.next_window(&mut walk).await? {
+        pipeline.push(walker.aggregator.host.task(load_window(walker.clone(), window, buffer)))?;
+    }
+    pipeline.drain().await?;
+    Ok(walker.done())
+}
+
+async fn load_window(
+    walker: Arc<Walker>,
+    window: Window,
+    mut buffer: Buffer,
+) -> Result<(), Trouble> {
+    // What no layer has was never written.
+    buffer.fill(0);
+    let transit = &walker.aggregator.memory.transit;
+    walker.image.paint(&window.extents, &window.extents, &mut buffer, transit).await?;
+    walker.aggregator.host.step(Step::WindowFilled).await;
+    let deliveries = walker.parcels(&window).map(|parcel| deliver(&walker, &buffer, parcel));
+    few_at_a_time(deliveries, drop).await
+}
+
+async fn deliver(walker: &Walker, window: &[u8], parcel: Parcel) -> Result<(), Trouble> {
+    let (node, permit) = (walker.holders[parcel.source], walker.room_for(&parcel).await);
+    let mut bytes = Buffer::new(parcel.bytes).holding(permit);
+    parcel.gather(window, &mut bytes);
+    let request = Deliver(Pull { attempt: walker.attempt, shares: parcel.shares });
+    walker.nodes.ask(node, request, vec![bytes.freeze()]).await?;
+    walker.count(node, parcel.bytes, 0);
+    Ok(())
+}

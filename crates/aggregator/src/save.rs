@@ -1,0 +1,75 @@
+//! Saving a cell: pull each window, and write it while the next ones arrive.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use sheaf_core::image::Entry;
+use sheaf_core::message::aggregator::{Done, Task, Trouble};
+use sheaf_core::message::job::Pull;
+use sheaf_core::table::Overlaps;
+use sheaf_core::window::{Parcel, Walk, Window};
+use sheaf_net::{Buffer, Permit, Step};
+use sheaf_store::Writer;
+
+use crate::windows::{Pipeline, Walker, few_at_a_time};
+
+/// About what an entry takes in an index, without its extents.
+const ENTRY_SIZE: usize = 256;
+
+pub async fn save(walker: Arc<Walker>, task: &Task) -> Result<Done, Trouble> {
+    let mut walk = walker.walk(Overlaps::Refuse);
+    let (mut segments, mut written) = (Vec::new(), 0);
+    loop {
+        let writer = Arc::new(walker.aggregator.writer(task, segments.len() as u32));
+        let entries = fill_segment(&walker, &mut walk, &writer).await?;
+        if entries.is_empty() {
+            let mut done = Done { segments, ..walker.done() };
+            done.traffic.storage += written;
+            return Ok(done);
+        }
+        segments.push(writer.finish(&entries, &[]).await?);
+        written += writer.traffic();
+    }
+}
+
+/// Writes windows until the cell ends, or the index is as large as a reader should have to hold.
+async fn fill_segment(
+    walker: &Arc<Walker>,
+    walk: &mut Walk,
+    writer: &Arc<Writer>,
+) -> Result<Vec<Entry>, Trouble> {
+    let (host, cluster) = (&walker.aggregator.host, &walker.aggregator.cluster);
+    let (mut pipeline, mut index_size) = (Pipeline::new(), 0);
+    while index_size < (cluster.stripe as usize / 8).max(3 * ENTRY_SIZE)
+        && let Some((window, buffer)) = walker.next_window(walk).await?
+    {
+        index_size += ENTRY_SIZE + window.extents.encoded_len();
+        pipeline.push(host.task(save_window(walker.clone(), writer.clone(), window, buffer)))?;
+    }
+    pipeline.drain().await
+}
+
+async fn save_window(
+    walker: Arc<Walker>,
+    writer: Arc<Writer>,
+    window: Window,
+    mut buffer: Buffer,
+) -> Result<Entry, Trouble> {
+    let transit = &walker.aggregator.memory.transit;
+    walker.image.paint(&window.gaps, &window.extents, &mut buffer, transit).await?;
+    let pulls = walker.parcels(&window).map(|parcel| pull(&walker, parcel));
+    few_at_a_time(pulls, |(parcel, bytes, _permit)| parcel.scatter(&bytes, &mut buffer)).await?;
+    walker.aggregator.host.step(Step::WindowFilled).await;
+    Ok(Entry { data: writer.put(buffer.freeze()).await?, extents: window.extents })
+}
+
+async fn pull(walker: &Walker, mut parcel: Parcel) -> Result<(Parcel, Bytes, Permit), Trouble> {
+    let (node, permit) = (walker.holders[parcel.source], walker.room_for(&parcel).await);
+    let request = Pull { attempt: walker.attempt, shares: std::mem::take(&mut parcel.shares) };
+    let ((), bytes) = walker.nodes.ask(node, request, Vec::new()).await?;
+    if bytes.len() != parcel.bytes {
+        return Err(Trouble::Node(format!("node {node} sent other bytes than it had listed")));
+    }
+    walker.count(node, parcel.bytes, 0);
+    Ok((parcel, bytes, permit))
+}
