@@ -1,0 +1,184 @@
+//! One collective call, once every rank has entered it: plan, transfer, secure, decide.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use sheaf_core::image::{Manifest, Root};
+use sheaf_core::layers::{plan_folds, sparsely_used, stack};
+use sheaf_core::message::aggregator::{Cell, Done, Work};
+use sheaf_core::message::job::Node;
+use sheaf_core::plan::{self, Census, Domains, Tally};
+use sheaf_core::records::{Kept, Purpose};
+use sheaf_core::summary::{Demand, Intent, Summary};
+use sheaf_core::{AttemptId, ByteRange, Failure, FileName, Outcome, Status};
+use sheaf_net::Step;
+
+use crate::Context;
+use crate::attempt::Attempt;
+use crate::crew::Crew;
+use crate::dispatch::Chore;
+use crate::secure::Fallback;
+
+/// The job's tree, as far as the coordinator needs it.
+pub trait Surveyor: Sync {
+    /// How much of each cell the ranks hold. Never ends if a node has been lost.
+    fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census>;
+}
+
+/// Conducts the calls of one run.
+pub struct Coordinator {
+    context: Context,
+    crew: Crew,
+    silence: Duration,
+    domains: Domains,
+}
+
+impl Coordinator {
+    /// The coordinator of a run on `nodes`, whose ranks may be silent for `silence`.
+    pub fn new(context: Context, nodes: Vec<Node>, silence: Duration, domains: Domains) -> Self {
+        let crew = Crew::new(&context, nodes);
+        Self { context, crew, silence, domains }
+    }
+
+    /// Brings a call to an outcome that the catalog has recorded.
+    pub async fn conduct(&self, id: AttemptId, summary: Summary, tree: &dyn Surveyor) -> Outcome {
+        let Context { host, ledger, .. } = &self.context;
+        self.crew.muster();
+        let attempt = Attempt::new(&self.context, &self.crew, id, self.silence);
+        let call = Conduct { attempt, tree, domains: self.domains, phase_began: host.now() };
+        let outcome = match call.run(summary).await {
+            Ok(recorded) => recorded,
+            Err(failure) => ledger.decide(id, Err(failure)).await,
+        };
+        host.step(Step::Decided).await;
+        outcome
+    }
+}
+
+struct Conduct<'a> {
+    attempt: Attempt<'a>,
+    tree: &'a dyn Surveyor,
+    domains: Domains,
+    phase_began: Duration,
+}
+
+impl Conduct<'_> {
+    /// Gives an outcome that is on record, or a failure that has yet to be.
+    async fn run(mut self, summary: Summary) -> Result<Outcome, Failure> {
+        let demand = summary?;
+        (self.attempt.report.bytes, self.attempt.report.pieces) = (demand.bytes, demand.pieces);
+        let lease = self.attempt.lease_holder();
+        match demand.intent.clone() {
+            Intent::Save { file, number, size, inherit } => {
+                let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
+                (self.attempt.report.checkpoint, self.attempt.report.file_size) = (number, size);
+                // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
+                let inherited = base.as_ref().filter(|_| inherit && demand.bytes < size);
+                let root = lease.during(self.save(demand, size, inherited)).await?;
+                Ok(self.commit(&file, base, root).await)
+            }
+            Intent::Load { file, number } => {
+                let holds = self.attempt.open(&file, Purpose::Load(number)).await?;
+                lease.during(self.load(demand, &holds[0])).await?;
+                let Attempt { context, id, report, .. } = self.attempt;
+                Ok(context.ledger.decide(id, Ok(report)).await)
+            }
+        }
+    }
+
+    async fn save(
+        &mut self,
+        demand: Demand,
+        size: u64,
+        base: Option<&Kept>,
+    ) -> Result<Root, Failure> {
+        let old = match base {
+            Some(base) => self.attempt.manifest(&base.root).await?.cut_to(ByteRange::new(0, size)),
+            None => Manifest::default(),
+        };
+        let mut cells = self.survey(demand, &old, size).await;
+        let pinning = sparsely_used(&old);
+        let pins =
+            |range| old.cut_to(range).slices().any(|slice| pinning.contains(&slice.segment.id));
+        cells.retain(|(range, tally)| tally.bytes > 0 || (!pinning.is_empty() && pins(*range)));
+        let declared: Vec<_> = cells.iter().map(|(range, tally)| (*range, tally.bytes)).collect();
+        let folds = plan_folds(&old, &declared);
+        let chore = |((range, mut tally), fold): ((_, Tally), &sheaf_core::layers::Fold)| {
+            let cell = Cell {
+                range,
+                nodes: std::mem::take(&mut tally.nodes),
+                image: fold.absorbed.clone(),
+            };
+            tally.bytes = tally.bytes.max(cell.image.estimated_bytes());
+            Chore { work: Arc::new(Work::Save(cell)), tally }
+        };
+        let chores: Vec<_> = cells.into_iter().zip(&folds).map(chore).collect();
+        let written = self.transfer(&chores).await?.into_iter().flat_map(|done| done.segments);
+        self.attempt.context.host.step(Step::Written).await;
+
+        let manifest = stack(&old, &folds, written);
+        let mut roots = self.attempt.secure(vec![manifest], Fallback::Redo(&chores)).await?;
+        self.attempt.report.phases.sync = self.end_phase();
+        self.attempt.context.host.step(Step::Confirmed).await;
+        Ok(roots.remove(0))
+    }
+
+    async fn commit(&self, file: &FileName, base: Option<Kept>, root: Root) -> Outcome {
+        let Attempt { context, id, report, .. } = &self.attempt;
+        let (number, size, declared) = (report.checkpoint, report.file_size, report.bytes);
+        let new = Kept { number, attempt: *id, size, declared, time: context.host.date(), root };
+        let base = base.map(|base| base.attempt);
+        self.attempt
+            .commit(file, |record| record.commit(file, base, new.clone(), context.cluster.keep))
+            .await
+    }
+
+    async fn load(&mut self, demand: Demand, kept: &Kept) -> Result<(), Failure> {
+        (self.attempt.report.checkpoint, self.attempt.report.file_size) = (kept.number, kept.size);
+        demand.check_size(kept.size)?;
+        if demand.bytes == 0 {
+            return Ok(());
+        }
+        let image = self.attempt.manifest(&kept.root).await?;
+        let cells = self.survey(demand, &image, kept.size).await;
+        let chore = |(range, mut tally): (_, Tally)| {
+            let cell =
+                Cell { range, nodes: std::mem::take(&mut tally.nodes), image: image.cut_to(range) };
+            Chore { work: Arc::new(Work::Load(cell)), tally }
+        };
+        let chores: Vec<_> =
+            cells.into_iter().filter(|(_, tally)| tally.bytes > 0).map(chore).collect();
+        self.transfer(&chores).await.map(drop)
+    }
+
+    /// Cuts the file into cells, and finds out what the ranks hold of each.
+    async fn survey(&self, demand: Demand, old: &Manifest, size: u64) -> Vec<(ByteRange, Tally)> {
+        let cells = plan::cut(&self.attempt.context.cluster, demand.sketch, old, size);
+        let Census(mut tallies) = self.tree.census(cells.clone()).await;
+        (0..)
+            .zip(cells)
+            .map(|(number, range)| (range, tallies.remove(&number).unwrap_or_default()))
+            .collect()
+    }
+
+    /// Has the chores done, and checks that what was moved adds up to what was declared.
+    async fn transfer(&mut self, chores: &[Chore]) -> Result<Vec<Done>, Failure> {
+        self.attempt.report.phases.plan = self.end_phase();
+        let results = self.attempt.dispatch(chores, self.domains).await?;
+        let done: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
+        self.attempt.report.phases.transfer = self.end_phase();
+        let (moved, declared) =
+            (done.iter().map(|done| done.bytes).sum::<u64>(), self.attempt.report.bytes);
+        if moved != declared {
+            return Err(Status::Corrupt
+                .because(format!("{declared} bytes were declared, but {moved} were moved")));
+        }
+        Ok(done)
+    }
+
+    fn end_phase(&mut self) -> Duration {
+        let now = self.attempt.context.host.now();
+        now - std::mem::replace(&mut self.phase_began, now)
+    }
+}

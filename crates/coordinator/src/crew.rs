@@ -1,0 +1,70 @@
+//! A coordinator's links to the aggregators.
+
+use std::sync::Arc;
+
+use sheaf_core::NodeId;
+use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble};
+use sheaf_core::message::job::Node;
+use sheaf_net::{Link, LinkError, Peer};
+use tokio::sync::Mutex;
+
+use crate::Context;
+
+/// Every aggregator of the cluster, in the order of the cluster file.
+pub struct Crew {
+    pub workers: Vec<Worker>,
+    introduction: Introduce,
+}
+
+pub struct Worker {
+    pub peer: Peer,
+    /// The node of the run that it is on, if it is on one.
+    pub home: Option<NodeId>,
+    introduced_on: Mutex<Option<Link>>,
+}
+
+/// Why a task has no result.
+pub enum Setback {
+    /// The aggregator never had it, so there is nothing to fence.
+    Unsent(LinkError),
+    /// The aggregator may still be at it.
+    Unanswered(LinkError),
+    Failed(Trouble),
+}
+
+impl Crew {
+    pub fn new(context: &Context, nodes: Vec<Node>) -> Self {
+        let worker = |aggregator: &sheaf_core::cluster::Aggregator| Worker {
+            peer: Peer::new(&context.host, &aggregator.address, context.cluster.suspicion()),
+            home: (0..)
+                .map(NodeId)
+                .zip(&nodes)
+                .find(|(_, node)| node.name == aggregator.node)
+                .map(|(id, _)| id),
+            introduced_on: Mutex::default(),
+        };
+        let workers = context.cluster.aggregators.iter().map(worker).collect();
+        Self { workers, introduction: Introduce(Arc::new(nodes)) }
+    }
+
+    /// Starts to dial those that have no link, so that it is known who is up when work is dealt.
+    pub fn muster(&self) {
+        self.workers.iter().for_each(|worker| drop(worker.peer.link()));
+    }
+
+    pub async fn assign(&self, worker: usize, task: Task) -> Result<Done, Setback> {
+        let worker = &self.workers[worker];
+        let link = self.introduced(worker).await.map_err(Setback::Unsent)?;
+        link.call(&task).await.map_err(Setback::Unanswered)?.map_err(Setback::Failed)
+    }
+
+    async fn introduced(&self, worker: &Worker) -> Result<Link, LinkError> {
+        let link = worker.peer.link().await?;
+        let mut introduced_on = worker.introduced_on.lock().await;
+        if introduced_on.as_ref() != Some(&link) {
+            link.call(&self.introduction).await?;
+            *introduced_on = Some(link.clone());
+        }
+        Ok(link)
+    }
+}

@@ -1,0 +1,252 @@
+//! Getting tasks done by aggregators that may fail. The [`Schedule`] decides; this carries it out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{AbortHandle, abortable};
+use futures::stream::FuturesUnordered;
+use sheaf_core::message::aggregator::{Done, Task, Trouble, Work};
+use sheaf_core::plan::{Domains, Grant, Schedule, Tally, deal};
+use sheaf_core::{ByteRange, Epoch, Failure, Status};
+
+use crate::attempt::Attempt;
+use crate::crew::Setback;
+
+/// Something to be done, and who holds its bytes.
+#[derive(Clone)]
+pub struct Chore {
+    pub work: Arc<Work>,
+    pub tally: Tally,
+}
+
+impl Chore {
+    /// The range of the file that it saves or loads.
+    pub fn cell(&self) -> Option<ByteRange> {
+        match &*self.work {
+            Work::Save(cell) | Work::Load(cell) => Some(cell.range),
+            Work::Mend(..) => None,
+        }
+    }
+}
+
+/// The result of a chore. Only a mend can fail without failing the round.
+pub type ChoreResult = Result<Done, Failure>;
+
+/// One round of chores in progress.
+struct Round<'r, 'a> {
+    attempt: &'r mut Attempt<'a>,
+    chores: &'r [Chore],
+    schedule: Schedule,
+    results: Vec<Option<ChoreResult>>,
+    withdrawals: BTreeMap<Epoch, AbortHandle>,
+    fences: FuturesUnordered<sheaf_net::Task<Vec<Grant>>>,
+    /// For how long there have been only failures, and when the last was.
+    drought: Option<(Duration, Duration)>,
+    /// For each worker, its bytes and when it last finished some.
+    output: BTreeMap<usize, (u64, Duration)>,
+    started: Duration,
+}
+
+impl Attempt<'_> {
+    /// Has the aggregators do all the `chores`, and gives their results in order.
+    pub async fn dispatch(
+        &mut self,
+        chores: &[Chore],
+        domains: Domains,
+    ) -> Result<Vec<ChoreResult>, Failure> {
+        if self.crew.workers.is_empty() && !chores.is_empty() {
+            return Err(Status::Unavailable.because("the cluster file names no aggregator"));
+        }
+        let mut round = Round {
+            schedule: self.schedule(chores, domains),
+            started: self.context.host.now(),
+            attempt: self,
+            chores,
+            results: chores.iter().map(|_| None).collect(),
+            withdrawals: BTreeMap::new(),
+            fences: FuturesUnordered::new(),
+            drought: None,
+            output: BTreeMap::new(),
+        };
+        round.run().await?;
+        Ok(round.finish())
+    }
+
+    /// Deals the chores to the aggregators that are up. The others may still come and take some.
+    fn schedule(&self, chores: &[Chore], domains: Domains) -> Schedule {
+        let (workers, group) = (&self.crew.workers, self.context.cluster.group_bytes());
+        let (down, mut up): (Vec<_>, Vec<_>) =
+            (0..workers.len()).partition(|w| workers[*w].peer.is_down());
+        if up.is_empty() {
+            up.clone_from(&down);
+        }
+        // Ties go to the first, who should not be the same in every round of every job.
+        let turn = self.context.host.random() as usize % up.len().max(1);
+        up.rotate_left(turn);
+        let tallies: Vec<_> = chores.iter().map(|chore| &chore.tally).collect();
+        let homes: Vec<_> = up.iter().map(|worker| workers[*worker].home).collect();
+        let mut queues = vec![Vec::new(); workers.len()];
+        up.into_iter()
+            .zip(deal(domains, &tallies, &homes))
+            .for_each(|(w, queue)| queues[w] = queue);
+
+        let work: Vec<_> = tallies.iter().map(|tally| tally.work().max(group / 2)).collect();
+        let usual = work.iter().sum::<u64>() / work.len().max(1) as u64;
+        // Enough tasks at once to fill an aggregator's windows, and to hide the start of each.
+        let depth = (8 * group).div_ceil(usual.max(1)).clamp(2, 6) as usize;
+        let mut schedule = Schedule::new(&work, queues, depth, self.last_epoch);
+        down.into_iter().for_each(|worker| schedule.distrust(worker, self.context.host.now()));
+        schedule
+    }
+}
+
+impl Round<'_, '_> {
+    async fn run(&mut self) -> Result<(), Failure> {
+        let (host, crew) = (&self.attempt.context.host, self.attempt.crew);
+        let mut running = FuturesUnordered::new();
+        while !self.schedule.is_done() {
+            while let Some((grant, task)) = self.next_grant() {
+                let (answer, withdrawal) = abortable(crew.assign(grant.worker, task));
+                self.withdrawals.insert(grant.epoch, withdrawal);
+                running.push(async move { (grant, answer.await) });
+            }
+            let now = host.now();
+            let wake =
+                self.schedule.next_wake(now).map_or(self.attempt.patience(), |wake| wake - now);
+            tokio::select! {
+                biased;
+                Some(fenced) = self.fences.next() => {
+                    fenced.into_iter().for_each(|grant| self.schedule.fenced(grant));
+                }
+                Some((grant, answer)) = running.next() => {
+                    if let (Ok(answer), Some(_)) = (answer, self.withdrawals.remove(&grant.epoch)) {
+                        self.answered(grant, answer)?;
+                    }
+                }
+                () = host.sleep(wake) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn next_grant(&mut self) -> Option<(Grant, Task)> {
+        let is_yielding = self.attempt.yielding.is_some_and(|yielding| yielding.load(Relaxed));
+        if is_yielding && self.schedule.running().len() > 0 {
+            return None;
+        }
+        let grant = self.schedule.grant(self.attempt.context.host.now())?;
+        self.attempt.last_epoch = grant.epoch;
+        let work = self.chores[grant.task].work.clone();
+        Some((
+            grant,
+            Task {
+                attempt: self.attempt.id,
+                epoch: grant.epoch,
+                avoid: self.attempt.avoid(),
+                work,
+            },
+        ))
+    }
+
+    fn answered(&mut self, grant: Grant, answer: Result<Done, Setback>) -> Result<(), Failure> {
+        let name = self.attempt.context.cluster.aggregators[grant.worker].id;
+        let unreachable =
+            |error| Status::Unavailable.because(format!("aggregator {name}: {error}")).into();
+        let is_mend = matches!(*self.chores[grant.task].work, Work::Mend(..));
+        match answer {
+            Ok(done) => self.finished(grant, Ok(done)),
+            Err(Setback::Failed(Trouble::Failed(failure))) => match failure.status {
+                _ if is_mend => self.finished(grant, Err(failure)),
+                Status::Unavailable | Status::NoSpace => {
+                    self.failed(grant, failure.into(), true)?
+                }
+                _ => return Err(failure),
+            },
+            Err(Setback::Failed(trouble)) => self.failed(grant, trouble, true)?,
+            Err(Setback::Unanswered(error)) => self.failed(grant, unreachable(error), true)?,
+            Err(Setback::Unsent(error)) => self.failed(grant, unreachable(error), false)?,
+        }
+        Ok(())
+    }
+
+    fn finished(&mut self, grant: Grant, result: ChoreResult) {
+        let now = self.attempt.context.host.now();
+        let Some(rivals) = self.schedule.finished(grant.epoch, now) else { return };
+        if let Ok(done) = &result {
+            self.attempt.report.traffic += done.traffic;
+            let (bytes, last) = self.output.entry(grant.worker).or_default();
+            (*bytes, *last) = (*bytes + done.bytes, now);
+        }
+        (self.results[grant.task], self.drought) = (Some(result), None);
+        self.revoke(rivals);
+    }
+
+    fn failed(&mut self, grant: Grant, trouble: Trouble, was_sent: bool) -> Result<(), Failure> {
+        let now = self.attempt.context.host.now();
+        let revoked = self.schedule.failed(grant.epoch, now);
+        let (unsent, revoked): (Vec<_>, _) =
+            revoked.into_iter().partition(|g| !was_sent && *g == grant);
+        unsent.into_iter().for_each(|grant| self.schedule.fenced(grant));
+        if was_sent {
+            tracing::warn!("handing on the work of epoch {}: {trouble}", grant.epoch);
+        }
+        self.revoke(revoked);
+        // A silent node is for the job's own tree to judge, which takes longer.
+        let extra =
+            if matches!(trouble, Trouble::Node(_)) { self.attempt.silence } else { Duration::ZERO };
+        match self.lengthen_drought(now) > self.attempt.patience() + extra {
+            true => Err(trouble.into_failure()),
+            false => Ok(()),
+        }
+    }
+
+    /// For how long nothing has worked. A grant that has run for a good while without failing is
+    /// taken to be working, and time spent waiting for the catalog, or paused, does not count.
+    fn lengthen_drought(&mut self, now: Duration) -> Duration {
+        let suspicion = self.attempt.context.cluster.suspicion();
+        let is_hopeful = self.schedule.running().any(|grant| now > grant.since + 2 * suspicion);
+        let length = match self.drought {
+            Some((length, last)) if !is_hopeful => length + (now - last).min(suspicion),
+            _ => Duration::ZERO,
+        };
+        self.drought = Some((length, now));
+        length
+    }
+
+    /// Withdraws grants, and fences them: first in the catalog, and then at the servers.
+    fn revoke(&mut self, grants: Vec<Grant>) {
+        let Some(first) = grants.first() else { return };
+        let writes = !matches!(*self.chores[first.task].work, Work::Load(_));
+        let epochs: std::collections::BTreeSet<_> =
+            grants.iter().map(|grant| grant.epoch).collect();
+        epochs
+            .iter()
+            .filter_map(|epoch| self.withdrawals.remove(epoch))
+            .for_each(|task| task.abort());
+        self.attempt.report.revoked += grants.len() as u32;
+        let (context, id) = (self.attempt.context.clone(), self.attempt.id);
+        self.fences.push(self.attempt.context.host.task(async move {
+            if writes && context.ledger.renew(id, &epochs).await {
+                context.servers.fence(id, epochs).await;
+            }
+            grants
+        }));
+    }
+
+    fn finish(self) -> Vec<ChoreResult> {
+        self.fences.into_iter().for_each(|fence| fence.detach());
+        let rates = self.output.iter().filter(|(_, (bytes, _))| *bytes > 0).map(
+            |(worker, (bytes, last))| {
+                ((*bytes as f64 / (*last - self.started).as_secs_f64()) as u64, *worker)
+            },
+        );
+        if let Some((rate, worker)) = rates.min() {
+            let node = self.attempt.context.cluster.aggregators[worker].node.clone();
+            self.attempt.report.slowest.get_or_insert((node, rate));
+        }
+        self.results.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,173 @@
+//! Looking into checkpoints, under a hold that keeps them from being reclaimed meanwhile.
+
+use std::collections::BTreeSet;
+
+use futures::StreamExt;
+use sheaf_core::image::{Blob, Index, Lost, Manifest, Part, Segment};
+use sheaf_core::records::{Kept, Purpose};
+use sheaf_core::{ByteRange, Checkpoint, Failure, FileName, ServerId};
+use sheaf_store::{Image, Reader};
+
+use super::Keeper;
+
+/// Segments that are verified at a time.
+const AT_ONCE: usize = 16;
+/// Extents that are read of a layer at a time.
+const BATCH: usize = 1 << 16;
+
+/// What verifying one checkpoint found.
+#[derive(Debug, Clone, Default, PartialEq, Eq, serde::Serialize)]
+pub struct Verdict {
+    /// The checkpoint.
+    pub checkpoint: Checkpoint,
+    /// Bytes that it takes on the servers, parity included.
+    pub stored_bytes: u64,
+    /// Those in objects that are missing, damaged or out of reach.
+    pub damaged_bytes: u64,
+    /// The servers that those are on.
+    pub damaged_servers: BTreeSet<ServerId>,
+    /// Why some of it cannot be read even from parity, if that is so.
+    pub unreadable: Option<Failure>,
+}
+
+impl Verdict {
+    /// Whether everything, redundancy too, matched its checksums.
+    pub fn is_intact(&self) -> bool {
+        self.damaged_servers.is_empty() && self.unreadable.is_none()
+    }
+
+    fn add(&mut self, parts: &[Part], bad: &Lost) {
+        for part in parts {
+            self.stored_bytes += part.bytes;
+            if bad.contains(&(part.server, part.object)) {
+                self.damaged_bytes += part.bytes;
+                self.damaged_servers.insert(part.server);
+            }
+        }
+    }
+}
+
+impl Keeper {
+    /// Has every stripe of every kept checkpoint of `file` read against its checksums.
+    /// `progress` is given the bytes done and the bytes in all, of the checkpoint at hand.
+    pub async fn verify(
+        &self,
+        file: &FileName,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<Vec<Verdict>, Failure> {
+        let attempt = self.begin().await?;
+        let verify_all = async {
+            let mut verdicts = Vec::new();
+            for kept in attempt.open(file, Purpose::Repair).await? {
+                verdicts.push(self.verify_checkpoint(&kept, &mut progress).await);
+            }
+            Ok(verdicts)
+        };
+        self.end(&attempt, attempt.lease_holder().during(verify_all).await).await
+    }
+
+    async fn verify_checkpoint(&self, kept: &Kept, progress: &mut impl FnMut(u64, u64)) -> Verdict {
+        let (reader, root) = (self.context.reader(), &kept.root);
+        let mut verdict = Verdict { checkpoint: kept.number, ..Verdict::default() };
+        let (bad, _) = self.check(&reader, &root.parts, &[&root.blob]).await;
+        verdict.add(&root.parts, &bad);
+        let manifest = reader.manifest(root).await.unwrap_or_else(|failure| {
+            verdict.unreadable = Some(failure);
+            Manifest::default()
+        });
+        let total =
+            verdict.stored_bytes + manifest.parts().iter().map(|part| part.bytes).sum::<u64>();
+        let segments = manifest.segments();
+        let checks = segments
+            .values()
+            .map(|segment| async { (&segment.parts, self.check_segment(&reader, segment).await) });
+        let mut checks =
+            futures::stream::iter(checks.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
+        while let Some((parts, (bad, unreadable))) = checks.next().await {
+            verdict.add(parts, &bad);
+            verdict.unreadable = verdict.unreadable.or(unreadable);
+            progress(verdict.stored_bytes, total);
+        }
+        verdict
+    }
+
+    async fn check_segment(&self, reader: &Reader, segment: &Segment) -> (Lost, Option<Failure>) {
+        let entries = reader.entries(segment).await;
+        let mut blobs: Vec<_> = entries.iter().flatten().map(|entry| &entry.data).collect();
+        if let Index::Stored(index) = &segment.index {
+            blobs.push(index);
+        }
+        let (bad, unreadable) = self.check(reader, &segment.parts, &blobs).await;
+        (bad, entries.err().or(unreadable))
+    }
+
+    /// The servers check the bytes against their own checksums, and those are then compared with
+    /// the index's. A blob with more bad parts than parity is read, to see whether it still can be.
+    async fn check(
+        &self,
+        reader: &Reader,
+        parts: &[Part],
+        blobs: &[&Blob],
+    ) -> (Lost, Option<Failure>) {
+        let mut bad: Lost =
+            self.context.servers.scrub(parts.iter().copied()).await.into_keys().collect();
+        let mut unreadable = None;
+        for blob in blobs {
+            bad.extend(reader.mismatches(blob).await);
+            let count = blob
+                .stripes()
+                .filter(|stripe| bad.contains(&(stripe.server, stripe.object)))
+                .count();
+            if count > 1 && unreadable.is_none() {
+                unreadable = reader.read(blob, ByteRange::ALL).await.err();
+            }
+        }
+        (bad, unreadable)
+    }
+
+    /// Gives `visit` the ranges in which a checkpoint holds data: in order, disjoint, and with
+    /// neighbours merged. Everything else in it is zero. Returns the checkpoint's record.
+    pub async fn extents(
+        &self,
+        file: &FileName,
+        number: Option<Checkpoint>,
+        mut visit: impl AsyncFnMut(&Kept, ByteRange) -> Result<(), Failure>,
+    ) -> Result<Kept, Failure> {
+        let attempt = self.begin().await?;
+        let walk = async {
+            let kept = attempt.open(file, Purpose::Load(number)).await?.remove(0);
+            let image = Image::new(self.context.reader(), attempt.manifest(&kept.root).await?);
+            let (mut rest, mut open) = (ByteRange::new(0, kept.size), ByteRange::default());
+            while !rest.is_empty() {
+                for range in next_extents(&image, &mut rest).await? {
+                    if range.start <= open.end {
+                        open.end = open.end.max(range.end);
+                    } else if let done = std::mem::replace(&mut open, range)
+                        && !done.is_empty()
+                    {
+                        visit(&kept, done).await?;
+                    }
+                }
+            }
+            if !open.is_empty() {
+                visit(&kept, open).await?;
+            }
+            Ok(kept)
+        };
+        self.end(&attempt, attempt.lease_holder().during(walk).await).await
+    }
+}
+
+/// What all the layers hold of the start of `rest`, sorted, and moves `rest` past it.
+async fn next_extents(image: &Image, rest: &mut ByteRange) -> Result<Vec<ByteRange>, Failure> {
+    let (mut known, mut ranges) = (*rest, Vec::new());
+    for layer in 0..image.depth() {
+        let (until, extents) = image.list(layer, known, BATCH).await?;
+        known.end = until;
+        ranges.retain(|range: &ByteRange| range.start < until);
+        ranges.extend(extents.iter());
+    }
+    ranges.sort_unstable();
+    rest.start = known.end;
+    Ok(ranges)
+}

@@ -1,0 +1,93 @@
+//! Looking after what was committed: repairing, reclaiming, and ending abandoned attempts.
+//!
+//! Every server runs a keeper, and one of them is on duty. Nothing rests on there being only one:
+//! each change is a compare-and-swap in the catalog, or removes what can never be needed again.
+
+mod duty;
+mod inspect;
+mod reclaim;
+mod repair;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use inspect::Verdict;
+use sheaf_catalog::{Ledger, Snapshot, Unknown, refuse_rollback};
+use sheaf_core::records::File;
+use sheaf_core::{AttemptId, Call, Cluster, Failure, FileName, RunId, Status};
+use sheaf_net::Host;
+
+use crate::Context;
+use crate::attempt::Attempt;
+use crate::crew::Crew;
+
+/// The job name under which a keeper's own attempts are recorded.
+const JOB: &str = "(keeper)";
+
+/// Looks after a cluster, in the background or on command.
+#[derive(Clone)]
+pub struct Keeper {
+    context: Context,
+    crew: Arc<Crew>,
+}
+
+impl Keeper {
+    /// A keeper that does nothing until it is asked.
+    pub fn new(host: &Host, cluster: Arc<Cluster>, ledger: Ledger) -> Self {
+        let context = Context::new(host, cluster, ledger);
+        Self { crew: Arc::new(Crew::new(&context, Vec::new())), context }
+    }
+
+    /// Every file, with its kept checkpoints.
+    pub async fn files(&self) -> Result<BTreeMap<FileName, File>, Failure> {
+        Ok(self.snapshot().await?.files)
+    }
+
+    /// Removes a file, and frees the space that no attempt in progress still needs.
+    pub async fn remove(&self, file: &FileName) -> Result<(), Failure> {
+        if !self.files().await?.contains_key(file) {
+            return Err(Status::NotCommitted.because(format!("there is no file {file}")));
+        }
+        self.persistently(|| self.context.ledger.remove(file)).await?;
+        self.reclaim().await.map(drop)
+    }
+
+    /// The catalog's records, unless it has been rolled back.
+    async fn snapshot(&self) -> Result<Snapshot, Failure> {
+        let witnessed = self.context.servers.roll_call().await;
+        let snapshot = self.persistently(|| self.context.ledger.snapshot()).await?;
+        refuse_rollback(snapshot.commits, witnessed).map(|()| snapshot)
+    }
+
+    /// Asks the catalog for long enough to outlast an election.
+    async fn persistently<T, F: Future<Output = Result<T, Unknown>>>(
+        &self,
+        ask: impl Fn() -> F,
+    ) -> Result<T, Failure> {
+        self.context.ledger.ask_for(self.context.cluster.suspicion(), ask).await
+    }
+
+    /// How often the keeper looks around.
+    fn tick(&self) -> Duration {
+        self.context.cluster.suspicion() / 4
+    }
+
+    /// Starts a run of one attempt.
+    async fn begin(&self) -> Result<Attempt<'_>, Failure> {
+        let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
+        self.persistently(|| self.context.ledger.start_run(JOB, id.run, None)).await?;
+        Ok(Attempt::new(&self.context, &self.crew, id, self.context.cluster.suspicion() * 5))
+    }
+
+    /// Ends such a run. Nobody else will ask for its outcome, so its record can go.
+    async fn end<T>(
+        &self,
+        attempt: &Attempt<'_>,
+        result: Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        // If this fails, the attempt's lease will lapse instead.
+        self.context.ledger.forget_run(JOB, attempt.id.run).await.ok();
+        result
+    }
+}

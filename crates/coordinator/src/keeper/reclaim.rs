@@ -1,0 +1,75 @@
+//! Freeing what nothing needs.
+//!
+//! The servers are listed *before* the catalog is read. An object in that listing was written by
+//! an attempt that had been opened by then. If the catalog shows the attempt to be over, and no
+//! kept or held manifest names the object, then nothing ever can again: every later manifest is
+//! made from one of those. So it does not matter how long after that the deletion comes.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use sheaf_core::message::server::{Delete, Inventory, MAX_BATCH};
+use sheaf_core::{Failure, ObjectId, ServerId};
+use sheaf_net::Step;
+
+use super::Keeper;
+use crate::Context;
+
+impl Keeper {
+    /// Deletes every object that is of no more use. Says whether it could judge them all.
+    pub async fn reclaim(&self) -> Result<bool, Failure> {
+        let Context { host, cluster, servers, .. } = &self.context;
+        let listings =
+            join_all(cluster.servers.iter().map(|server| self.inventory(server.id))).await;
+        let mut dead: BTreeSet<_> = listings.into_iter().flatten().collect();
+        let snapshot = self.snapshot().await?;
+
+        let open: BTreeSet<_> = snapshot.open.iter().map(|open| open.id).collect();
+        dead.retain(|(_, object)| !open.contains(&object.attempt));
+        let kept = snapshot.files.values().flat_map(|file| &file.kept);
+        let held = snapshot.open.iter().flat_map(|open| &open.holds);
+        let roots: Vec<_> = kept.chain(held).map(|kept| &kept.root).collect();
+        let (reader, mut judged_all) = (self.context.reader(), true);
+        for root in roots {
+            let mut needed = root.parts.clone();
+            match reader.manifest(root).await {
+                Ok(manifest) => needed.extend(manifest.parts()),
+                Err(_) => {
+                    dead.retain(|(_, object)| !root.attempts.contains(&object.attempt));
+                    judged_all = false;
+                }
+            }
+            needed.iter().for_each(|part| _ = dead.remove(&(part.server, part.object)));
+        }
+        if !dead.is_empty() {
+            // From here on, an older catalog would name objects that are gone.
+            servers.witness(snapshot.commits, None).await;
+            host.step(Step::Reclaiming).await;
+            let dead: Vec<_> = dead.into_iter().collect();
+            join_all(dead.chunk_by(|a, b| a.0 == b.0).map(|objects| self.delete(objects))).await;
+        }
+        Ok(judged_all)
+    }
+
+    /// As much as a server will say of what it holds.
+    async fn inventory(&self, server: ServerId) -> Vec<(ServerId, ObjectId)> {
+        let mut objects = Vec::new();
+        loop {
+            let after = objects.last().map(|(_, object)| *object);
+            let batch = self.context.servers.ask(server, Inventory { after }).await;
+            let batch = batch.and_then(Result::ok).unwrap_or_default();
+            objects.extend(batch.iter().map(|object| (server, *object)));
+            if batch.len() < MAX_BATCH {
+                return objects;
+            }
+        }
+    }
+
+    /// What is not deleted now will be listed again.
+    async fn delete(&self, objects: &[(ServerId, ObjectId)]) {
+        for batch in objects.chunks(MAX_BATCH) {
+            let request = Delete(batch.iter().map(|(_, object)| *object).collect());
+            self.context.servers.ask(batch[0].0, request).await;
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Giving kept checkpoints their full redundancy back.
+//!
+//! A repair is an attempt like any other, that declares nothing: it secures the manifests of a
+//! file's checkpoints, and commits by pointing each checkpoint at its mended manifest.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
+
+use sheaf_core::image::Part;
+use sheaf_core::records::{File, Kept, Purpose};
+use sheaf_core::{Failure, FileName, ServerId};
+
+use super::Keeper;
+use crate::attempt::Attempt;
+use crate::secure::Fallback;
+
+/// What a file lacks of its full redundancy.
+#[derive(Default)]
+struct Damage {
+    parts: BTreeSet<Part>,
+    /// The size of checkpoints whose manifests cannot be read, so that nothing is known of them.
+    unknown_bytes: u64,
+}
+
+impl Keeper {
+    /// How many stored bytes of kept checkpoints no server in service can vouch for just now.
+    pub async fn degraded_bytes(&self) -> Result<u64, Failure> {
+        // The catalog may move on, and the reclaiming with it, while the servers are asked.
+        const TRIES: usize = 3;
+        let (mut snapshot, mut bytes) = (self.snapshot().await?, 0);
+        for _ in 0..TRIES {
+            bytes = 0;
+            for file in snapshot.files.values() {
+                let Damage { parts, unknown_bytes } = self.damage(file).await;
+                bytes += parts.iter().map(|part| part.bytes).sum::<u64>() + unknown_bytes;
+            }
+            if bytes == 0
+                || std::mem::replace(&mut snapshot, self.snapshot().await?).commits
+                    == snapshot.commits
+            {
+                break;
+            }
+        }
+        Ok(bytes)
+    }
+
+    async fn damage(&self, file: &File) -> Damage {
+        let (reader, mut damage) = (self.context.reader(), Damage::default());
+        for Kept { root, declared, .. } in &file.kept {
+            damage.parts.extend(&root.parts);
+            match reader.manifest(root).await {
+                Ok(manifest) => damage.parts.extend(manifest.parts()),
+                Err(_) => damage.unknown_bytes += declared.max(&1),
+            }
+        }
+        let lacking = self.context.servers.confirm(damage.parts.iter().copied()).await;
+        let is_retired = |id| self.context.cluster.server(id).is_some_and(|server| server.retired);
+        damage.parts.retain(|part| {
+            is_retired(part.server) || lacking.contains_key(&(part.server, part.object))
+        });
+        damage
+    }
+
+    /// Repairs every file that lacks anything on a server that is not `excused`, yielding to other
+    /// jobs while they are `busy`. Says whether there was nothing to do.
+    pub(super) async fn repair(
+        &self,
+        excused: BTreeSet<ServerId>,
+        busy: &AtomicBool,
+    ) -> Result<bool, Failure> {
+        let mut result = Ok(true);
+        let down_before = self.context.servers.down();
+        for (name, file) in self.snapshot().await?.files {
+            let lacking = self.damage(&file).await.parts;
+            let just_went_down =
+                |id| self.context.servers.is_down(id) && !down_before.contains(&id);
+            if lacking
+                .iter()
+                .any(|part| !excused.contains(&part.server) && !just_went_down(part.server))
+            {
+                tracing::info!("repairing {name}, which lacks {} parts", lacking.len());
+                let mut attempt = Attempt { yielding: Some(busy), ..self.begin().await? };
+                let repaired = repair_file(&mut attempt, &name).await;
+                result = self.end(&attempt, repaired).await.and(result);
+            }
+            result = result.map(|nothing_to_do| nothing_to_do && lacking.is_empty());
+        }
+        result
+    }
+}
+
+async fn repair_file(attempt: &mut Attempt<'_>, name: &FileName) -> Result<(), Failure> {
+    let holds = attempt.open(name, Purpose::Repair).await?;
+    let lease = attempt.lease_holder();
+    let (mut readable, mut manifests) = (Vec::new(), Vec::new());
+    let secured = async {
+        for kept in holds {
+            match attempt.context.reader().manifest(&kept.root).await {
+                Ok(manifest) => {
+                    readable.push(kept);
+                    manifests.push(manifest);
+                }
+                Err(why) => tracing::error!(
+                    "checkpoint {} of {name} cannot be repaired: {why}",
+                    kept.number
+                ),
+            }
+        }
+        attempt.secure(manifests, Fallback::Leave).await
+    };
+    let roots = lease.during(secured).await?;
+    let repoint = |file: &mut File| {
+        readable.iter().zip(&roots).for_each(|(kept, root)| file.repair(kept, root));
+        Ok(())
+    };
+    attempt.commit(name, repoint).await.map(drop)
+}

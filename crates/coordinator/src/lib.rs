@@ -1,0 +1,61 @@
+//! Driving an attempt to its outcome, and looking after what was committed.
+//!
+//! A [`Coordinator`] runs in the root of a job's tree, and a [`Keeper`] in each server. Both work
+//! through attempts: open one in the catalog, have the aggregators do the work, secure what they
+//! wrote, and commit. Neither holds anything that others need in order to learn the outcome.
+
+mod attempt;
+mod call;
+mod crew;
+mod dispatch;
+mod keeper;
+mod secure;
+
+use std::sync::Arc;
+
+pub use call::{Coordinator, Surveyor};
+pub use keeper::{Keeper, Verdict};
+use sheaf_catalog::Ledger;
+use sheaf_core::records::Fate;
+use sheaf_core::{Cluster, RunId};
+use sheaf_net::Host;
+use sheaf_store::{Reader, Servers};
+
+/// One process's ways to reach the cluster. Nothing is dialled until it is needed.
+#[derive(Clone)]
+pub struct Context {
+    /// The machine.
+    pub host: Host,
+    /// The cluster file.
+    pub cluster: Arc<Cluster>,
+    /// The catalog.
+    pub ledger: Ledger,
+    /// The storage servers.
+    pub servers: Arc<Servers>,
+}
+
+impl Context {
+    /// The cluster, as seen from `host`.
+    pub fn new(host: &Host, cluster: Arc<Cluster>, ledger: Ledger) -> Self {
+        let count = cluster.servers.len().max(1);
+        let servers = Servers::new(host, &cluster, host.random() as usize % count, count);
+        Self { host: host.clone(), cluster, ledger, servers }
+    }
+
+    /// Declares a run lost, and waits to learn what had become of its calls by then.
+    pub async fn give_up(&self, run: RunId, reason: &str) -> Fate {
+        tracing::warn!("giving up, because {reason}");
+        let ask =
+            || async { self.ledger.give_up(run, reason, self.servers.roll_call().await).await };
+        let (fate, commits) = self.ledger.insist(ask).await;
+        // The commit may have won, and its coordinator have died before telling the servers.
+        if commits > self.servers.witnessed() {
+            self.servers.witness(commits, None).await;
+        }
+        fate
+    }
+
+    fn reader(&self) -> Reader {
+        Reader::new(&self.servers, Default::default())
+    }
+}

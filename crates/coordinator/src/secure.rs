@@ -1,0 +1,218 @@
+//! From written to safe: the steps on which "success means durable" rests.
+//!
+//! A manifest is *secured* when every part that it names, new or inherited, has been synced and
+//! then confirmed by its server, in one round in which nothing was found lacking. Whatever is
+//! lacking is mended, and then the whole round is done again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use sheaf_core::image::{Lost, Manifest, Part, Root, Segment, Slice, any_lost};
+use sheaf_core::message::aggregator::Work;
+use sheaf_core::message::server::Refusal;
+use sheaf_core::plan::{Domains, Tally};
+use sheaf_core::{Failure, ObjectId, ServerId, Status};
+use sheaf_net::{Backoff, Flaw, Step};
+use sheaf_store::{Lacking, Writer};
+
+use crate::attempt::Attempt;
+use crate::dispatch::Chore;
+
+/// However long they take, this many rounds are tried.
+const LEAST_ROUNDS: u32 = 5;
+
+/// What to do about a segment that cannot be mended.
+#[derive(Clone, Copy)]
+pub enum Fallback<'a> {
+    /// Fail, unless one of these saves made it and can make it again from the ranks' buffers.
+    Redo(&'a [Chore]),
+    /// Leave it no worse than it was.
+    Leave,
+}
+
+/// Manifests on their way to being secured.
+struct Draft<'a> {
+    manifests: Vec<Manifest>,
+    fallback: Fallback<'a>,
+    /// Parts of segments that were left as they were.
+    forgiven: BTreeSet<Part>,
+    /// Servers that have once failed to sync.
+    warned: BTreeSet<ServerId>,
+}
+
+impl Attempt<'_> {
+    /// Secures `manifests`, mending them as need be, and says where they are stored.
+    pub async fn secure(
+        &mut self,
+        manifests: Vec<Manifest>,
+        fallback: Fallback<'_>,
+    ) -> Result<Vec<Root>, Failure> {
+        let host = &self.context.host;
+        let mut draft =
+            Draft { manifests, fallback, forgiven: BTreeSet::new(), warned: BTreeSet::new() };
+        let (mut rounds, mut first_failure) = (0, None);
+        let mut backoff = Backoff::up_to(self.patience() / 12);
+        loop {
+            let failure = match self.try_to_secure(&mut draft).await {
+                Ok(roots) => return Ok(roots),
+                Err(failure) if matches!(failure.status, Status::Unavailable | Status::NoSpace) => {
+                    failure
+                }
+                Err(failure) => return Err(failure),
+            };
+            rounds += 1;
+            if host.now() > *first_failure.get_or_insert(host.now()) + self.patience()
+                && rounds >= LEAST_ROUNDS
+            {
+                return Err(failure);
+            }
+            backoff.wait(host).await;
+        }
+    }
+
+    async fn try_to_secure(&mut self, draft: &mut Draft<'_>) -> Result<Vec<Root>, Failure> {
+        let roots = self.store(&draft.manifests).await?;
+        let lacking = self.vouch_for(draft, &roots).await;
+        let Some(((server, _), refusal)) = lacking.first_key_value() else { return Ok(roots) };
+        let why = refusal.as_ref().map_or("it does not answer".into(), Refusal::to_string);
+        let status =
+            if *refusal == Some(Refusal::NoSpace) { Status::NoSpace } else { Status::Unavailable };
+        let failure =
+            status.because(format!("server {server} cannot vouch for what it was given: {why}"));
+        tracing::warn!("mending {} parts: {failure}", lacking.len());
+        self.shun_failing_disks(&lacking, &mut draft.warned);
+        self.mend(draft, lacking.into_keys().collect()).await?;
+        Err(failure)
+    }
+
+    async fn store(&mut self, manifests: &[Manifest]) -> Result<Vec<Root>, Failure> {
+        self.last_epoch.0 += 1;
+        let mut roots = Vec::new();
+        for (serial, manifest) in (0..).zip(manifests) {
+            let object = ObjectId { attempt: self.id, epoch: self.last_epoch, serial };
+            let writer = Writer::new(&self.context.servers, object, self.shunned.clone());
+            roots.push(writer.root(manifest).await?);
+        }
+        Ok(roots)
+    }
+
+    /// Syncs what is new, and only then has everything confirmed.
+    async fn vouch_for(&self, draft: &Draft<'_>, roots: &[Root]) -> Lacking {
+        let crate::Context { host, cluster, servers, .. } = self.context;
+        let mut parts: BTreeSet<_> = draft.manifests.iter().flat_map(Manifest::parts).collect();
+        parts.extend(roots.iter().flat_map(|root| &root.parts));
+        parts.retain(|part| !draft.forgiven.contains(part));
+        let new: Vec<_> =
+            parts.iter().copied().filter(|part| part.object.attempt == self.id).collect();
+        if host.flawed(Flaw::CommitBeforeSync) {
+            let (servers, delay) = (servers.clone(), host.sleep(cluster.suspicion() / 4));
+            let seal_too_late = async move {
+                delay.await;
+                servers.seal(new.into_iter()).await
+            };
+            host.task(seal_too_late).detach();
+            return Lacking::new();
+        }
+        let mut lacking = servers.seal(new.into_iter()).await;
+        host.step(Step::Sealed).await;
+        // What is known to be lacking need not be waited for again.
+        parts.retain(|part| !lacking.contains_key(&(part.server, part.object)));
+        let is_retired =
+            |part: &&Part| cluster.server(part.server).is_some_and(|server| server.retired);
+        if matches!(draft.fallback, Fallback::Leave) {
+            lacking.extend(
+                parts.iter().filter(is_retired).map(|part| ((part.server, part.object), None)),
+            );
+        }
+        lacking.extend(servers.confirm(parts.into_iter()).await);
+        if host.flawed(Flaw::NoRewrite) { Lacking::new() } else { lacking }
+    }
+
+    /// A server that has restarted is as good as any. One whose disk fails twice is not.
+    fn shun_failing_disks(&mut self, lacking: &Lacking, warned: &mut BTreeSet<ServerId>) {
+        let is_failing = |server, refusal: &Option<Refusal>| match refusal {
+            Some(refusal) => *refusal != Refusal::Missing,
+            None => !self.context.servers.is_down(server),
+        };
+        let own = lacking.iter().filter(|((_, object), _)| object.attempt == self.id);
+        let failing: BTreeSet<_> =
+            own.filter(|((id, _), why)| is_failing(*id, why)).map(|((id, _), _)| *id).collect();
+        self.shunned.extend(failing.into_iter().filter(|server| !warned.insert(*server)));
+    }
+
+    /// Replaces every segment that has a `lost` part, or says why one could not be.
+    async fn mend(&mut self, draft: &mut Draft<'_>, lost: Lost) -> Result<(), Failure> {
+        let segments: BTreeMap<_, _> =
+            draft.manifests.iter().flat_map(Manifest::segments).collect();
+        let harmed: Vec<_> =
+            segments.into_values().filter(|segment| any_lost(&segment.parts, &lost)).collect();
+        let chore = |segment: &Arc<Segment>| {
+            let own = segment.parts.iter().map(|part| (part.server, part.object));
+            let work =
+                Work::Mend(segment.clone(), own.filter(|part| lost.contains(part)).collect());
+            Chore {
+                work: Arc::new(work),
+                tally: Tally { bytes: segment.bytes, ..Tally::default() },
+            }
+        };
+        let chores: Vec<_> = harmed.iter().map(chore).collect();
+        let (mut mended, mut unmended) = (BTreeMap::new(), Vec::new());
+        for (segment, result) in
+            harmed.into_iter().zip(self.dispatch(&chores, Domains::Local).await?)
+        {
+            match result {
+                Ok(done) => mended.extend(done.segments.into_iter().map(|new| (segment.id, new))),
+                Err(failure) => unmended.push((segment, failure)),
+            }
+        }
+        self.report.mended += mended.len() as u32;
+        draft.manifests.iter_mut().for_each(|manifest| manifest.replace(&mended));
+        self.fall_back(draft, unmended).await
+    }
+
+    async fn fall_back(
+        &mut self,
+        draft: &mut Draft<'_>,
+        unmended: Vec<(Arc<Segment>, Failure)>,
+    ) -> Result<(), Failure> {
+        let (mut again, mut failures) = (BTreeSet::new(), Vec::new());
+        for (segment, failure) in unmended {
+            let is_new = |part: &Part| part.object.attempt == self.id;
+            let made_it = |chore: &Chore| {
+                chore.cell().is_some_and(|cell| cell.intersect(segment.hull).is_some())
+            };
+            match draft.fallback {
+                Fallback::Redo(saves) if draft.is_on_top(&segment) => {
+                    match saves.iter().position(made_it) {
+                        Some(save) => _ = again.insert(save),
+                        None => failures.push(failure),
+                    }
+                }
+                Fallback::Leave if !segment.parts.iter().any(is_new) => {
+                    tracing::error!("segment {} cannot be mended for now: {failure}", segment.id);
+                    draft.forgiven.extend(&segment.parts);
+                }
+                _ => failures.push(failure),
+            }
+        }
+        if let Fallback::Redo(saves) = draft.fallback {
+            let again: Vec<_> = again.into_iter().map(|save| saves[save].clone()).collect();
+            for (chore, done) in again.iter().zip(self.dispatch(&again, Domains::Local).await?) {
+                let (cell, top) =
+                    (chore.cell().unwrap_or_default(), &mut draft.manifests[0].layers[0]);
+                top.retain(|slice| slice.range.intersect(cell).is_none());
+                top.extend(done?.segments.into_iter().map(Slice::whole));
+                top.sort_by_key(|slice| slice.range);
+            }
+        }
+        // The worst comes first: there is no use in waiting for servers if something is corrupt.
+        failures.into_iter().max_by_key(|failure| failure.status).map_or(Ok(()), Err)
+    }
+}
+
+impl Draft<'_> {
+    /// Whether a segment is in the layer that a save has added.
+    fn is_on_top(&self, segment: &Segment) -> bool {
+        self.manifests[0].layers[0].iter().any(|slice| slice.segment.id == segment.id)
+    }
+}
