@@ -1,0 +1,211 @@
+//! How a job's tree comes together.
+//!
+//! The leader of rank zero's node becomes the root, and leaves its address in the catalog under
+//! the job's name. The others read it there and ask the root for a seat. What they read may be
+//! left over from an earlier run, so they keep reading until a live root takes them. From then on
+//! everything is named by the run, which is new every time, and runs cannot mix.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_catalog::Unknown;
+use sheaf_coordinator::Context;
+use sheaf_core::message::job::{Arrive, Attach, Enlist, Greet, Node, Seat};
+use sheaf_core::records::Rendezvous;
+use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
+use sheaf_net::{Address, Backoff, Incoming, Link, LinkError, Peer};
+
+use super::{Leader, State};
+
+/// The most leaders that one leader has as children.
+const FAN_IN: usize = 32;
+/// After a rank with bad settings, the rest get this long to arrive and be told.
+const LINGER: Duration = Duration::from_secs(5);
+
+/// The root's record of who has arrived.
+pub struct Roll {
+    size: u32,
+    /// By number, each with its door.
+    nodes: Vec<(Node, String)>,
+    arrived: BTreeSet<Rank>,
+    flaw: Option<Failure>,
+}
+
+impl Roll {
+    fn is_full(&self) -> bool {
+        self.arrived.len() >= self.size as usize
+    }
+
+    /// Asking twice gets the same seat.
+    fn seat(&mut self, node: Node, door: String) -> Seat {
+        let number = self.nodes.iter().position(|(_, known)| *known == door).unwrap_or_else(|| {
+            self.nodes.push((node, door));
+            self.nodes.len() - 1
+        });
+        Seat {
+            node: NodeId(number as u32),
+            parent: self.nodes[number.saturating_sub(1) / FAN_IN].1.clone(),
+        }
+    }
+
+    fn count(&mut self, Arrive { rank, size }: Arrive) -> bool {
+        if self.is_full() {
+            return false;
+        }
+        let twice =
+            (!self.arrived.insert(rank)).then(|| format!("two processes claim to be rank {rank}"));
+        let disagrees = (size != self.size).then(|| {
+            format!(
+                "ranks disagree: rank {rank} has a job of {size} ranks, and rank 0's node of {}",
+                self.size
+            )
+        });
+        self.flaw =
+            self.flaw.take().or(disagrees.or(twice).map(|flaw| Status::Invalid.because(flaw)));
+        true
+    }
+
+    pub fn absentees(&self) -> Vec<String> {
+        let absent = (0..self.size).map(Rank).filter(|rank| !self.arrived.contains(rank));
+        absent.map(|rank| format!("rank {rank}")).collect()
+    }
+}
+
+impl Leader {
+    /// Becomes the root, or gets a seat from it.
+    pub(super) async fn find_seat(&self) -> Result<(RunId, Option<Seat>), Failure> {
+        let has_rank_zero = |state: &State| state.ranks.contains_key(&Rank(0));
+        let enlisted = self.context.host.timeout(self.settings.lateness, self.enlist_somewhere());
+        tokio::select! {
+            biased;
+            () = self.state.wait_until(has_rank_zero) => Ok((self.found_run().await?, None)),
+            enlisted = enlisted => {
+                let late = || Status::PeerLost.because(format!("rank 0 of job {} did not arrive", self.settings.job));
+                enlisted.ok_or_else(late)?.map(|(run, seat)| (run, Some(seat)))
+            }
+        }
+    }
+
+    async fn found_run(&self) -> Result<RunId, Failure> {
+        let run = RunId(self.context.host.random());
+        let nodes = vec![(self.node.clone(), self.door.clone())];
+        let roll = Roll { size: self.settings.size, nodes, arrived: BTreeSet::new(), flaw: None };
+        self.state.update(|state| state.roll = Some(roll));
+        self.ask_catalog(|| {
+            self.context.ledger.start_run(&self.settings.job, run, Some(&self.door))
+        })
+        .await?;
+        Ok(run)
+    }
+
+    async fn enlist_somewhere(&self) -> Result<(RunId, Seat), Failure> {
+        let Context { host, cluster, ledger, .. } = &self.context;
+        let mut backoff = Backoff::up_to(Duration::from_millis(250));
+        loop {
+            if let Some(Rendezvous { run, address }) =
+                self.ask_catalog(|| ledger.rendezvous(&self.settings.job)).await?
+            {
+                let request = Enlist { run, node: self.node.clone(), door: self.door.clone() };
+                if let Ok(Some(seat)) =
+                    Peer::new(host, &address, cluster.suspicion()).call(&request).await
+                {
+                    return Ok((run, seat));
+                }
+            }
+            backoff.wait(host).await;
+        }
+    }
+
+    /// Until a rank is part of a run it has no outcome to wait for, and may give up on the catalog.
+    async fn ask_catalog<T, F: Future<Output = Result<T, Unknown>>>(
+        &self,
+        ask: impl Fn() -> F,
+    ) -> Result<T, Failure> {
+        self.context.ledger.ask_for(self.settings.silence * 3 / 4, ask).await
+    }
+
+    /// Connects to the parent that the seat names.
+    pub(super) async fn attach_to(
+        self: &Arc<Self>,
+        run: RunId,
+        seat: &Seat,
+    ) -> Result<Link, LinkError> {
+        let (address, silence) = (Address::Network(seat.parent.clone()), self.settings.silence);
+        let link = Link::dial(&self.context.host, &address, self.tree_service(), silence).await?;
+        if !link.call(&Attach { run, name: self.node.name.clone() }).await? {
+            link.close();
+            return Err(LinkError::Broken("it has finished joining".into()));
+        }
+        Ok(link)
+    }
+
+    /// As the root, waits for every rank. Gives the run's nodes, or what is wrong with its ranks.
+    pub(super) async fn call_the_roll(&self) -> Result<Vec<Node>, Failure> {
+        let roll_is =
+            |holds: fn(&Roll) -> bool| move |state: &State| state.roll.as_ref().is_some_and(holds);
+        self.state.wait_until(roll_is(|roll| roll.is_full() || roll.flaw.is_some())).await;
+        self.context.host.timeout(LINGER, self.state.wait_until(roll_is(Roll::is_full))).await;
+        let nodes = |roll: &Roll| roll.nodes.iter().map(|(node, _)| node.clone()).collect();
+        let result = |roll: &Roll| roll.flaw.clone().map_or_else(|| Ok(nodes(roll)), Err);
+        self.state.wait_for(|state| state.roll.as_ref().map(result)).await
+    }
+
+    async fn run(&self) -> Result<RunId, Failure> {
+        self.state.wait_for(|state| state.seat.clone()).await.map(|(run, _)| run)
+    }
+
+    pub(super) async fn greet(
+        self: Arc<Self>,
+        Incoming { request: Greet(rank), link, .. }: Incoming<Greet>,
+    ) -> Result<RunId, Failure> {
+        self.state.update(|state| match state.call {
+            Call(0) if state.fate.lost.is_none() => {
+                state.ranks.insert(rank, link.clone());
+                state.adopt(link, format!("rank {rank}"), false);
+            }
+            _ => link.close(),
+        });
+        self.run().await
+    }
+
+    pub(super) async fn enlist(
+        self: Arc<Self>,
+        Incoming { request, .. }: Incoming<Enlist>,
+    ) -> Option<Seat> {
+        self.run().await.ok().filter(|run| *run == request.run)?;
+        self.state.update(|state| {
+            let roll = state.roll.as_mut().filter(|roll| !roll.is_full())?;
+            Some(roll.seat(request.node, request.door))
+        })
+    }
+
+    pub(super) async fn attach(
+        self: Arc<Self>,
+        Incoming { request, link, .. }: Incoming<Attach>,
+    ) -> bool {
+        let is_ours = self.run().await == Ok(request.run);
+        self.state.update(|state| {
+            let is_welcome = is_ours && state.call == Call(0) && state.fate.lost.is_none();
+            is_welcome.then(|| state.adopt(link, format!("node {}", request.name), true)).is_some()
+        })
+    }
+
+    /// Only the root refuses. If it cannot be reached, the outcome of joining will say so.
+    pub(super) async fn arrive(
+        self: Arc<Self>,
+        Incoming { request, .. }: Incoming<Arrive>,
+    ) -> bool {
+        let counted =
+            self.state.update(|state| state.roll.as_mut().map(|roll| roll.count(request.clone())));
+        if let Some(counted) = counted {
+            return counted;
+        }
+        let is_settled = |state: &State| state.parent.is_some() || state.breach.is_some();
+        self.state.wait_until(is_settled).await;
+        match self.state.read(|state| state.parent.clone()) {
+            Some(parent) => parent.call(&request).await.unwrap_or(true),
+            None => true,
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! A node's leader: one point of the job's tree, and the node's face to the aggregators.
+//!
+//! It runs inside the first rank to arrive on the node, and shares that rank's fate. If it dies,
+//! application data has died with it, so nobody takes over: the rest only agree on the outcome.
+//!
+//! - [`assemble`]: finding a place in the tree.
+//! - [`calls`]: gathering each call upward, passing its outcome downward, and noticing loss.
+//! - [`exchange`]: serving piece lists and bytes.
+
+mod assemble;
+mod calls;
+mod exchange;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use sheaf_coordinator::Context;
+use sheaf_core::listing::NodeLists;
+use sheaf_core::message::job::Node;
+use sheaf_core::records::Fate;
+use sheaf_core::summary::Summary;
+use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
+use sheaf_net::{Budget, Link, Listener, Router, Service, Task, Watched};
+
+use self::assemble::Roll;
+use crate::Settings;
+
+/// Stripes' worth of bytes that may be passing through a leader, in each direction.
+const ROOM: usize = 32;
+
+pub struct Leader {
+    context: Context,
+    settings: Settings,
+    node: Node,
+    /// Where other leaders reach this one.
+    door: String,
+    budget: Budget,
+    state: Watched<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Known once the leader has a seat, or has failed to get one.
+    seat: Option<Result<(RunId, NodeId), Failure>>,
+    parent: Option<Link>,
+    children: Vec<Child>,
+    /// Who has arrived, if this is the root.
+    roll: Option<Roll>,
+    /// The ranks of this node, and their pieces.
+    ranks: BTreeMap<Rank, Link>,
+    lists: NodeLists,
+    /// The call that is in progress, or else the next. Joining is call zero.
+    call: Call,
+    /// The last call that any rank is known to have entered.
+    stirred: Call,
+    /// What the children that have entered the call ask for.
+    summary: Option<Summary>,
+    /// The last outcome, and whether the run is lost. Only ever a copy of what the catalog has.
+    fate: Fate,
+    /// Why no call can be completed, if a neighbour in the tree is gone.
+    breach: Option<String>,
+}
+
+struct Child {
+    link: Link,
+    /// "rank 17" or "node n3".
+    name: String,
+    is_leader: bool,
+    entered: Call,
+    presence: Presence,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Presence {
+    Here,
+    Left,
+    Vanished,
+}
+
+impl State {
+    fn adopt(&mut self, link: Link, name: String, is_leader: bool) {
+        self.children.push(Child {
+            link,
+            name,
+            is_leader,
+            entered: Call(0),
+            presence: Presence::Here,
+        });
+    }
+
+    fn child(&mut self, link: &Link) -> Option<&mut Child> {
+        self.children.iter_mut().find(|child| child.link == *link)
+    }
+
+    /// Notes that a child will make no more calls.
+    fn part_from(&mut self, link: &Link, presence: Presence, story: &str) {
+        let Some(child) = self.child(link).filter(|child| child.presence == Presence::Here) else {
+            return;
+        };
+        child.presence = presence;
+        let breach = format!("{} {story}", child.name);
+        self.breach.get_or_insert(breach);
+    }
+
+    /// The links to the parent and to the children, or only to the `leaders` among those.
+    fn neighbours(&self, leaders: bool) -> Vec<Link> {
+        let children = self.children.iter().filter(|child| child.is_leader || !leaders);
+        children.map(|child| &child.link).chain(&self.parent).cloned().collect()
+    }
+}
+
+impl Leader {
+    /// Starts to lead the ranks that connect to `local`. The task ends when all below have left.
+    pub fn start(
+        context: &Context,
+        settings: &Settings,
+        local: Box<dyn Listener>,
+    ) -> Result<Task<()>, Failure> {
+        let host = context.host.widened();
+        let listen = || {
+            let unable = |error| {
+                Status::Unavailable
+                    .because(format!("node {} cannot listen: {error}", settings.node))
+            };
+            host.listen_anywhere().map_err(unable)
+        };
+        let (door, hatch) = (listen()?, listen()?);
+        let room = ROOM * context.cluster.stripe as usize;
+        sheaf_net::retain_buffers(room);
+        let leader = Arc::new(Self {
+            context: Context::new(&host, context.cluster.clone(), context.ledger.clone()),
+            settings: settings.clone(),
+            node: Node { name: settings.node.clone(), address: hatch.address().to_string() },
+            door: door.address().to_string(),
+            budget: Budget::new(room),
+            state: Watched::default(),
+        });
+        Ok(host.task(async move {
+            let (host, suspicion) = (&leader.context.host, leader.context.cluster.suspicion());
+            // If this task is stopped, or panics, every link closes and the ranks ask the catalog.
+            tokio::select! {
+                biased;
+                () = leader.lead() => {}
+                () = leader.admit(local) => {}
+                () = leader.admit(door) => {}
+                never = sheaf_net::serve(host, hatch, leader.exchange_service(), suspicion) => match never {},
+            }
+        }))
+    }
+
+    fn tree_service(self: &Arc<Self>) -> Service {
+        let router = Router::new(self.clone());
+        let assembling = router.on(Self::greet).on(Self::enlist).on(Self::attach).on(Self::arrive);
+        let calling = assembling.on(Self::describe).on(Self::enter).on(Self::stir).on(Self::survey);
+        calling.on(Self::mourn).on(Self::leave).build()
+    }
+
+    /// Takes connections while the job assembles, and keeps them for as long as the leader lasts.
+    /// The listener is closed after that, which frees its name for the job's next run.
+    async fn admit(self: &Arc<Self>, mut listener: Box<dyn Listener>) {
+        let (service, mut links) = (self.tree_service(), FuturesUnordered::new());
+        let is_assembled =
+            |state: &State| state.fate != Fate::default() || matches!(state.seat, Some(Err(_)));
+        let mut accepted = Vec::new();
+        loop {
+            tokio::select! {
+                biased;
+                () = self.state.wait_until(is_assembled) => break,
+                Some(()) = links.next() => {}
+                pipe = listener.accept() => {
+                    let link = Link::open(&self.context.host, pipe, service.clone(), self.settings.silence);
+                    accepted.retain(|link: &Link| !link.is_closed());
+                    accepted.push(link.clone());
+                    links.push(self.mind(link));
+                }
+            }
+        }
+        drop(listener);
+        let is_stranger = |link: &&Link| self.state.update(|state| state.child(link).is_none());
+        accepted.iter().filter(is_stranger).for_each(Link::close);
+        while links.next().await.is_some() {}
+        std::future::pending().await
+    }
+
+    fn mind(&self, link: Link) -> impl Future<Output = ()> {
+        let closed = link.clone().hold();
+        async move {
+            let story = format!("was lost: {}", closed.await);
+            self.state.update(|state| state.part_from(&link, Presence::Vanished, &story));
+        }
+    }
+}

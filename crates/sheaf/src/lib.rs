@@ -1,0 +1,35 @@
+//! Sheaf lets thousands of processes save one checkpoint, in one call, as one orderly write.
+//!
+//! ```no_run
+//! use sheaf::{Checkpoint, Job, Piece};
+//!
+//! let mut job = Job::join()?;
+//! let (mine, size) = (u64::from(job.rank().0) * 4096, u64::from(job.size()) * 4096);
+//! let pieces = [Piece { offset: mine, length: 4096 }];
+//! let mut state = [7; 4096];
+//!
+//! job.write_all("climate", Checkpoint(1), size, &pieces, &state)?;
+//! job.read_all("climate", None, &pieces, &mut state)?;
+//! job.leave();
+//! # Ok::<(), sheaf::Failure>(())
+//! ```
+//!
+//! Every call is collective: all ranks make it, and all get the same result. When a write returns
+//! `Ok` on any rank, the checkpoint is committed and survives the loss of any one server.
+//!
+//! [`Job`] is a blocking wrapper around [`Member`], which is one rank, and which runs its node's
+//! leader too if it is the first on the node to arrive.
+
+mod ffi;
+mod job;
+mod leader;
+mod loan;
+mod member;
+mod settings;
+
+pub use job::Job;
+pub use loan::Memory;
+pub use member::{Member, Request};
+pub use settings::Settings;
+pub use sheaf_core::plan::Domains;
+pub use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Report, Status};

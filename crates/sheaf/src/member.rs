@@ -1,0 +1,297 @@
+//! One rank of a job.
+//!
+//! A rank talks to its node's leader and to nobody else, unless the leader is lost. Then it asks
+//! the catalog, for as long as it takes. It never returns a status that it was not given.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_coordinator::Context;
+use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave};
+use sheaf_core::records::Fate;
+use sheaf_core::summary::{Demand, Intent, Summary};
+use sheaf_core::table::{BadPiece, Overlaps, Table};
+use sheaf_core::{
+    AttemptId, Call, Checkpoint, Failure, FileName, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId,
+    Status,
+};
+use sheaf_net::{Address, Backoff, Flaw, Link, LinkError, Service, Step, Task};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::leader::Leader;
+use crate::loan::{Lender, echo};
+use crate::{Memory, Settings};
+
+/// How long leaving waits for the other ranks, so that the run's record can be removed.
+const FAREWELL: Duration = Duration::from_secs(5);
+
+/// The arguments of a collective call, not yet checked.
+#[derive(Debug, Clone, Copy)]
+pub enum Request<'a> {
+    /// Save a checkpoint.
+    Save {
+        /// The file.
+        file: &'a str,
+        /// The checkpoint's number.
+        number: Checkpoint,
+        /// The file's size.
+        size: u64,
+        /// Whether undeclared bytes keep their values, or become zero.
+        inherit: bool,
+    },
+    /// Read a checkpoint.
+    Load {
+        /// The file.
+        file: &'a str,
+        /// The checkpoint, or the newest.
+        number: Option<Checkpoint>,
+    },
+}
+
+impl Request<'_> {
+    fn check(self) -> Result<Intent, Failure> {
+        match self {
+            Self::Save { number: Checkpoint(0), .. } => {
+                Err(Status::Invalid.because("checkpoints are numbered from 1"))
+            }
+            Self::Save { size, .. } if size > MAX_FILE_SIZE => {
+                Err(Status::Invalid.because(format!("a file of {size} bytes is larger than 2^60")))
+            }
+            Self::Save { file, number, size, inherit } => {
+                Ok(Intent::Save { file: FileName::new(file)?, number, size, inherit })
+            }
+            Self::Load { file, number } => Ok(Intent::Load { file: FileName::new(file)?, number }),
+        }
+    }
+}
+
+/// The pieces of the last call. A model repeats them, and then they are neither sorted nor
+/// described again.
+struct Layout {
+    digest: u128,
+    table: Arc<Table>,
+    /// Without its intent.
+    demand: Demand,
+}
+
+/// One rank of a job, on any [`sheaf_net::Machine`].
+pub struct Member {
+    context: Context,
+    rank: Rank,
+    run: RunId,
+    /// The next call.
+    call: Call,
+    link: Link,
+    lender: Arc<Lender>,
+    layout: Option<Layout>,
+    /// What the catalog said, once the run is lost.
+    fate: Fate,
+    /// The node's leader, if it runs in this process.
+    leader: Option<Task<()>>,
+}
+
+impl Member {
+    /// Joins, and waits for all the others to. Ranks of one job on one node find each other under
+    /// a name made from the job, the node and `scope`, which stands for the cluster and its key.
+    pub async fn join(
+        context: Context,
+        settings: &Settings,
+        scope: &[u8],
+    ) -> Result<Self, Failure> {
+        settings.check()?;
+        let lender = Lender::new(&context.host, context.cluster.stripe as usize);
+        let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
+        let address = Address::Local(format!("sheaf-{:032x}", xxh3_128(&name)));
+        let (link, run, leader) =
+            greet_leader(&context, settings, &address, lender.service()).await?;
+        let Settings { rank, size, .. } = *settings;
+        let (call, layout, fate) = Default::default();
+        let mut member = Self { context, rank, run, call, link, lender, layout, fate, leader };
+        let joined =
+            match member.link.call(&Arrive { rank, size }).await {
+                Ok(false) => Err(Status::Invalid
+                    .because(format!("job {} already has a rank {rank}", settings.job))),
+                _ => member.enter(None).await,
+            };
+        match joined {
+            Ok(_) => Ok(member),
+            Err(failure) => {
+                member.leave().await;
+                Err(failure)
+            }
+        }
+    }
+
+    /// The attempt that the next call will be.
+    pub fn next_attempt(&self) -> AttemptId {
+        AttemptId { run: self.run, call: self.call }
+    }
+
+    /// Makes a collective call, with `pieces` that lie back to back in `memory`.
+    pub async fn call(
+        &mut self,
+        request: Request<'_>,
+        pieces: &[Piece],
+        memory: Arc<dyn Memory>,
+    ) -> Outcome {
+        let digest = xxh3_128(bytemuck::cast_slice(pieces));
+        let build = |size, overlaps| Table::of_buffer(pieces, size, overlaps);
+        self.call_with(request, digest, build, memory).await
+    }
+
+    /// Makes a collective call with the table that `build` gives. That is not asked for if the
+    /// last call had the same `digest`.
+    pub async fn call_with(
+        &mut self,
+        request: Request<'_>,
+        digest: u128,
+        build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
+        memory: Arc<dyn Memory>,
+    ) -> Outcome {
+        let (demand, table) = match self.describe(request, digest, build).await {
+            Ok(described) => described,
+            Err(failure) => return self.enter(Some(Err(failure))).await,
+        };
+        let (lender, is_load) = (self.lender.clone(), matches!(request, Request::Load { .. }));
+        let term = lender.lend(self.next_attempt(), table.clone(), memory.clone(), is_load);
+        let outcome = self.enter(Some(Ok(demand))).await;
+        drop(term);
+        outcome.inspect(|_| echo(&table, &*memory))
+    }
+
+    /// Makes a collective call fail on all ranks, because of something wrong with this one.
+    pub async fn refuse(&mut self, failure: Failure) -> Outcome {
+        self.enter(Some(Err(self.blame(failure)))).await
+    }
+
+    fn blame(&self, Failure { status, message }: Failure) -> Failure {
+        status.because(format!("rank {}: {message}", self.rank))
+    }
+
+    /// Checks the call's arguments, and sees to it that the leader has its pieces.
+    async fn describe(
+        &mut self,
+        request: Request<'_>,
+        digest: u128,
+        build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
+    ) -> Result<(Demand, Arc<Table>), Failure> {
+        let intent = request.check().map_err(|failure| self.blame(failure))?;
+        let (size, overlaps) = match intent {
+            Intent::Save { size, .. } => (size, Overlaps::Refuse),
+            Intent::Load { .. } => (MAX_FILE_SIZE, Overlaps::Echo),
+        };
+        // The old table is dropped before a new one is built.
+        let repeated = self
+            .layout
+            .take()
+            .filter(|last| last.digest == digest && last.table.suits(size, overlaps));
+        let layout = match repeated {
+            Some(layout) => layout,
+            None => {
+                let table = build(size, overlaps).map_err(|bad| {
+                    Status::Invalid.because(format!("rank {}'s {bad}", self.rank))
+                })?;
+                // If this fails the link is closed, which entering the call will find.
+                self.send_list(&table).await.ok();
+                let demand =
+                    Demand::new(self.rank, intent.clone(), &table, self.context.cluster.stripe);
+                Layout { digest, table: Arc::new(table), demand }
+            }
+        };
+        let Layout { table, demand, .. } = self.layout.insert(layout);
+        Ok((Demand { intent, ..demand.clone() }, table.clone()))
+    }
+
+    async fn send_list(&self, table: &Table) -> Result<(), LinkError> {
+        let mut batches = table.batches((self.context.cluster.stripe as usize / 32).max(4));
+        self.link
+            .call(&Describe { first: true, extents: batches.next().unwrap_or_default() })
+            .await?;
+        for extents in batches {
+            self.link.call(&Describe { first: false, extents }).await?;
+        }
+        Ok(())
+    }
+
+    async fn enter(&mut self, summary: Option<Summary>) -> Outcome {
+        let (host, call) = (&self.context.host, self.call);
+        self.call.0 += 1;
+        host.step(Step::RankEntering).await;
+        loop {
+            if let Some(outcome) = self.fate.outcome(call) {
+                return outcome;
+            }
+            let error = match self.link.call(&Enter { call, summary: summary.clone() }).await {
+                Ok(Err(lost)) if lost.status == Status::PeerLost => {
+                    self.fate.give_up(&lost.message);
+                    continue;
+                }
+                Ok(outcome) => return outcome,
+                Err(error) => error,
+            };
+            let reason = format!("rank {} lost its node's leader: {error}", self.rank);
+            if host.flawed(Flaw::RankGuesses) {
+                return Err(Status::PeerLost.because(reason));
+            }
+            self.link.close();
+            self.fate = self.context.give_up(self.run, &reason).await;
+        }
+    }
+
+    /// Leaves the job. If other ranks go on to make a call, it fails with [`Status::PeerLost`].
+    pub async fn leave(mut self) {
+        let leader = self.leader.take();
+        let farewell = async {
+            self.link.call(&Leave).await.ok();
+            futures::future::OptionFuture::from(leader).await;
+        };
+        self.context.host.timeout(FAREWELL, farewell).await;
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        self.link.close();
+    }
+}
+
+/// Finds the node's leader, or becomes it, and learns from it which run this is.
+async fn greet_leader(
+    context: &Context,
+    settings: &Settings,
+    address: &Address,
+    service: Service,
+) -> Result<(Link, RunId, Option<Task<()>>), Failure> {
+    let (host, mut leader) = (&context.host, None);
+    let mut backoff = Backoff::up_to(Duration::from_millis(100));
+    let mut broken_for = Duration::ZERO;
+    loop {
+        if let Ok(listener) = host.listen(address) {
+            leader = Some(Leader::start(context, settings, listener)?);
+        }
+        let greeting = async {
+            let link = Link::dial(host, address, service.clone(), settings.silence).await?;
+            Ok((link.call(&Greet(settings.rank)).await?, link))
+        };
+        let error = match greeting.await {
+            Ok((Ok(run), link)) => return Ok((link, run, leader)),
+            Ok((Err(failure), link)) => {
+                link.close();
+                host.timeout(FAREWELL, futures::future::OptionFuture::from(leader)).await;
+                return Err(failure);
+            }
+            Err(error) => error,
+        };
+        // A leader that went away before it answered belonged to an earlier run, or to none.
+        if !matches!(error, LinkError::Broken(_)) || broken_for > settings.silence {
+            let status = if error == LinkError::Denied { Status::Denied } else { Status::PeerLost };
+            return Err(status.because(format!(
+                "the leader of node {} does not answer: {error}",
+                settings.node
+            )));
+        }
+        let before = host.now();
+        backoff.wait(host).await;
+        broken_for += host.now() - before;
+    }
+}

@@ -1,0 +1,82 @@
+/* Sheaf: collective, crash-safe checkpoints for parallel programs.
+ *
+ * Joining, writing and reading are collective: every rank of the job makes the same call, and
+ * every surviving rank gets the same status from it. One rank's bad argument fails the call on
+ * all. A rank that cannot learn the outcome waits until it can, and says why on standard error.
+ *
+ * A job is used by one thread at a time, and not across fork(). The library never exits or aborts,
+ * installs no signal handler, and prints nothing on standard output.
+ */
+#ifndef SHEAF_H
+#define SHEAF_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define SHEAF_OK 0
+#define SHEAF_INVALID 1       /* overlap; a piece past file_size; ranks disagree; bad settings */
+#define SHEAF_NOT_COMMITTED 2 /* no such checkpoint was committed */
+#define SHEAF_EXPIRED 3       /* it was committed, and has since been reclaimed */
+#define SHEAF_PEER_LOST 4     /* a rank died, or did not arrive in time; final for the job */
+#define SHEAF_UNAVAILABLE 5   /* too few servers or aggregators; from sheaf_join, no catalog */
+#define SHEAF_NO_SPACE 6      /* the servers' disks are full */
+#define SHEAF_CORRUPT 7       /* damaged beyond what redundancy can mend */
+#define SHEAF_CONFLICT 8      /* the number is not above the newest, or another job was first */
+#define SHEAF_DENIED 9        /* wrong or missing key */
+
+typedef struct sheaf_job sheaf_job;
+
+/* Bytes of the file. A length may be zero, or many gigabytes. */
+typedef struct {
+    uint64_t offset, length;
+} sheaf_piece;
+
+/* Joins the job, and waits for all its ranks. On failure *job is NULL.
+ *
+ * Reads SHEAF_CLUSTER, and SHEAF_JOB, SHEAF_RANK, SHEAF_SIZE and SHEAF_NODE. Under srun or
+ * mpiexec the first is enough. SHEAF_SILENCE (20) and SHEAF_LATENESS (600) are the seconds for
+ * which a rank may be silent, and may be late for a call. SHEAF_LOG is a level, such as "info". */
+int sheaf_join(sheaf_job **job);
+
+/* Saves one checkpoint of `file`, a name of up to 1,024 bytes of UTF-8.
+ *
+ * `buffer` holds this rank's `count` pieces back to back, in the order listed. They need not be
+ * sorted, and there may be none, but no two pieces of the job may overlap. Bytes that no rank
+ * declares keep the values that they had in the previous checkpoint, or are zero.
+ *
+ * Checkpoints are numbered from 1, each higher than the file's newest. `file_size` is at most 2^60.
+ * When any rank sees SHEAF_OK the checkpoint is committed and durable. After any other status it
+ * is not, never will be, and its number may be tried again. */
+int sheaf_write_all(sheaf_job *job, const char *file, uint64_t checkpoint, uint64_t file_size,
+                    const sheaf_piece *pieces, size_t count, const void *buffer);
+
+/* Reads pieces, which may overlap, of one checkpoint into `buffer`, back to back.
+ *
+ * If *checkpoint is 0, reads the newest, the same on all ranks, and stores its number there. After
+ * a failure the buffer may hold some of the checkpoint's bytes. It is never touched after that. */
+int sheaf_read_all(sheaf_job *job, const char *file, uint64_t *checkpoint,
+                   const sheaf_piece *pieces, size_t count, void *buffer);
+
+/* Leaves the job and frees it. Takes a few seconds at most. NULL is allowed. */
+int sheaf_leave(sheaf_job *job);
+
+/* This process's rank, and how many ranks there are. */
+int sheaf_rank(const sheaf_job *job);
+int sheaf_size(const sheaf_job *job);
+
+/* What a status means. The text is static. */
+const char *sheaf_strerror(int status);
+
+/* What exactly went wrong in this thread's last call: "rank 17's piece at 4096+512 overlaps rank
+ * 3's at 4000+200". Empty after a success, and valid until the thread's next call. */
+const char *sheaf_last_error(void);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif
