@@ -1,11 +1,17 @@
 //! The `sheaf` command. Results go to stdout, and everything else to stderr.
 
+mod client;
+mod demo;
+mod export;
+mod files;
+mod import;
 mod init;
 mod logging;
 mod options;
 mod role;
 mod run;
 mod show;
+mod status;
 mod sys;
 mod up;
 
@@ -40,9 +46,16 @@ struct Sheaf {
 
 #[derive(Subcommand)]
 enum Command {
+    Demo(demo::Args),
     Up(up::Up),
     Down(up::Down),
     Run(run::Args),
+    Status(status::Args),
+    Ls(files::List),
+    Rm(files::Remove),
+    Verify(files::Verify),
+    Export(export::Args),
+    Import(import::Args),
     Init(init::Args),
     /// Run one storage server in the foreground
     #[command(after_help = "Example:\n  sheaf server --cluster /etc/sheaf/cluster.toml --id 3")]
@@ -58,9 +71,16 @@ impl Command {
         let is_role = matches!(self, Self::Server(_) | Self::Aggregator(_) | Self::Catalog(_));
         logging::start(if is_role { "info" } else { "warn" });
         match self {
+            Self::Demo(args) => args.run(),
             Self::Up(args) => args.run(),
             Self::Down(args) => args.run(),
             Self::Run(args) => args.run(),
+            Self::Status(args) => args.run(),
+            Self::Ls(args) => args.run(),
+            Self::Rm(args) => args.run(),
+            Self::Verify(args) => args.run(),
+            Self::Export(args) => args.run(),
+            Self::Import(args) => args.run(),
             Self::Init(args) => args.run(),
             Self::Server(args) => args.run(Role::Server),
             Self::Aggregator(args) => args.run(Role::Aggregator),

@@ -1,10 +1,14 @@
 //! Options that several commands share.
 
+use std::fmt::Display;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use serde::Serialize;
 use sheaf_local::CLUSTER_FILE;
 use sheaf_net::os::Site;
+
+use crate::show;
 
 #[derive(clap::Args)]
 pub struct ClusterOption {
@@ -23,5 +27,19 @@ impl ClusterOption {
     pub fn load(&self) -> Result<Site> {
         let path = self.path().context("name a cluster file, with --cluster or SHEAF_CLUSTER")?;
         Ok(Site::load(&path)?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Output {
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl Output {
+    /// Prints a result, for a program or for a person.
+    pub fn print(&self, value: &impl Serialize, text: impl Display) -> Result<()> {
+        if self.json { show::line(serde_json::to_string(value)?) } else { show::line(text) }
     }
 }

@@ -9,7 +9,8 @@ use std::{panic, process, thread};
 
 use anyhow::{Context, Result, bail};
 use sheaf_catalog::Ledger;
-use sheaf_core::{Cluster, ServerId};
+use sheaf_coordinator::Keeper;
+use sheaf_core::{AggregatorId, Cluster, ServerId};
 use sheaf_local::{Process, Role};
 use sheaf_net::Host;
 use sheaf_net::os::{Runtime, Site};
@@ -92,7 +93,9 @@ async fn serve(host: &Host, site: &Site, process: Process) -> Result<Infallible>
     Ok(match process.role {
         Role::Catalog => sheaf_catalog::run_member(host, site, process.id).await?,
         Role::Server => serve_storage(host, site, process).await?,
-        Role::Aggregator => bail!("this build has no aggregator"),
+        Role::Aggregator => {
+            sheaf_aggregator::run(host, site.cluster.clone(), AggregatorId(process.id)).await?
+        }
     })
 }
 
@@ -100,6 +103,8 @@ async fn serve_storage(host: &Host, site: &Site, process: Process) -> Result<Inf
     let (id, dir) = (ServerId(process.id), process.dir(site).expect("a server has a folder"));
     let disk = OsDisk::open(&dir).with_context(|| format!("cannot use {}", dir.display()))?;
     let ledger = Ledger::new(host, sheaf_catalog::connect(host, site));
+    let keeper = Keeper::new(host, site.cluster.clone(), ledger.clone());
+    let _keeping = host.task(async move { keeper.run(id).await });
     Ok(sheaf_server::run(host, site.cluster.clone(), id, Arc::new(disk), ledger).await?)
 }
 

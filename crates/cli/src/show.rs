@@ -2,10 +2,52 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::time::Duration;
 
 use anyhow::Result;
+use comfy_table::Table;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+pub use indicatif::DecimalBytes as Size;
 
 /// Prints a line, and unlike `println!` does not panic if nobody is reading.
 pub fn line(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Columns with a heading and no borders, which `awk` reads as easily as a person.
+pub fn table<const N: usize>(
+    heading: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_preset(comfy_table::presets::NOTHING).set_header(heading).add_rows(rows);
+    table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+    table.trim_fmt()
+}
+
+/// A cell that may have nothing to say.
+pub fn cell(value: Option<impl Display>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+/// Progress towards `total` bytes. It shows only at a terminal, and vanishes when it is dropped.
+pub fn bar(doing: &str, total: u64) -> ProgressBar {
+    let template = "{msg} {wide_bar} {decimal_bytes} of {decimal_total_bytes}, {eta} left";
+    animate(ProgressBar::new(total), doing, template)
+}
+
+/// As [`bar`], for work that does not say how far it has come.
+pub fn spinner(doing: &str) -> ProgressBar {
+    animate(ProgressBar::new_spinner(), doing, "{spinner} {msg}, {elapsed}")
+}
+
+fn animate(bar: ProgressBar, doing: &str, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is well formed");
+    let bar =
+        bar.with_style(style).with_message(doing.to_owned()).with_finish(ProgressFinish::AndClear);
+    if !bar.is_hidden() {
+        bar.enable_steady_tick(Duration::from_millis(100));
+    }
+    bar
 }

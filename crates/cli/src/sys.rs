@@ -1,6 +1,13 @@
-//! The allocator's settings.
+//! Memory that the standard library does not manage: the allocator's settings, and mappings.
 
 #![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+
+use memmap2::{Mmap, MmapOptions, UncheckedAdvice};
+use sheaf_core::Piece;
 
 /// Makes resident size follow what is in use. Left alone, glibc gives each thread an arena, and
 /// after one large allocation keeps up to 64 MB free in each.
@@ -13,5 +20,47 @@ pub fn return_freed_memory() {
     ] {
         // SAFETY: The call takes no pointer, and no other thread has been started.
         unsafe { libc::mallopt(setting, value) };
+    }
+}
+
+pub fn page_size() -> u64 {
+    // SAFETY: The call takes no pointer.
+    unsafe { libc::sysconf(libc::_SC_PAGESIZE) as u64 }
+}
+
+/// Pieces of a file, side by side in memory. The file must not change while this lives.
+pub struct Mapping(Mmap);
+
+impl Mapping {
+    /// Every piece starts on a page, and every piece but the last ends on one.
+    pub fn join(file: &File, pieces: &[Piece]) -> io::Result<Self> {
+        let length = pieces.iter().map(|piece| piece.length as usize).sum();
+        // SAFETY: Nothing here writes the file, and the user is told that nobody else may.
+        let whole = unsafe { MmapOptions::new().len(length).map(file)? };
+        let mut rest: &[u8] = &whole;
+        for piece in pieces {
+            let (place, after) = rest.split_at(piece.length as usize);
+            let (at, offset) = (place.as_ptr().cast_mut().cast(), piece.offset.cast_signed());
+            let flags = libc::MAP_SHARED | libc::MAP_FIXED;
+            // SAFETY: This replaces pages that belong to `whole`, which nothing has read yet.
+            let mapped = unsafe {
+                libc::mmap(at, place.len(), libc::PROT_READ, flags, file.as_raw_fd(), offset)
+            };
+            if mapped == libc::MAP_FAILED {
+                return Err(io::Error::last_os_error());
+            }
+            rest = after;
+        }
+        Ok(Self(whole))
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Takes the pages out of this process's resident size.
+    pub fn release_pages(&self) {
+        // SAFETY: The mapping is shared and read-only, so the next touch finds the same bytes.
+        unsafe { self.0.unchecked_advise(UncheckedAdvice::DontNeed).ok() };
     }
 }

@@ -6,13 +6,16 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::unix::process::ExitStatusExt;
+use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
+use sheaf::Settings;
 use sheaf_core::Rank;
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::SignalsInfo;
@@ -60,6 +63,26 @@ impl Share {
     /// The node of one of its ranks.
     pub fn node(&self, rank: Rank) -> &str {
         &self.nodes[(rank.0 - self.ranks.start) as usize * self.nodes.len() / self.ranks.len()]
+    }
+
+    /// What one of its ranks would read from its environment.
+    pub fn settings(&self, rank: Rank) -> Settings {
+        let cluster = self.cluster.clone().unwrap_or_default();
+        let node = self.node(rank).to_owned();
+        Settings { node, ..Settings::new(cluster, &self.job, rank, self.size) }
+    }
+
+    /// Plays each rank on a thread of this process instead, and gives what each returned.
+    pub fn in_threads<T: Send>(&self, rank: impl Fn(Settings) -> T + Sync) -> Vec<T> {
+        let play = |number| rank(self.settings(number));
+        thread::scope(|scope| {
+            let threads: Vec<_> =
+                self.each_rank().map(|one| scope.spawn(move || play(one))).collect();
+            threads
+                .into_iter()
+                .map(|one| one.join().unwrap_or_else(|why| resume_unwind(why)))
+                .collect()
+        })
     }
 
     /// Tells one of its ranks who it is.

@@ -1,0 +1,176 @@
+//! `sheaf export`: one checkpoint, as an ordinary file.
+//!
+//! Only the ranges that hold data are read or written, a batch at a time. The copy gets its name
+//! when it is complete and synced, and is known to have come from a single checkpoint.
+
+use std::fs::{File, Permissions};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fmt, mem};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use serde::Serialize;
+use sheaf::{Job, Piece};
+use sheaf_core::records::{Kept, Purpose};
+use sheaf_core::{ByteRange, Checkpoint, Failure, FileName, Status};
+
+use crate::client::Client;
+use crate::files::file_name;
+use crate::options::{ClusterOption, Output};
+use crate::show::{self, Size};
+
+const BATCH_BYTES: u64 = 128 << 20;
+const BATCH_PIECES: usize = 1 << 16;
+/// A file system cannot make a hole of less than this, so a smaller gap is read with its neighbours.
+const BLOCK: u64 = 4096;
+
+/// Copy a checkpoint to an ordinary file, which is sparse where the image is
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  sheaf export ocean ocean.bin
+  sheaf export ocean ocean-40.bin --checkpoint 40")]
+pub struct Args {
+    /// The file in the cluster
+    #[arg(value_parser = file_name)]
+    file: FileName,
+    /// The file to write or replace
+    out: PathBuf,
+    /// Which checkpoint [default: the newest]
+    #[arg(long, value_name = "N")]
+    checkpoint: Option<u64>,
+    #[command(flatten)]
+    cluster: ClusterOption,
+    #[command(flatten)]
+    output: Output,
+}
+
+/// What an export or an import did.
+#[derive(Serialize)]
+pub struct Copied<'a> {
+    pub file: &'a FileName,
+    pub checkpoint: Checkpoint,
+    pub size: u64,
+    pub data_bytes: u64,
+}
+
+impl fmt::Display for Copied<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { file, checkpoint, size, data_bytes } = *self;
+        let (size, data) = (Size(size), Size(data_bytes));
+        write!(formatter, "checkpoint {checkpoint} of {file} ({size}, of which {data} is data)")
+    }
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let client = Client::new(&self.cluster)?;
+        let wanted = self.checkpoint.filter(|number| *number != 0).map(Checkpoint);
+        let kept = self.find(&client, wanted)?;
+        let data_bytes = replace(&self.out, |out| {
+            out.set_len(kept.size).with_context(|| {
+                format!("its file system cannot have a file of {}", Size(kept.size))
+            })?;
+            let bytes = self.copy(&client, &kept, out)?;
+            // A number is used again if its file is removed and written anew. An attempt never is.
+            let now = self.find(&client, Some(kept.number))?;
+            ensure!(now.attempt == kept.attempt, "{} was replaced while it was read", self.file);
+            Ok(bytes)
+        })
+        .with_context(|| format!("cannot export to {}", self.out.display()))?;
+        let copied =
+            Copied { file: &self.file, checkpoint: kept.number, size: kept.size, data_bytes };
+        self.output.print(&copied, format_args!("Exported {copied} to {}.", self.out.display()))
+    }
+
+    fn find(&self, client: &Client, wanted: Option<Checkpoint>) -> Result<Kept> {
+        Ok(client.file(&self.file)?.begin(&self.file, Purpose::Load(wanted))?.remove(0))
+    }
+
+    /// Says how many bytes of data there were.
+    fn copy(&self, client: &Client, kept: &Kept, out: &File) -> Result<u64> {
+        let (job, file, out) = (client.join_alone()?, self.file.clone(), out.try_clone()?);
+        let copier = Copier { job, file, number: kept.number, out, buffer: Vec::new() };
+        let (copier, host) = (Arc::new(Mutex::new(copier)), client.runtime.host());
+        let (mut batch, mut bytes, bar) = (Batch::default(), 0, show::bar("Exporting", kept.size));
+        let visit = async |_: &Kept, mut range: ByteRange| {
+            bytes += range.len();
+            while let Some(full) = batch.fill_from(&mut range) {
+                let copier = copier.clone();
+                host.blocking(move || copier.lock().copy(&full)).await?;
+                bar.set_position(range.start);
+            }
+            Ok(())
+        };
+        client.runtime.block_on(client.keeper.extents(&self.file, Some(kept.number), visit))?;
+        copier.lock().copy(&batch)?;
+        Ok(bytes)
+    }
+}
+
+/// Has `fill` write a file in the folder of `path`, which takes that name only if all goes well.
+fn replace<T>(path: &Path, fill: impl FnOnce(&File) -> Result<T>) -> Result<T> {
+    ensure!(path.is_file() || !path.exists(), "it is not an ordinary file");
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let folder = path.parent().context("it has no folder")?;
+    let draft = tempfile::Builder::new()
+        .prefix(".sheaf-export-")
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(folder)?;
+    let filled = fill(draft.as_file())?;
+    draft.as_file().sync_all()?;
+    draft.persist(&path)?;
+    File::open(folder)?.sync_all()?;
+    Ok(filled)
+}
+
+/// Pieces that are read in one call.
+#[derive(Default)]
+struct Batch {
+    pieces: Vec<Piece>,
+    bytes: u64,
+}
+
+impl Batch {
+    /// Takes as much of `range` as there is room for. If that fills it, it is given out.
+    fn fill_from(&mut self, range: &mut ByteRange) -> Option<Self> {
+        let taken = ByteRange::at(range.start, range.len().min(BATCH_BYTES - self.bytes));
+        let is_near = |last: &mut Piece| taken.start < last.offset + last.length + BLOCK;
+        let last = self.pieces.pop_if(is_near).unwrap_or(Piece { offset: taken.start, length: 0 });
+        let grown = Piece { offset: last.offset, length: taken.end - last.offset };
+        self.pieces.push(grown);
+        self.bytes += grown.length - last.length;
+        range.start = taken.end;
+        (self.bytes >= BATCH_BYTES || self.pieces.len() == BATCH_PIECES).then(|| mem::take(self))
+    }
+}
+
+struct Copier {
+    job: Job,
+    file: FileName,
+    number: Checkpoint,
+    out: File,
+    buffer: Vec<u8>,
+}
+
+impl Copier {
+    fn copy(&mut self, batch: &Batch) -> Result<(), Failure> {
+        self.buffer.resize(batch.bytes as usize, 0);
+        self.job.read_all(
+            self.file.as_str(),
+            Some(self.number),
+            &batch.pieces,
+            &mut self.buffer,
+        )?;
+        let mut rest = self.buffer.as_slice();
+        for piece in &batch.pieces {
+            let (bytes, after) = rest.split_at(piece.length as usize);
+            let written = self.out.write_all_at(bytes, piece.offset);
+            written.map_err(|error| Status::NoSpace.because(error.to_string()))?;
+            rest = after;
+        }
+        Ok(())
+    }
+}

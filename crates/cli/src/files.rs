@@ -1,0 +1,156 @@
+//! `sheaf ls`, `sheaf rm` and `sheaf verify`.
+
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use serde_json::json;
+use sheaf_coordinator::Verdict;
+use sheaf_core::records::{File, Kept};
+use sheaf_core::{Checkpoint, Failure, FileName};
+
+use crate::client::Client;
+use crate::options::{ClusterOption, Output};
+use crate::show::{self, Size};
+
+pub fn file_name(name: &str) -> Result<FileName, Failure> {
+    FileName::new(name)
+}
+
+/// List files and their checkpoints
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  sheaf ls\n  sheaf ls ocean --json")]
+pub struct List {
+    /// Only this file
+    #[arg(value_parser = file_name)]
+    file: Option<FileName>,
+    #[command(flatten)]
+    cluster: ClusterOption,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl List {
+    pub fn run(self) -> Result<()> {
+        let client = Client::new(&self.cluster)?;
+        let mut files = client.runtime.block_on(client.keeper.files())?;
+        if let Some(wanted) = &self.file {
+            files.retain(|name, _| name == wanted);
+            ensure!(!files.is_empty(), "there is no file {wanted}");
+        }
+        let listing = Listing { files: files.into_iter().map(ListedFile::from).collect() };
+        self.output.print(&listing, &listing)
+    }
+}
+
+#[derive(Serialize)]
+struct Listing {
+    files: Vec<ListedFile>,
+}
+
+#[derive(Serialize)]
+struct ListedFile {
+    name: FileName,
+    checkpoints: Vec<ListedCheckpoint>,
+}
+
+#[derive(Serialize)]
+struct ListedCheckpoint {
+    number: Checkpoint,
+    size: u64,
+    declared: u64,
+    committed: String,
+}
+
+impl From<(FileName, File)> for ListedFile {
+    fn from((name, file): (FileName, File)) -> Self {
+        let list = |Kept { number, size, declared, time, .. }| {
+            let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time);
+            let committed = humantime::format_rfc3339_seconds(time).to_string();
+            ListedCheckpoint { number, size, declared, committed }
+        };
+        Self { name, checkpoints: file.kept.into_iter().map(list).collect() }
+    }
+}
+
+impl fmt::Display for Listing {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = self.files.iter().flat_map(|file| {
+            file.checkpoints.iter().map(|checkpoint| {
+                [
+                    file.name.to_string(),
+                    checkpoint.number.to_string(),
+                    Size(checkpoint.size).to_string(),
+                    Size(checkpoint.declared).to_string(),
+                    checkpoint.committed.clone(),
+                ]
+            })
+        });
+        show::table(["FILE", "CHECKPOINT", "SIZE", "DECLARED", "COMMITTED"], rows).fmt(formatter)
+    }
+}
+
+/// Remove a file with all its checkpoints, and free its space
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  sheaf rm ocean")]
+pub struct Remove {
+    /// The file
+    #[arg(value_parser = file_name)]
+    file: FileName,
+    #[command(flatten)]
+    cluster: ClusterOption,
+}
+
+impl Remove {
+    pub fn run(self) -> Result<()> {
+        let (client, _spinner) = (Client::new(&self.cluster)?, show::spinner("Removing"));
+        Ok(client.runtime.block_on(client.keeper.remove(&self.file))?)
+    }
+}
+
+/// Read all that a file's checkpoints hold, redundancy too, against its checksums
+///
+/// Fails if anything is damaged or out of reach, even if parity makes up for it. Repair of what it
+/// finds starts by itself.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  sheaf verify ocean")]
+pub struct Verify {
+    /// The file
+    #[arg(value_parser = file_name)]
+    file: FileName,
+    #[command(flatten)]
+    cluster: ClusterOption,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Verify {
+    pub fn run(self) -> Result<()> {
+        let (client, bar) = (Client::new(&self.cluster)?, show::bar("Verifying", 0));
+        let progress = move |done, total| {
+            bar.set_length(total);
+            bar.set_position(done);
+        };
+        let verdicts = client.runtime.block_on(client.keeper.verify(&self.file, progress))?;
+        let intact = verdicts.iter().all(Verdict::is_intact);
+        let table = show::table(["CHECKPOINT", "STORED", "FINDING"], verdicts.iter().map(row));
+        let findings = json!({ "file": self.file, "intact": intact, "checkpoints": verdicts });
+        self.output.print(&findings, table)?;
+        ensure!(intact, "{} is damaged", self.file);
+        Ok(())
+    }
+}
+
+fn row(verdict: &Verdict) -> [String; 3] {
+    let servers: Vec<_> = verdict.damaged_servers.iter().map(ToString::to_string).collect();
+    let finding = match &verdict.unreadable {
+        Some(reason) => format!("unreadable: {reason}"),
+        None if servers.is_empty() => "intact".to_owned(),
+        None => {
+            let (bad, servers) = (Size(verdict.damaged_bytes), servers.join(", "));
+            format!("readable, but {bad} is damaged or out of reach, on server {servers}")
+        }
+    };
+    [verdict.checkpoint.to_string(), Size(verdict.stored_bytes).to_string(), finding]
+}

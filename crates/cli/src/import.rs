@@ -1,0 +1,148 @@
+//! `sheaf import`: an ordinary file, as a checkpoint.
+//!
+//! A checkpoint is one call, so all the file's data must be in one buffer. That buffer is made of
+//! mappings, whose pages are let go of as the call proceeds. Holes are neither read nor stored.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use nix::unistd::{Whence, lseek};
+use sheaf::Piece;
+use sheaf_core::{Checkpoint, FileName};
+
+use crate::client::Client;
+use crate::export::Copied;
+use crate::options::{ClusterOption, Output};
+use crate::show;
+use crate::sys::{self, Mapping};
+
+/// Half of the mappings that Linux allows a process by default.
+const MAX_MAPPINGS: usize = 1 << 15;
+const RELEASE_EVERY: Duration = Duration::from_millis(20);
+
+/// Save an ordinary file as a checkpoint
+///
+/// The checkpoint has exactly that file's bytes: its holes read as zeros and take no space, and
+/// nothing is inherited. If IN is not a file here and FILE is, they are taken the other way round,
+/// so the arguments of an export also undo it.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  sheaf import ocean.bin ocean
+  sheaf import ocean-40.bin ocean --checkpoint 40")]
+pub struct Args {
+    /// The file to read, which must not change meanwhile
+    #[arg(value_name = "IN")]
+    input: PathBuf,
+    /// The file in the cluster
+    file: PathBuf,
+    /// The number to give it [default: one more than the newest]
+    #[arg(long, value_name = "N")]
+    checkpoint: Option<u64>,
+    #[command(flatten)]
+    cluster: ClusterOption,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let (input, name) = self.direction()?;
+        let image =
+            Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
+        let client = Client::new(&self.cluster)?;
+        let checkpoint = Checkpoint(match self.checkpoint {
+            Some(number) => number,
+            None => {
+                client.file(&name)?.kept.last().map_or(1, |kept| kept.number.0.saturating_add(1))
+            }
+        });
+        let (mut job, spinner) = (client.join_alone()?, show::spinner("Importing"));
+        let report = image.lend(|data| {
+            job.replace_all(name.as_str(), checkpoint, image.size, &image.pieces, data)
+        });
+        job.leave();
+        drop(spinner);
+        let copied =
+            Copied { file: &name, checkpoint, size: image.size, data_bytes: report?.bytes };
+        self.output.print(&copied, format_args!("Imported {} as {copied}.", input.display()))
+    }
+
+    fn direction(&self) -> Result<(&Path, FileName)> {
+        let (input, name) = match !self.input.is_file() && self.file.is_file() {
+            true => (&self.file, &self.input),
+            false => (&self.input, &self.file),
+        };
+        Ok((input, FileName::new(name.to_str().context("a file's name must be UTF-8")?)?))
+    }
+}
+
+/// The data of a file, back to back.
+struct Image {
+    size: u64,
+    pieces: Vec<Piece>,
+    data: Mapping,
+}
+
+impl Image {
+    fn open(path: &Path) -> Result<Self> {
+        ensure!(path.metadata()?.is_file(), "it is not an ordinary file");
+        let file = File::open(path)?;
+        let size = file.metadata()?.len();
+        let pieces = find_data(&file, size)?;
+        let data = if pieces.len() <= MAX_MAPPINGS {
+            Mapping::join(&file, &pieces)?
+        } else {
+            let (packed, length) = pack(&file, &pieces).context("cannot make a temporary copy")?;
+            Mapping::join(&packed, &[Piece { offset: 0, length }])?
+        };
+        Ok(Self { size, pieces, data })
+    }
+
+    /// Lends out the data, and meanwhile keeps giving back the pages that have been touched.
+    fn lend<T>(&self, borrow: impl FnOnce(&[u8]) -> T) -> T {
+        thread::scope(|scope| {
+            let (_lent, returned) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while returned.recv_timeout(RELEASE_EVERY) == Err(RecvTimeoutError::Timeout) {
+                    self.data.release_pages();
+                }
+            });
+            borrow(self.data.bytes())
+        })
+    }
+}
+
+/// The parts of a file that are not holes, each widened to whole pages.
+fn find_data(file: &File, size: u64) -> io::Result<Vec<Piece>> {
+    let (page, mut pieces, mut end) = (sys::page_size(), Vec::new(), 0);
+    while end < size {
+        let data = match lseek(file, end.cast_signed(), Whence::SeekData) {
+            Err(nix::Error::ENXIO) => break,
+            found => found?,
+        };
+        let hole = lseek(file, data, Whence::SeekHole)?.cast_unsigned();
+        let offset = size.min(data.cast_unsigned() / page * page);
+        end = size.min(hole.next_multiple_of(page));
+        pieces.push(Piece { offset, length: end - offset });
+    }
+    Ok(pieces)
+}
+
+/// Copies pieces that are too many to map, one after the other, into a file without a name.
+fn pack(mut file: &File, pieces: &[Piece]) -> io::Result<(File, u64)> {
+    let mut packed = tempfile::tempfile()?;
+    for piece in pieces {
+        file.seek(SeekFrom::Start(piece.offset))?;
+        if io::copy(&mut file.take(piece.length), &mut packed)? < piece.length {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    let length = packed.stream_position()?;
+    Ok((packed, length))
+}

@@ -1,0 +1,118 @@
+//! `sheaf status`: which processes answer, and whether every checkpoint has its redundancy.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::{join, join_all};
+use serde::Serialize;
+use sheaf_local::{Life, LocalCluster, Process};
+use sheaf_net::Host;
+
+use crate::client::Client;
+use crate::options::{ClusterOption, Output};
+use crate::show::{self, Size, cell};
+
+/// Stands for a count that could not be made: the largest that every reader of JSON keeps exact.
+const UNKNOWN_BYTES: u64 = (1 << 53) - 1;
+/// How long the count may take, beyond the time in which a silent server is given up on.
+const COUNTING_LIMIT: Duration = Duration::from_secs(3);
+
+/// Show the cluster's processes, and how many bytes lack their full redundancy
+///
+/// A process is up if it answers. If degraded_bytes cannot be established it is 2^53 - 1, never
+/// zero, and degraded_unknown says why.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  sheaf status --json | jq '.processes[] | select(.up | not)'")]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Serialize)]
+struct Status {
+    processes: Vec<Entry>,
+    degraded_bytes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    degraded_unknown: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Entry {
+    #[serde(flatten)]
+    process: Process,
+    pid: Option<u32>,
+    dir: Option<PathBuf>,
+    up: bool,
+    address: Option<String>,
+    peak_memory: Option<u64>,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let client = Client::new(&self.cluster)?;
+        let (host, cluster) = (client.runtime.host(), LocalCluster::at(client.site.clone()));
+        let entries = cluster.processes().into_iter().map(|one| Entry::of(&host, &cluster, one));
+        let (processes, degraded) =
+            client.runtime.block_on(join(join_all(entries), degraded_bytes(&client)));
+        let degraded_bytes = *degraded.as_ref().unwrap_or(&UNKNOWN_BYTES);
+        let status = Status { processes, degraded_bytes, degraded_unknown: degraded.err() };
+        self.output.print(&status, &status)
+    }
+}
+
+async fn degraded_bytes(client: &Client) -> Result<u64, String> {
+    let limit = client.site.cluster.suspicion() + COUNTING_LIMIT;
+    match client.runtime.host().timeout(limit, client.keeper.degraded_bytes()).await {
+        Some(count) => count.map_err(|failure| failure.message),
+        None => Err(format!("no answer within {limit:?}")),
+    }
+}
+
+impl Entry {
+    async fn of(host: &Host, cluster: &LocalCluster, process: Process) -> Self {
+        let site = cluster.site();
+        let identity = process.identify(host, site).await;
+        let said = identity.as_ref().map(|identity| identity.pid);
+        Self {
+            process,
+            pid: said.or_else(|| cluster.life(process).map(Life::pid)),
+            dir: process.dir(site),
+            up: identity.is_some(),
+            address: process.address(&site.cluster).map(str::to_owned),
+            peak_memory: identity.map(|identity| identity.peak_memory).filter(|bytes| *bytes > 0),
+        }
+    }
+
+    fn row(&self) -> [String; 7] {
+        let state = match (self.up, self.pid) {
+            (true, _) => "up",
+            (false, Some(_)) => "silent",
+            (false, None) => "down",
+        };
+        [
+            self.process.role.to_string(),
+            self.process.id.to_string(),
+            state.to_owned(),
+            cell(self.pid),
+            cell(self.address.as_ref()),
+            cell(self.peak_memory.map(Size)),
+            cell(self.dir.as_ref().map(|dir| dir.display())),
+        ]
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let heading = ["ROLE", "ID", "STATE", "PID", "ADDRESS", "PEAK MEMORY", "FOLDER"];
+        writeln!(formatter, "{}\n", show::table(heading, self.processes.iter().map(Entry::row)))?;
+        match (&self.degraded_unknown, self.degraded_bytes) {
+            (Some(reason), _) => write!(formatter, "Redundancy is unknown: {reason}."),
+            (None, 0) => write!(formatter, "Every kept checkpoint has its full redundancy."),
+            (None, bytes) => write!(formatter, "Degraded: {}.", Size(bytes)),
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! Every rank counts how often the job has run, and keeps its count in a checkpoint.
+//!
+//! ```text
+//! cargo build --release --example checkpoint
+//! sheaf run -n 4 -- target/release/examples/checkpoint
+//! ```
+
+use sheaf::{Checkpoint, Failure, Job, Piece, Status};
+
+fn main() -> Result<(), Failure> {
+    let mut job = Job::join()?;
+    let (rank, ranks) = (u64::from(job.rank().0), u64::from(job.size()));
+    let (pieces, mut count) = ([Piece { offset: 8 * rank, length: 8 }], [0; 8]);
+
+    let newest = match job.read_all("counts", None, &pieces, &mut count) {
+        Ok(report) => report.checkpoint.0,
+        Err(failure) if failure.status == Status::NotCommitted => 0,
+        Err(failure) => return Err(failure),
+    };
+    let count = u64::from_le_bytes(count) + 1;
+    job.write_all("counts", Checkpoint(newest + 1), 8 * ranks, &pieces, &count.to_le_bytes())?;
+    println!("rank {rank} has run {count} times");
+    job.leave();
+    Ok(())
+}
