@@ -183,7 +183,8 @@ impl Machine for Os {
     }
 }
 
-fn peak_memory() -> Option<u64> {
+/// The peak resident size of this process in bytes, according to the kernel.
+pub fn peak_memory() -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let kibibytes = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
     Some(kibibytes.parse::<u64>().ok()? << 10)
