@@ -56,6 +56,7 @@ enum Command {
     Verify(files::Verify),
     Export(export::Args),
     Import(import::Args),
+    Bench(Box<sheaf_bench::Args>),
     Init(init::Args),
     /// Run one storage server in the foreground
     #[command(after_help = "Example:\n  sheaf server --cluster /etc/sheaf/cluster.toml --id 3")]
@@ -81,6 +82,7 @@ impl Command {
             Self::Verify(args) => args.run(),
             Self::Export(args) => args.run(),
             Self::Import(args) => args.run(),
+            Self::Bench(args) => sheaf_bench::run(*args),
             Self::Init(args) => args.run(),
             Self::Server(args) => args.run(Role::Server),
             Self::Aggregator(args) => args.run(Role::Aggregator),

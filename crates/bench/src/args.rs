@@ -1,0 +1,175 @@
+//! The command line.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use clap::value_parser;
+use serde::de::{DeserializeOwned, IntoDeserializer, value};
+use sheaf_core::cluster::{CatalogKind, Model};
+use sheaf_local::{Shape, Share, fresh_job_name};
+
+use crate::fault::Fault;
+use crate::load::{Load, Pattern, Placement, Source, Workload};
+use crate::orders::Method;
+
+const EXAMPLES: &str = "\
+Examples:
+  sheaf bench --ranks 256 --nodes 16 --bytes 8GB
+  sheaf bench --model pfs --bytes 64MB --method two-phase,independent,unaligned,plain
+  sheaf bench --fault kill-aggregator,pause-server
+  sheaf bench --update 2 --saves 101
+  sheaf bench --job big --size 1024 --first-rank 48 --ranks 16 --node n3 --bytes 500GB";
+const WHAT: &str = "What is saved";
+const HOW: &str = "How";
+const THROWAWAY: &str = "The throwaway cluster, if no other is given";
+const SHARE: &str = "One machine's share of a larger job";
+
+/// Time a series of saves and a restart, with real rank processes, and check every byte
+#[derive(Debug, Clone, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The cluster file, or its folder [default: start a throwaway cluster]
+    #[arg(long, env = "SHEAF_CLUSTER", value_name = "FILE")]
+    pub(crate) cluster: Option<PathBuf>,
+    /// Print a line of JSON for each method
+    #[arg(long)]
+    pub(crate) json: bool,
+    #[arg(long, hide = true)]
+    pub(crate) as_rank: bool,
+
+    /// A built-in pattern
+    #[arg(long, default_value = "cirrus", help_heading = WHAT)]
+    pattern: Pattern,
+    /// Replay a workload folder instead
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["pattern", "bytes"], help_heading = WHAT)]
+    workload: Option<PathBuf>,
+    /// Bytes in a checkpoint, over all machines
+    #[arg(long, default_value = "1GB", help_heading = WHAT)]
+    bytes: ByteSize,
+    /// Ranks on this machine [default: 32, or the workload's]
+    #[arg(long, short = 'n', value_parser = value_parser!(u32).range(1..), help_heading = WHAT)]
+    ranks: Option<u32>,
+    /// Nodes that this machine plays [default: 8]
+    #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = WHAT)]
+    nodes: Option<u32>,
+    /// Which rank takes which part of the pattern
+    #[arg(long, default_value = "ordered", help_heading = WHAT)]
+    placement: Placement,
+    /// Chooses the pieces
+    #[arg(long, default_value_t = 1, help_heading = WHAT)]
+    seed: u64,
+    /// After one full save, rewrite only this much, a different scattered part each time
+    #[arg(long, value_name = "PERCENT", conflicts_with = "remove_between", help_heading = WHAT)]
+    update: Option<f64>,
+    /// Write the pattern as a workload folder, and do nothing else
+    #[arg(long, value_name = "DIR", help_heading = WHAT)]
+    pub(crate) emit: Option<PathBuf>,
+
+    /// One or several, in turn
+    #[arg(long, default_value = "two-phase", value_delimiter = ',', help_heading = HOW)]
+    pub(crate) method: Vec<Method>,
+    /// Checkpoints in the series
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u64).range(1..), help_heading = HOW)]
+    pub(crate) saves: u64,
+    /// The file to save. It is REMOVED first, and left behind afterwards
+    #[arg(long, default_value = "sheaf-bench", help_heading = HOW)]
+    pub(crate) file: String,
+    /// Remove the file between saves, for small disks
+    #[arg(long, help_heading = HOW)]
+    pub(crate) remove_between: bool,
+    /// Restart from every checkpoint, not only from the last
+    #[arg(long, help_heading = HOW)]
+    pub(crate) check_each: bool,
+    /// Only restart, with any number of ranks, from what a run with the same pattern left behind
+    #[arg(long, requires = "cluster", conflicts_with_all = ["method", "fault"], help_heading = HOW)]
+    pub(crate) read_only: bool,
+    /// After the series, one more save and restart for each of these. For local clusters
+    #[arg(long, value_delimiter = ',', conflicts_with = "size", help_heading = HOW)]
+    pub(crate) fault: Vec<Fault>,
+    /// When to strike, as a fraction of the last healthy save's time
+    #[arg(long, default_value_t = 0.5, value_name = "FRACTION", help_heading = HOW)]
+    pub(crate) fault_after: f64,
+    /// Map the ranks' buffers from files in this folder, for small memories
+    #[arg(long, value_name = "DIR", help_heading = HOW)]
+    pub(crate) buffers: Option<PathBuf>,
+
+    /// Storage servers
+    #[arg(long, default_value_t = 10, conflicts_with = "cluster", help_heading = THROWAWAY)]
+    servers: u16,
+    /// Aggregators, on nodes n0, n1 and so on
+    #[arg(long, default_value_t = 8, conflicts_with = "cluster", help_heading = THROWAWAY)]
+    aggregators: u16,
+    /// The servers' cost model: none or pfs
+    #[arg(long, default_value = "none", value_parser = by_name::<Model>)]
+    #[arg(conflicts_with = "cluster", help_heading = THROWAWAY)]
+    model: Model,
+    /// The catalog: embedded or etcd
+    #[arg(long, default_value = "embedded", value_parser = by_name::<CatalogKind>)]
+    #[arg(conflicts_with = "cluster", help_heading = THROWAWAY)]
+    catalog: CatalogKind,
+    /// A folder on the disk to measure [default: the temporary folder]
+    #[arg(long, conflicts_with = "cluster", help_heading = THROWAWAY)]
+    pub(crate) dir: Option<PathBuf>,
+
+    /// Ranks on all machines together. Every machine runs equally many
+    #[arg(long, requires_all = ["cluster", "job", "ranks"], help_heading = SHARE)]
+    size: Option<u32>,
+    /// This machine's first rank. The machine that has rank 0 prints the results
+    #[arg(long, default_value_t = 0, requires = "size", help_heading = SHARE)]
+    first_rank: u32,
+    /// Play one node, of this name
+    #[arg(long, value_name = "NAME", conflicts_with = "nodes", help_heading = SHARE)]
+    node: Option<String>,
+    /// A name that all the machines use
+    #[arg(long, value_name = "NAME", help_heading = SHARE)]
+    job: Option<String>,
+}
+
+impl Args {
+    pub(crate) fn load(&self) -> Result<Load> {
+        let (source, usual_ranks) = match &self.workload {
+            Some(dir) => {
+                let workload = Workload::open(dir)?;
+                let ranks = workload.description.ranks;
+                (Source::Folder(workload), ranks)
+            }
+            None => (Source::Pattern(self.pattern, self.bytes.as_u64()), 32),
+        };
+        let ranks = self.size.or(self.ranks).unwrap_or(usual_ranks);
+        let fits = self.workload.is_none() || self.read_only || ranks == usual_ranks;
+        ensure!(fits, "the workload has {usual_ranks} ranks, and cannot be saved by {ranks}");
+        let is_percentage = self.update.is_none_or(|percent| (0.0..=100.0).contains(&percent));
+        ensure!(is_percentage, "--update must be between 0 and 100");
+        ensure!((0.0..=1.0).contains(&self.fault_after), "--fault-after must be between 0 and 1");
+        Ok(Load { source, ranks, placement: self.placement, seed: self.seed, update: self.update })
+    }
+
+    pub(crate) fn shape(&self) -> Shape {
+        let Self { servers, aggregators, model, catalog, .. } = *self;
+        Shape { servers, aggregators, model, catalog, ..Shape::default() }
+    }
+
+    /// This machine's part of a job of `size` ranks.
+    pub(crate) fn share(&self, cluster: &Path, size: u32) -> Result<Share> {
+        let (first, ranks) = (self.first_rank, self.ranks.unwrap_or(size));
+        ensure!(
+            first < size && size.is_multiple_of(ranks) && first.is_multiple_of(ranks),
+            "--size and --first-rank must be multiples of --ranks, and the first rank below the size"
+        );
+        let (machine, nodes) = (first / ranks, self.nodes.unwrap_or(8).min(ranks));
+        let numbered = || Share::numbered_nodes(machine * nodes..(machine + 1) * nodes);
+        Ok(Share {
+            cluster: Some(cluster.to_owned()),
+            job: self.job.clone().unwrap_or_else(fresh_job_name),
+            size,
+            ranks: first..first + ranks,
+            nodes: self.node.clone().map_or_else(numbered, |name| vec![name]),
+        })
+    }
+}
+
+/// A value as the cluster file spells it.
+fn by_name<T: DeserializeOwned>(name: &str) -> Result<T, value::Error> {
+    T::deserialize(name.into_deserializer())
+}

@@ -1,0 +1,69 @@
+//! Striking a process of a local cluster in the middle of a save.
+
+use std::fmt;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use clap::ValueEnum;
+use sheaf_local::{Life, LocalCluster, Process, Role, Signal};
+
+/// What happens to which process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    KillAggregator,
+    PauseAggregator,
+    KillServer,
+    PauseServer,
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.to_possible_value().ok_or(fmt::Error)?.get_name().fmt(formatter)
+    }
+}
+
+/// A process that is to be struck. Dropping this brings it back.
+pub struct Victim<'a> {
+    cluster: &'a LocalCluster,
+    life: Life,
+    signal: Signal,
+}
+
+impl<'a> Victim<'a> {
+    /// The first process of its role: the first aggregator is on a node of every job.
+    pub fn choose(cluster: &'a LocalCluster, fault: Fault) -> Result<Self> {
+        let (role, signal) = match fault {
+            Fault::KillAggregator => (Role::Aggregator, Signal::SIGKILL),
+            Fault::PauseAggregator => (Role::Aggregator, Signal::SIGSTOP),
+            Fault::KillServer => (Role::Server, Signal::SIGKILL),
+            Fault::PauseServer => (Role::Server, Signal::SIGSTOP),
+        };
+        let life = cluster.life(Process { role, id: 0 });
+        let life = life.context("--fault needs a throwaway cluster, or one made by `sheaf up`")?;
+        Ok(Self { cluster, life, signal })
+    }
+
+    /// Strikes `after` the start of `work`, and says so, unless the work has ended by then.
+    pub fn strike_during<T>(&self, after: Duration, work: impl FnOnce() -> T) -> Result<(T, bool)> {
+        let (life, signal) = (self.life, self.signal);
+        let (working, ended) = mpsc::channel::<()>();
+        let striker = thread::spawn(move || match ended.recv_timeout(after) {
+            Err(RecvTimeoutError::Timeout) => life.signal(signal).map(|()| true),
+            _ => Ok(false),
+        });
+        let output = work();
+        drop(working);
+        Ok((output, striker.join().map_err(|_| anyhow!("the strike panicked"))??))
+    }
+}
+
+impl Drop for Victim<'_> {
+    fn drop(&mut self) {
+        self.life.signal(Signal::SIGCONT).ok();
+        if let Err(error) = self.cluster.up() {
+            eprintln!("cannot restore the cluster: {error:#}");
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! `sheaf bench`: real rank processes save a series of checkpoints, and restart from them.
+//!
+//! Each machine runs one *driver*, which starts that machine's ranks and tells them what to do
+//! next. The drivers of several machines meet through Sheaf itself, as the ranks of a small job of
+//! their own. So the job that is measured makes no call but those that are timed.
+//!
+//! ```text
+//! series ─► crew ─► rank ─► the library, or a yardstick      load: the pieces and their bytes
+//!    ├────► machines, observer, fault
+//!    └────► results ─► table
+//! ```
+
+mod args;
+mod crew;
+mod fault;
+mod load;
+mod machines;
+mod observer;
+mod orders;
+mod rank;
+mod results;
+mod series;
+mod table;
+mod yardstick;
+
+use anyhow::Result;
+use sheaf_local::{CLUSTER_FILE, LocalCluster, Throwaway};
+use sheaf_net::os::Site;
+
+pub use self::args::Args;
+use self::load::Load;
+use self::series::Driver;
+
+/// Runs the benchmark. An error in any call, or one wrong byte, is an error.
+///
+/// The running program must be `sheaf`, which is started again for each rank and each role.
+pub fn run(args: Args) -> Result<()> {
+    if args.as_rank {
+        return rank::obey();
+    }
+    let load = args.load()?;
+    if let Some(dir) = &args.emit {
+        return load.emit(dir);
+    }
+    if let Some(path) = &args.cluster {
+        let file = if path.is_dir() { &path.join(CLUSTER_FILE) } else { path };
+        return measure(&args, &load, &LocalCluster::at(Site::load(file)?));
+    }
+    let parent = args.dir.clone().unwrap_or_else(std::env::temp_dir);
+    let cluster = Throwaway::start(&parent, &std::env::current_exe()?, args.shape())?;
+    cluster.clean_up_on_signal()?;
+    measure(&args, &load, &cluster)
+}
+
+fn measure(args: &Args, load: &Load, cluster: &LocalCluster) -> Result<()> {
+    let mut driver = Driver::join(args, load, cluster)?;
+    for method in &args.method {
+        match driver.run(*method)? {
+            Some(series) if args.json => println!("{}", serde_json::to_string(&series)?),
+            Some(series) => println!("{series}"),
+            None => {}
+        }
+    }
+    driver.leave()
+}

@@ -1,0 +1,187 @@
+//! A rank process: the application that the benchmark stands in for.
+
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+use std::{fs, io, mem};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use memmap2::MmapMut;
+use sheaf::Job;
+use sheaf_core::{ByteRange, Checkpoint, Piece, Report};
+use sheaf_net::os::peak_memory;
+
+use crate::load::{Reading, content};
+use crate::orders::{Call, Channel, Method, Order, Plan, Reply, Visit};
+use crate::yardstick::Yardstick;
+
+/// What a buffer holds before a restart, so that a hole that is left unfilled shows.
+const POISON: u8 = 0xa5;
+
+/// Does as the driver says, until it says to leave.
+pub fn obey() -> Result<()> {
+    let mut driver = Channel(io::stdin().as_fd().try_clone_to_owned()?.into());
+    let (mut rank, mut outcome) = match Application::join(driver.receive()?) {
+        Ok(rank) => (rank, Ok(None)),
+        Err(error) => return Ok(driver.send(&reply(Err(error)))?),
+    };
+    loop {
+        driver.send(&reply(outcome))?;
+        outcome = match driver.receive()? {
+            Order::Prepare(call) => rank.prepare(call).map(|()| None),
+            Order::Enter(call) => rank.enter(call).map(Some),
+            Order::Check(checkpoint) => rank.check(checkpoint).map(|()| None),
+            Order::Leave => break,
+        };
+    }
+    if let Route::Library(job) = rank.route {
+        job.leave();
+    }
+    Ok(driver.send(&reply(Ok(None)))?)
+}
+
+fn reply(outcome: Result<Option<Visit>>) -> Reply {
+    outcome.map_err(|error| format!("{error:#}"))
+}
+
+enum Route {
+    Library(Box<Job>),
+    Yardstick(Box<Yardstick>),
+}
+
+struct Application {
+    plan: Plan,
+    route: Route,
+    pieces: Vec<Piece>,
+    /// How many of the pieces, at the end, must read as zeros.
+    holes: usize,
+    buffer: Memory,
+}
+
+impl Application {
+    fn join(plan: Plan) -> Result<Self> {
+        let route = match plan.method {
+            Method::TwoPhase => Route::Library(Box::new(Job::join()?)),
+            _ => Route::Yardstick(Box::new(Yardstick::new(&plan)?)),
+        };
+        Ok(Self { plan, route, pieces: Vec::new(), holes: 0, buffer: Memory::new(0, None)? })
+    }
+
+    fn prepare(&mut self, call: Call) -> Result<()> {
+        let Plan { load, rank, .. } = &self.plan;
+        self.pieces = Vec::new();
+        let whole = |pieces| Reading { pieces, holes: 0 };
+        let Reading { pieces, holes } = match (&self.route, call) {
+            (Route::Library(_), Call::Save(checkpoint)) => whole(load.to_save(*rank, checkpoint)?),
+            (Route::Library(_), Call::Restart(_)) => load.to_restart(*rank)?,
+            (Route::Yardstick(yardstick), _) => whole(yardstick.pieces()?),
+        };
+        let piece = |range: ByteRange| Piece { offset: range.start, length: range.len() };
+        (self.pieces, self.holes) = (pieces.into_iter().map(piece).collect(), holes);
+        let length = self.pieces.iter().map(|piece| piece.length as usize).sum();
+        if length != self.buffer.0.len() {
+            self.buffer = Memory::new(length, self.plan.buffers.as_deref())?;
+        }
+        let buffer = self.buffer.exclusive();
+        match call {
+            Call::Save(checkpoint) => packed(&self.pieces).for_each(|(piece, place)| {
+                content::fill(checkpoint, piece.start, &mut buffer[place.indices()]);
+            }),
+            Call::Restart(_) => buffer.fill(POISON),
+        }
+        // A mapped file must not be written back while the call is timed.
+        buffer.flush()?;
+        // Forgets the peak that preparing made. Without this the figure is only too high.
+        fs::write("/proc/self/clear_refs", "5").ok();
+        Ok(())
+    }
+
+    fn enter(&mut self, call: Call) -> Result<Visit> {
+        let (entered, started) = (SystemTime::now(), Instant::now());
+        let report = self.call(call).with_context(|| format!("{call} failed"))?;
+        let elapsed = started.elapsed();
+        let bytes = self.buffer.0.len() as u64;
+        let own = bytes + mem::size_of_val(&self.pieces[..]) as u64;
+        // Nothing says how much of a mapped file was resident at the peak.
+        let peak = peak_memory().filter(|_| report.is_some() && self.plan.buffers.is_none());
+        let overhead = peak.map(|peak| peak.saturating_sub(own));
+        Ok(Visit { entered, elapsed, bytes, pieces: self.pieces.len() as u64, overhead, report })
+    }
+
+    fn call(&mut self, call: Call) -> Result<Option<Report>> {
+        let Self { plan: Plan { file, load, .. }, pieces, buffer, .. } = self;
+        match (&mut self.route, call) {
+            (Route::Library(job), Call::Save(checkpoint)) => {
+                Ok(Some(job.write_all(file, checkpoint, load.file_size(), pieces, &buffer.0)?))
+            }
+            (Route::Library(job), Call::Restart(checkpoint)) => {
+                let report = job.read_all(file, Some(checkpoint), pieces, buffer.exclusive())?;
+                let (found, expected) = (report.file_size, load.file_size());
+                ensure!(found == expected, "{file} has {found} bytes, and not {expected}");
+                Ok(Some(report))
+            }
+            (Route::Yardstick(yardstick), Call::Save(checkpoint)) => {
+                yardstick.save(checkpoint, pieces, Bytes::from_owner(buffer.clone())).map(|()| None)
+            }
+            (Route::Yardstick(yardstick), Call::Restart(checkpoint)) => {
+                yardstick.read(checkpoint, pieces, buffer.exclusive()).map(|()| None)
+            }
+        }
+    }
+
+    fn check(&self, checkpoint: Checkpoint) -> Result<()> {
+        let first_hole = self.pieces.len() - self.holes;
+        packed(&self.pieces).enumerate().try_for_each(|(index, (piece, place))| {
+            let found = &self.buffer.0[place.indices()];
+            match self.route {
+                Route::Yardstick(_) => content::check(Some(checkpoint), piece.start, found),
+                Route::Library(_) if index >= first_hole => {
+                    content::check(None, piece.start, found)
+                }
+                Route::Library(_) => self.plan.load.check(checkpoint, piece, found),
+            }
+        })
+    }
+}
+
+/// Where each piece is in the file, and where in the buffer.
+pub fn packed(pieces: &[Piece]) -> impl Iterator<Item = (ByteRange, ByteRange)> {
+    pieces.iter().scan(0, |position, piece| {
+        let place = ByteRange::at(*position, piece.length);
+        *position = place.end;
+        Some((ByteRange::at(piece.offset, piece.length), place))
+    })
+}
+
+/// The application's buffer. Yardsticks send straight from it, by sharing it.
+#[derive(Clone)]
+struct Memory(Arc<MmapMut>);
+
+impl Memory {
+    /// Anonymous memory, or a nameless file in `folder`.
+    fn new(length: usize, folder: Option<&Path>) -> Result<Self> {
+        let Some(folder) = folder else { return Ok(Self(MmapMut::map_anon(length)?.into())) };
+        let file = tempfile::tempfile_in(folder)
+            .with_context(|| format!("cannot make a file in {}", folder.display()))?;
+        file.set_len(length as u64)?;
+        #[allow(unsafe_code)]
+        // SAFETY: The file has no name, so nothing else changes it.
+        Ok(Self(unsafe { MmapMut::map_mut(&file) }?.into()))
+    }
+
+    /// A reply can overtake, by a moment, the sender's letting go of what it sent.
+    fn exclusive(&mut self) -> &mut MmapMut {
+        while Arc::strong_count(&self.0) > 1 {
+            std::thread::yield_now();
+        }
+        Arc::get_mut(&mut self.0).expect("it is shared no more")
+    }
+}
+
+impl AsRef<[u8]> for Memory {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}

@@ -1,0 +1,232 @@
+//! What was measured. [`Series`] is the output of `--json`: times in seconds, sizes in bytes.
+
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+use sheaf_core::cluster::Model;
+use sheaf_core::message::server::Counters;
+use sheaf_core::{Checkpoint, Report};
+
+use crate::orders::{Call, Visit};
+
+/// The contract's limits on the library.
+const BYTES_A_NODE: u64 = 128_000_000;
+const BYTES_A_RANK: u64 = 4_000_000;
+const BYTES_A_PIECE: u64 = 32;
+
+/// A peak resident size, and the contract's limit on it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Usage {
+    pub peak: u64,
+    pub limit: u64,
+    pub holds: bool,
+}
+
+impl Usage {
+    pub fn new(peak: u64, limit: u64) -> Self {
+        Self { peak, limit, holds: peak <= limit }
+    }
+
+    /// The one that comes nearest to its limit, or goes furthest past it.
+    pub fn worst(usages: impl IntoIterator<Item = Option<Self>>) -> Option<Self> {
+        let fullness = |usage: &Self| usage.peak as f64 / usage.limit as f64;
+        usages.into_iter().flatten().max_by(|a, b| fullness(a).total_cmp(&fullness(b)))
+    }
+}
+
+/// The visits of some ranks to one call.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Tally {
+    first_entry: SystemTime,
+    last_entry: SystemTime,
+    last_return: SystemTime,
+    shortest: Duration,
+    longest: Duration,
+    bytes: u64,
+    pieces: u64,
+    /// Of the library, on the worst node.
+    memory: Option<Usage>,
+    report: Option<Report>,
+}
+
+impl Tally {
+    pub fn of_node<'a>(visits: impl Iterator<Item = &'a Visit> + Clone) -> Option<Self> {
+        let peak: Option<u64> = visits.clone().map(|visit| visit.overhead).sum();
+        let allowed: u64 = visits.clone().map(|v| BYTES_A_RANK + BYTES_A_PIECE * v.pieces).sum();
+        let memory = peak.map(|peak| Usage::new(peak, BYTES_A_NODE + allowed));
+        let of_rank = |visit: &Visit| Self {
+            first_entry: visit.entered,
+            last_entry: visit.entered,
+            last_return: visit.entered + visit.elapsed,
+            shortest: visit.elapsed,
+            longest: visit.elapsed,
+            bytes: visit.bytes,
+            pieces: visit.pieces,
+            memory,
+            report: visit.report.clone(),
+        };
+        visits.map(of_rank).reduce(Self::merge)
+    }
+
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            first_entry: self.first_entry.min(other.first_entry),
+            last_entry: self.last_entry.max(other.last_entry),
+            last_return: self.last_return.max(other.last_return),
+            shortest: self.shortest.min(other.shortest),
+            longest: self.longest.max(other.longest),
+            bytes: self.bytes + other.bytes,
+            pieces: self.pieces + other.pieces,
+            memory: Usage::worst([self.memory, other.memory]),
+            report: self.report,
+        }
+    }
+
+    /// Counts work that followed the ranks' own as part of the call.
+    pub fn prolong(&mut self, extra: Duration) {
+        self.last_return += extra;
+        self.shortest += extra;
+        self.longest += extra;
+    }
+}
+
+/// One timed call.
+#[derive(Debug, Clone, Serialize)]
+pub struct Timing {
+    #[serde(skip)]
+    pub call: Call,
+    pub kind: &'static str,
+    pub checkpoint: Checkpoint,
+    /// The number that matters: from the last rank's entry to the last rank's return.
+    pub seconds: f64,
+    /// The same from the first rank's entry.
+    pub from_first_entry: f64,
+    /// The shortest and the longest that any rank spent in the call. They bound the number that
+    /// matters however the machines' clocks differ.
+    pub bounds: [f64; 2],
+    pub bytes: u64,
+    pub pieces: u64,
+    /// Planning, transfer and sync.
+    pub phases: Option<[f64; 3]>,
+    /// Bytes on the wire for each byte saved or read.
+    pub wire: f64,
+    pub report: Option<Report>,
+    pub counters: Counters,
+    pub node_memory: Option<Usage>,
+    /// The fault that struck in this save, or that this restart had to work around.
+    pub fault: Option<String>,
+    /// What the servers' folders then held, if they are on this machine. Only after a restart.
+    pub stored: Option<u64>,
+}
+
+impl Timing {
+    pub fn new(call: Call, tally: Tally, counters: Counters) -> Self {
+        let since = |start| tally.last_return.duration_since(start).unwrap_or_default();
+        let on_the_wire = match &tally.report {
+            Some(report) => report.traffic.exchange + report.traffic.storage,
+            None => counters.bytes_written + counters.bytes_read,
+        };
+        let phases = tally.report.as_ref().map(|report| report.phases);
+        Self {
+            call,
+            kind: if matches!(call, Call::Save(_)) { "save" } else { "restart" },
+            checkpoint: call.checkpoint(),
+            seconds: since(tally.last_entry).as_secs_f64(),
+            from_first_entry: since(tally.first_entry).as_secs_f64(),
+            bounds: [tally.shortest, tally.longest].map(|time| time.as_secs_f64()),
+            bytes: tally.bytes,
+            pieces: tally.pieces,
+            phases: phases.map(|p| [p.plan, p.transfer, p.sync].map(|time| time.as_secs_f64())),
+            wire: on_the_wire as f64 / tally.bytes.max(1) as f64,
+            report: tally.report,
+            counters,
+            node_memory: tally.memory,
+            fault: None,
+            stored: None,
+        }
+    }
+
+    pub fn is_healthy_save(&self) -> bool {
+        matches!(self.call, Call::Save(_)) && self.fault.is_none()
+    }
+}
+
+/// The median and the worst of some times.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+pub struct Spread {
+    pub median: f64,
+    pub worst: f64,
+}
+
+impl Spread {
+    pub fn of(times: impl Iterator<Item = f64>) -> Option<Self> {
+        let mut times: Vec<_> = times.collect();
+        times.sort_by(f64::total_cmp);
+        let worst = *times.last()?;
+        Some(Self { median: times[(times.len() - 1) / 2].midpoint(times[times.len() / 2]), worst })
+    }
+}
+
+/// The worst of each role.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+pub struct Memory {
+    pub node: Option<Usage>,
+    pub aggregator: Option<Usage>,
+    pub server: Option<Usage>,
+}
+
+/// One method on one load.
+#[derive(Debug, Clone, Serialize)]
+pub struct Series {
+    pub method: String,
+    /// What a yardstick is spared.
+    pub note: Option<&'static str>,
+    pub load: String,
+    pub update: Option<f64>,
+    pub file_size: u64,
+    pub ranks: u32,
+    pub nodes: u32,
+    pub machines: u32,
+    pub servers: usize,
+    pub aggregators: usize,
+    pub model: Model,
+    pub mapped_buffers: bool,
+    pub join_seconds: f64,
+    /// Of the saves without a fault, the first included.
+    pub saves: Option<Spread>,
+    pub calls: Vec<Timing>,
+    pub memory: Memory,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn visit(entered: u64, elapsed: u64, overhead: u64) -> Visit {
+        Visit {
+            entered: SystemTime::UNIX_EPOCH + Duration::from_secs(entered),
+            elapsed: Duration::from_secs(elapsed),
+            bytes: 1,
+            pieces: 1000,
+            overhead: Some(overhead),
+            report: None,
+        }
+    }
+
+    #[test]
+    fn time_runs_from_the_last_entry_and_memory_is_summed_by_node() {
+        let lean = Tally::of_node([visit(0, 10, 130_000_000)].iter()).unwrap();
+        let fat = [visit(4, 5, 70_000_000), visit(2, 9, 70_000_000)];
+        let tally = lean.merge(Tally::of_node(fat.iter()).unwrap());
+        let timing = Timing::new(Call::Save(Checkpoint(1)), tally, Counters::default());
+        assert_eq!((timing.seconds, timing.from_first_entry, timing.bounds), (7., 11., [5., 10.]));
+        let Usage { peak, limit, holds } = timing.node_memory.unwrap();
+        assert_eq!((peak, limit, holds), (140_000_000, 136_064_000, false));
+    }
+
+    #[test]
+    fn the_median_of_an_even_series_lies_between_its_middle_two() {
+        let spread = Spread::of([9.0, 1.0, 2.0, 4.0].into_iter());
+        assert_eq!(spread, Some(Spread { median: 3.0, worst: 9.0 }));
+    }
+}

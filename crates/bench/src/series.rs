@@ -1,0 +1,198 @@
+//! The driver: the order in which things happen, and what is inside the timed part.
+//!
+//! Every machine goes through the same steps. The first also looks after the cluster, and is the
+//! only one that ends up with results.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use sheaf_core::{Checkpoint, Rank, RunId};
+use sheaf_local::{LocalCluster, Share};
+
+use crate::Args;
+use crate::crew::Crew;
+use crate::fault::{Fault, Victim};
+use crate::load::Load;
+use crate::machines::{Machines, notes_file};
+use crate::observer::Observer;
+use crate::orders::{Call, Method, Order, Plan};
+use crate::results::{Memory, Series, Spread, Tally, Timing, Usage};
+use crate::yardstick::{self, Attempts};
+
+pub struct Driver<'a> {
+    args: &'a Args,
+    load: &'a Load,
+    cluster: &'a LocalCluster,
+    share: Share,
+    machines: Machines,
+    /// On the first machine.
+    observer: Option<Observer>,
+}
+
+/// A method's turn.
+struct Turn {
+    method: Method,
+    crew: Crew,
+    /// For a yardstick, on the first machine.
+    attempts: Option<Attempts>,
+    calls: Vec<Timing>,
+}
+
+impl<'a> Driver<'a> {
+    pub fn join(args: &'a Args, load: &'a Load, cluster: &'a LocalCluster) -> Result<Self> {
+        let share = args.share(&cluster.site().path, load.ranks)?;
+        let observer =
+            (share.ranks.start == 0).then(|| Observer::new(cluster.site())).transpose()?;
+        observer.iter().try_for_each(|observer| observer.remove(&notes_file(&share)))?;
+        let machines = Machines::join(&cluster.site().path, &share)?;
+        Ok(Self { args, load, cluster, share, machines, observer })
+    }
+
+    pub fn leave(self) -> Result<()> {
+        self.machines.leave();
+        self.observer.map_or(Ok(()), |observer| observer.remove(&notes_file(&self.share)))
+    }
+
+    /// Measures one method, with rank processes of its own.
+    pub fn run(&mut self, method: Method) -> Result<Option<Series>> {
+        let (mut turn, joining) = self.begin(method)?;
+        if self.args.read_only {
+            let newest = self.observer.as_ref().map(|observer| observer.newest(&self.args.file));
+            let newest = self.machines.broadcast(newest.transpose()?.unwrap_or_default())?;
+            self.restart(&mut turn, newest)?;
+        } else {
+            self.save_series(&mut turn)?;
+        }
+        turn.crew.leave()?;
+        if let (Some(attempts), Some(observer)) = (turn.attempts, &self.observer) {
+            attempts.end(observer)?;
+        }
+        let summarise = |observer| self.summarise(observer, method, joining, turn.calls);
+        Ok(self.observer.as_ref().map(summarise))
+    }
+
+    /// Starts the ranks, and says how long they took to join.
+    fn begin(&mut self, method: Method) -> Result<(Turn, Duration)> {
+        let share = yardstick::writers(method, &self.share);
+        let plan = Plan {
+            method,
+            load: self.load.clone(),
+            cluster: self.cluster.site().path.clone(),
+            file: self.args.file.clone(),
+            buffers: self.args.buffers.clone(),
+            run: self.machines.broadcast(RunId(fastrand::u64(..)))?,
+            rank: Rank::default(),
+            size: share.size,
+            neighbours: share.ranks.len() as u32,
+        };
+        let observer = self.observer.as_ref().filter(|_| method != Method::TwoPhase);
+        let attempts = observer.map(|observer| Attempts::begin(observer, &plan)).transpose()?;
+        let mut crew = Crew::start(share)?;
+        let started = Instant::now();
+        crew.join(&plan)?;
+        Ok((Turn { method, crew, attempts, calls: Vec::new() }, started.elapsed()))
+    }
+
+    fn save_series(&mut self, turn: &mut Turn) -> Result<()> {
+        let Args { saves, check_each, ref fault, .. } = *self.args;
+        for number in 1..=saves {
+            self.save(turn, Checkpoint(number), None)?;
+            if check_each || number == saves || (number == 1 && self.load.update.is_some()) {
+                self.restart(turn, Checkpoint(number))?;
+            }
+        }
+        let faults = if turn.method == Method::TwoPhase { &fault[..] } else { &[] };
+        let mut numbered = faults.iter().zip((saves + 1..).map(Checkpoint));
+        numbered.try_for_each(|(fault, checkpoint)| self.suffer(turn, *fault, checkpoint))
+    }
+
+    /// A save during which a process is struck, and a restart while it is still out.
+    fn suffer(&mut self, turn: &mut Turn, fault: Fault, checkpoint: Checkpoint) -> Result<()> {
+        let healthy = turn.calls.iter().rfind(|call| call.is_healthy_save());
+        let seconds = healthy.context("a fault must follow a healthy save")?.seconds;
+        let after = Duration::from_secs_f64(seconds * self.args.fault_after);
+        let (victim, earlier) = (Victim::choose(self.cluster, fault)?, turn.calls.len());
+        self.save(turn, checkpoint, Some((&victim, after)))?;
+        self.restart(turn, checkpoint)?;
+        turn.calls[earlier..].iter_mut().for_each(|call| call.fault = Some(fault.to_string()));
+        Ok(())
+    }
+
+    fn save(&mut self, turn: &mut Turn, checkpoint: Checkpoint, strike: Strike) -> Result<()> {
+        if let Some(observer) = &self.observer {
+            if checkpoint.0 == 1 || self.args.remove_between {
+                observer.remove(&self.args.file)?;
+            }
+            turn.attempts.iter_mut().try_for_each(|all| all.open(observer, checkpoint))?;
+        }
+        self.time(turn, Call::Save(checkpoint), strike)
+    }
+
+    fn restart(&mut self, turn: &mut Turn, checkpoint: Checkpoint) -> Result<()> {
+        self.time(turn, Call::Restart(checkpoint), None)?;
+        turn.crew.order(Order::Check(checkpoint))?;
+        // A machine that found a wrong byte does not come, and so fails the others.
+        self.machines.meet()?;
+        if let (Some(observer), Some(timing)) = (&self.observer, turn.calls.last_mut()) {
+            timing.stored = observer.stored();
+        }
+        Ok(())
+    }
+
+    fn time(&mut self, turn: &mut Turn, call: Call, strike: Strike) -> Result<()> {
+        turn.crew.order(Order::Prepare(call))?;
+        self.observer.iter_mut().for_each(|observer| _ = observer.look());
+        self.machines.meet()?;
+        let tally = match strike {
+            Some((victim, after)) => {
+                let (tally, struck) = victim.strike_during(after, || turn.crew.enter(call))?;
+                ensure!(struck, "{call} was over before the fault: lower --fault-after");
+                tally?
+            }
+            None => turn.crew.enter(call)?,
+        };
+        let tally = self.machines.gather(tally)?.into_iter().reduce(Tally::merge);
+        if let (Some(observer), Some(mut tally)) = (&mut self.observer, tally) {
+            if let (Some(attempts), Call::Save(_)) = (&turn.attempts, call) {
+                tally.prolong(attempts.sync(observer)?);
+            }
+            let timing = Timing::new(call, tally, observer.look());
+            eprintln!("{}: {call} took {:.3} s", turn.method, timing.seconds);
+            turn.calls.push(timing);
+        }
+        Ok(())
+    }
+
+    fn summarise(
+        &self,
+        observer: &Observer,
+        method: Method,
+        joining: Duration,
+        calls: Vec<Timing>,
+    ) -> Series {
+        let cluster = &self.cluster.site().cluster;
+        let saves = calls.iter().filter(|call| call.is_healthy_save());
+        let node = Usage::worst(calls.iter().map(|call| call.node_memory));
+        Series {
+            method: method.to_string(),
+            note: yardstick::note(method),
+            load: self.load.name(),
+            update: self.load.update,
+            file_size: self.load.file_size(),
+            ranks: self.share.size,
+            nodes: self.share.nodes.len() as u32 * self.machines.count,
+            machines: self.machines.count,
+            servers: cluster.servers.len(),
+            aggregators: cluster.aggregators.len(),
+            model: cluster.model,
+            mapped_buffers: self.args.buffers.is_some(),
+            join_seconds: joining.as_secs_f64(),
+            saves: Spread::of(saves.map(|call| call.seconds)),
+            memory: Memory { node, ..observer.memory },
+            calls,
+        }
+    }
+}
+
+/// Whom to strike, and how long into the call.
+type Strike<'a> = Option<(&'a Victim<'a>, Duration)>;
