@@ -1,0 +1,198 @@
+#!/usr/bin/env python3
+"""Runs the bare disk, ROMIO, OMPIO and Sheaf in turn on one machine, and prints lines of JSON.
+
+Each peer first tries all its settings once on each load, and keeps the fastest. Then come the
+rounds, in each of which every system saves a series. A run that fails or takes too long is
+recorded as such, and left out of the chart.
+
+Needs Debian's fio, mpich, libmpich-dev, openmpi-bin and libopenmpi-dev.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+PATTERNS = "cirrus,cirrus-shuffled,records,holes,skewed,mixed,tiny,tiny8"
+# Ten servers make groups of eight stripes and their parity.
+CLUSTER = ["--servers=10", "--aggregators=8", "--nodes=8", "--model=none"]
+STORED_FOR_EACH_BYTE = 9 / 8
+MIB = 1 << 20
+
+
+@dataclass
+class Load:
+    name: str
+    ranks: int
+    bytes: int
+    scratch: Path
+    timeout: float
+
+    def options(self):
+        pattern, _, placement = self.name.partition("-")
+        return [f"--pattern={pattern}", f"--placement={placement or 'ordered'}",
+                f"--ranks={self.ranks}", f"--bytes={self.bytes}"]
+
+    def run(self, *command):
+        """The output of a command. One that takes too long is asked to end, so that it clears up."""
+        environment = {key: value for key, value in os.environ.items() if key != "SHEAF_CLUSTER"}
+        with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, env=environment,
+                              stderr=subprocess.PIPE, stdin=subprocess.DEVNULL, text=True) as child:
+            try:
+                output, errors = child.communicate(timeout=self.timeout)
+            except subprocess.TimeoutExpired:
+                child.terminate()
+                child.communicate()
+                raise RuntimeError(f"took more than {self.timeout:.0f} s") from None
+        if child.returncode:
+            raise RuntimeError(errors[-1000:])
+        return output
+
+
+def disk(load, saves, jobs, depth, fallocate):
+    """The time that the disk needs for as many bytes as Sheaf stores, parity included."""
+    each, seconds = max(1, round(load.bytes * STORED_FOR_EACH_BYTE / jobs / MIB)) * MIB, []
+    for _ in range(saves):
+        output = load.run(
+            "fio", "--name=disk", f"--directory={load.scratch}", "--rw=write", "--bs=1M",
+            "--direct=1", "--ioengine=libaio", "--end_fsync=1", "--unlink=1", f"--size={each}",
+            f"--numjobs={jobs}", f"--iodepth={depth}", f"--fallocate={fallocate}",
+            "--group_reporting", "--output-format=json")
+        rate = json.loads(output)["jobs"][0]["write"]["bw_bytes"]
+        seconds.append(load.bytes * STORED_FOR_EACH_BYTE / rate)
+    return {"bytes": load.bytes, "seconds": seconds}
+
+
+def mpi(load, saves, library, mode="new", mca=None, hints=None):
+    command = [f"mpiexec.{library}", "-n", load.ranks]
+    crowded = load.ranks > len(os.sched_getaffinity(0))
+    if library == "mpich":
+        command += ["-genv", "MPIR_CVAR_POLLS_BEFORE_YIELD", 1] * crowded
+    else:
+        command += ["--oversubscribe"] + ["--allow-run-as-root"] * (os.geteuid() == 0)
+        for name, value in {"mpi_yield_when_idle": int(crowded), **mca}.items():
+            command += ["--mca", name, value]
+    command += [load.scratch / library, load.scratch / "workload", load.scratch / "image", saves]
+    command += [mode] + [f"{name}={value}" for name, value in (hints or {}).items()]
+    try:
+        return json.loads(load.run(*command).splitlines()[-1])
+    finally:
+        (load.scratch / "image").unlink(missing_ok=True)
+
+
+def sheaf(load, saves, program, method):
+    series = json.loads(load.run(program, "bench", "--json", f"--method={method}", *CLUSTER,
+                                 f"--saves={saves}", f"--dir={load.scratch}", *load.options()))
+    calls = [call for call in series["calls"] if call["kind"] == "save"]
+    return {"bytes": calls[0]["bytes"], "seconds": [call["seconds"] for call in calls],
+            "series": series}
+
+
+def romio_settings(mode):
+    """ROMIO as both libraries have it, since MPICH crawls with more ranks than processors."""
+    tuned = [{"romio_cb_write": "enable", "cb_config_list": "*:*", "cb_nodes": nodes,
+              "cb_buffer_size": size * MIB} for nodes, size in [(8, 16), (8, 64), (32, 16), (32, 4)]]
+    libraries = [{"library": "openmpi", "mca": {"io": "romio321"}}, {"library": "mpich"}]
+    return [{**library, "mode": mode, "hints": hints}
+            for library in libraries for hints in [{}] + tuned]
+
+
+def ompio_settings():
+    tuned = [{"fcoll": fcoll, "io_ompio_num_aggregators": count, "io_ompio_bytes_per_agg": size * MIB}
+             for fcoll, count, size in [("vulcan", 8, 32), ("vulcan", 32, 8), ("dynamic_gen2", 8, 32),
+                                        ("two_phase", 8, 32)]]
+    return [{"library": "openmpi", "mca": {"io": "ompio", **mca}} for mca in [{}] + tuned]
+
+
+def systems(programs):
+    """For each system, the function that runs it and the settings to try."""
+    disks = [{"jobs": jobs, "depth": depth, "fallocate": fallocate}
+             for jobs, depth in [(1, 32), (10, 8)] for fallocate in ["none", "native"]]
+    found = {"disk": (disk, disks), "ROMIO": (mpi, romio_settings("new")),
+             "OMPIO": (mpi, ompio_settings()), "ROMIO-overwrite": (mpi, romio_settings("overwrite"))}
+    for name, program in programs.items():
+        found[name] = (partial(sheaf, program=program), [{"method": "two-phase"}])
+    found["plain"] = (partial(sheaf, program=programs["Sheaf"]), [{"method": "plain"}])
+    return found
+
+
+def measure(load, system, function, setting, saves, round_number):
+    """Prints one line, and returns the median time. Round zero is tuning."""
+    line = {"load": load.name, "ranks": load.ranks, "system": system, "round": round_number,
+            "setting": setting}
+    os.sync()
+    try:
+        line.update(function(load, saves, **setting))
+    except RuntimeError as error:
+        line["error"] = str(error)
+    median = statistics.median(line.get("seconds", [float("inf")]))
+    print(json.dumps(line), flush=True)
+    print(f"{load.name} {load.ranks} round {round_number} {system}: {median:.3f} s",
+          line.get("error", ""), file=sys.stderr)
+    return median
+
+
+def tune(load, system, function, settings):
+    """The fastest setting. A trial is cut short once it is far behind the best so far."""
+    best, shortest = settings[0], float("inf")
+    for setting in settings if len(settings) > 1 else []:
+        started = time.monotonic()
+        seconds = measure(load, system, function, setting, saves=1, round_number=0)
+        if seconds < shortest:
+            best, shortest = setting, seconds
+            load = replace(load, timeout=min(load.timeout, 2 * (time.monotonic() - started) + 3))
+    return best
+
+
+def compare(load, contenders, args):
+    load.run(args.sheaf, "bench", f"--emit={load.scratch / 'workload'}", *load.options())
+    best = {system: tune(load, system, *contender) for system, contender in contenders.items()}
+    for round_number in range(1, args.rounds + 1):
+        for system, (function, _) in contenders.items():
+            measure(load, system, function, best[system], args.saves, round_number)
+    shutil.rmtree(load.scratch / "workload")
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("dir", type=Path, help="a folder on the disk to measure")
+    add("--sheaf", default=HERE.parent / "target/release/sheaf", help="the program")
+    add("--also", action="append", default=[], metavar="NAME=PROGRAM", help="another version")
+    add("--systems", help="only these, such as disk,Sheaf")
+    add("--patterns", default=PATTERNS, help="default: %(default)s")
+    add("--ranks", default="32,256", help="default: %(default)s")
+    add("--mib", type=int, default=2048, help="in a checkpoint, or 16 times less if pieces are tiny")
+    add("--rounds", type=int, default=3)
+    add("--saves", type=int, default=3, help="in a round")
+    add("--timeout", type=float, default=120, help="seconds for one run")
+    return parser.parse_args()
+
+
+def main():
+    args = parse_arguments()
+    contenders = systems({"Sheaf": args.sheaf, **dict(also.split("=", 1) for also in args.also)})
+    if args.systems:
+        contenders = {name: contenders[name] for name in args.systems.split(",")}
+    with tempfile.TemporaryDirectory(dir=args.dir.resolve()) as scratch:
+        for library in ["mpich", "openmpi"]:
+            subprocess.run([f"mpicc.{library}", "-O2", HERE / "mpiio_replay.c", "-o",
+                            Path(scratch, library)], check=True)
+        for ranks in map(int, args.ranks.split(",")):
+            for name in args.patterns.split(","):
+                size = args.mib * MIB // (16 if name.startswith("tiny") else 1)
+                compare(Load(name, ranks, size, Path(scratch), args.timeout), contenders, args)
+
+
+if __name__ == "__main__":
+    main()
