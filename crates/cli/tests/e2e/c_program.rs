@@ -1,0 +1,74 @@
+//! C programs, built against the header and the shared library, as ranks of `sheaf run`.
+
+use std::path::Path;
+use std::process::Command;
+
+use crate::rig::*;
+
+/// Builds `source`, a path in the repository, as `program` in the cluster's folder.
+fn rig_with(source: &str) -> Rig {
+    let (rig, root) = (Rig::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
+    // Cargo builds the library for this test, and leaves it beside the test's program.
+    let library = std::env::current_exe().unwrap().with_file_name("libsheaf.so");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-std=c11", "-Wall", "-Wextra", "-Werror", "-Iinclude", source]).arg(library);
+    succeeds(compiler.arg("-o").arg(rig.dir().join("program")).current_dir(root));
+    rig
+}
+
+#[test]
+fn the_example_carries_on_where_it_stopped_on_any_number_of_ranks() {
+    let rig = rig_with("examples/checkpoint.c");
+    let first = succeeds(&mut rig.sheaf("run -n 8 --nodes 4 -- ./program"));
+    assert_eq!(first, "starting afresh\nsaved step 1\nsaved step 2\nsaved step 3\n");
+    let second = succeeds(&mut rig.sheaf("run -n 3 -- ./program"));
+    assert_eq!(second, "restarted from step 3\nsaved step 4\nsaved step 5\nsaved step 6\n");
+
+    succeeds(&mut rig.sheaf("export field field.bin"));
+    let field = std::fs::read(rig.dir().join("field.bin")).unwrap();
+    let expected: Vec<_> =
+        (0..1_000_000).flat_map(|cell| f64::from(cell + 6).to_ne_bytes()).collect();
+    crate::image::same_bytes(&field, &expected);
+}
+
+#[test]
+fn the_interface_keeps_its_contract() {
+    let rig = rig_with("crates/cli/tests/e2e/contract.c");
+    assert_eq!(succeeds(&mut rig.sheaf("run -n 6 --nodes 3 -- ./program")), "");
+}
+
+#[test]
+fn a_job_spans_launchers() {
+    let rig = rig_with("examples/checkpoint.c");
+    let share =
+        |first| rig.sheaf(&format!("run -n 2 --job j --size 4 --first-rank {first} ./program"));
+    let mut second = share(2).spawn().unwrap();
+    mentions(&succeeds(&mut share(0)), &["saved step 3"]);
+    assert!(second.wait().unwrap().success());
+}
+
+#[test]
+fn survivors_learn_that_a_rank_died_and_the_name_serves_again() {
+    let rig = rig_with("crates/cli/tests/e2e/contract.c");
+    for victim in [0, 2, 3] {
+        let mut run = rig.sheaf(&format!("run -n 6 --nodes 3 --job j -- ./program {victim}"));
+        let output = run.output().unwrap();
+        assert_eq!(output.stdout, "peer lost\n".repeat(5).as_bytes(), "{output:?}");
+        assert!(!output.status.success());
+    }
+    succeeds(&mut rig.sheaf("run -n 6 --nodes 3 --job j -- ./program"));
+}
+
+#[test]
+fn other_launchers_variables_are_understood() {
+    let rig = rig_with("examples/checkpoint.c");
+    let launchers = [
+        "SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_PROCID=$SHEAF_RANK SLURM_NTASKS=3",
+        "PMIX_NAMESPACE=n OMPI_COMM_WORLD_RANK=$SHEAF_RANK OMPI_COMM_WORLD_SIZE=3",
+        "PMI_JOBID=9 PMI_RANK=$SHEAF_RANK PMI_SIZE=3",
+    ];
+    for variables in launchers {
+        let script = format!("exec env -i SHEAF_CLUSTER=$SHEAF_CLUSTER {variables} ./program");
+        mentions(&succeeds(rig.sheaf("run -n 3 -- sh -c").arg(script)), &["saved step"]);
+    }
+}

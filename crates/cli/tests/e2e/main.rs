@@ -1,0 +1,16 @@
+//! The whole system: real processes, sockets and disks. Every test has a cluster of its own.
+
+#![allow(clippy::unwrap_used)]
+
+mod bad_input;
+mod c_program;
+mod checkpoints;
+mod cluster;
+mod commands;
+mod copies;
+mod damage;
+mod etcd;
+mod image;
+mod launcher;
+mod patterns;
+mod rig;

@@ -1,0 +1,182 @@
+//! A cluster to test against, and jobs and commands that use it.
+
+use std::fmt::Debug;
+use std::ops::Deref;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use serde_json::Value;
+use sheaf::{Job, Piece};
+use sheaf_core::{Checkpoint, Failure, Outcome, Status};
+use sheaf_local::{LocalCluster, Process, Role, Shape, Share, Throwaway};
+
+use crate::image::{Image, Layout, content, whole};
+
+pub const SHEAF: &str = env!("CARGO_BIN_EXE_sheaf");
+pub const SCRATCH: &str = env!("CARGO_TARGET_TMPDIR");
+pub const MIB: u64 = 1 << 20;
+/// Only there so that a test which would hang fails instead.
+const PATIENCE: Duration = Duration::from_secs(180);
+const MOST_NODES: u32 = 3;
+
+pub struct Rig(Throwaway);
+
+impl Rig {
+    pub fn new() -> Self {
+        Self::shaped(Shape::default())
+    }
+
+    pub fn shaped(shape: Shape) -> Self {
+        Self(Throwaway::start(SCRATCH.as_ref(), SHEAF.as_ref(), shape).unwrap())
+    }
+
+    /// A job of `ranks` ranks, with a fresh name.
+    pub fn share(&self, ranks: usize) -> Share {
+        Share::whole(&self.site().path, ranks as u32, MOST_NODES.min(ranks as u32))
+    }
+
+    /// Runs a job whose ranks are threads.
+    pub fn job<T: Send>(&self, ranks: usize, part: impl Fn(&mut Job, usize) -> T + Sync) -> Vec<T> {
+        play(&self.share(ranks), part)
+    }
+
+    /// Saves [`content`] in a job of its own.
+    pub fn save(&self, file: &str, number: u64, size: u64, layout: &Layout) -> Outcome {
+        agreed(self.job(layout.len(), |job, rank| write(job, file, number, size, &layout[rank])))
+    }
+
+    /// Saves a whole file, and gives the image that it should have.
+    pub fn save_whole(&self, file: &str, number: u64, size: u64) -> Image {
+        let layout = whole(size, 4);
+        self.save(file, number, size, &layout).unwrap();
+        Image::default().updated(number, size, &layout)
+    }
+
+    /// Reads in a job of its own. If that succeeds, every byte must be that of `image`.
+    pub fn load(&self, file: &str, number: Option<u64>, layout: &Layout, image: &Image) -> Outcome {
+        agreed(self.job(layout.len(), |job, rank| image.check(job, file, number, &layout[rank])))
+    }
+
+    /// The newest checkpoint must be exactly `image`.
+    #[track_caller]
+    pub fn expect(&self, file: &str, image: &Image) {
+        let report = self.load(file, None, &whole(image.size, 5), image).unwrap();
+        assert_eq!((report.checkpoint, report.file_size), (Checkpoint(image.number), image.size));
+    }
+
+    /// The command, told of this cluster, and working in its folder.
+    pub fn sheaf(&self, arguments: &str) -> Command {
+        let mut command = sheaf(self.dir(), arguments);
+        command.env("SHEAF_CLUSTER", &self.site().path);
+        command
+    }
+
+    pub fn json(&self, arguments: &str) -> Value {
+        serde_json::from_str(&succeeds(self.sheaf(arguments).arg("--json"))).unwrap()
+    }
+
+    pub fn degraded_bytes(&self) -> u64 {
+        self.json("status")["degraded_bytes"].as_u64().unwrap()
+    }
+
+    pub fn folder(&self, process: Process) -> PathBuf {
+        process.dir(self.site()).unwrap()
+    }
+
+    /// Kills a process, and removes its disk.
+    pub fn destroy(&self, process: Process) {
+        self.kill(process).unwrap();
+        fs::remove_dir_all(self.folder(process)).unwrap();
+    }
+
+    /// The files that a server has.
+    pub fn files_of(&self, server: Process) -> impl Iterator<Item = PathBuf> + use<> {
+        fs::read_dir(self.folder(server)).unwrap().map(|entry| entry.unwrap().path())
+    }
+
+    /// The space that the servers' files take, according to the file system.
+    pub fn stored_bytes(&self) -> u64 {
+        let servers = self.processes().into_iter().filter(|process| process.role == Role::Server);
+        let files = servers.flat_map(|server| self.files_of(server));
+        files.filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * 512).sum()
+    }
+}
+
+impl Deref for Rig {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.0
+    }
+}
+
+/// Has every rank join, play its part and leave.
+pub fn play<T: Send>(share: &Share, part: impl Fn(&mut Job, usize) -> T + Sync) -> Vec<T> {
+    share.in_threads(|settings| {
+        let mut job = Job::join_with(&settings).unwrap();
+        let played = part(&mut job, settings.rank.0 as usize);
+        job.leave();
+        played
+    })
+}
+
+/// One rank's part in saving [`content`].
+pub fn write(job: &mut Job, file: &str, number: u64, size: u64, pieces: &[Piece]) -> Outcome {
+    job.write_all(file, Checkpoint(number), size, pieces, &content(number, pieces))
+}
+
+/// What all ranks got, which must be the same.
+#[track_caller]
+pub fn agreed<T: PartialEq + Debug>(mut each: Vec<T>) -> T {
+    assert!(each.iter().all(|one| *one == each[0]), "the ranks disagree: {each:#?}");
+    each.remove(0)
+}
+
+/// The message of a failure, which must have this status.
+#[track_caller]
+pub fn refused<T: Debug>(outcome: Result<T, Failure>, status: Status) -> String {
+    let failure = outcome.unwrap_err();
+    assert_eq!(failure.status, status, "{failure}");
+    failure.message
+}
+
+#[track_caller]
+pub fn mentions(text: &str, words: &[&str]) {
+    assert!(words.iter().all(|word| text.contains(word)), "not all of {words:?} are in: {text}");
+}
+
+/// The command, working in `dir`, and knowing of no cluster.
+pub fn sheaf(dir: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(SHEAF);
+    command.args(arguments.split_whitespace()).current_dir(dir).stdin(Stdio::null());
+    command.env_remove("SHEAF_CLUSTER").env_remove("SHEAF_JOB");
+    command
+}
+
+/// What a command that must succeed prints on stdout.
+#[track_caller]
+pub fn succeeds(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// What a command that must fail, and not by crashing, prints on stderr.
+#[track_caller]
+pub fn fails(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(matches!(output.status.code(), Some(1 | 2)), "{command:?}: {output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(started.elapsed() < PATIENCE, "it never happened that {what}");
+        thread::sleep(Duration::from_millis(50));
+    }
+}
