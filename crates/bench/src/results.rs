@@ -192,7 +192,7 @@ pub struct Series {
     pub model: Model,
     pub mapped_buffers: bool,
     pub join_seconds: f64,
-    /// Of the saves without a fault, the first included.
+    /// Of the saves without a fault, the first included; or of the updates, if there are any.
     pub saves: Option<Spread>,
     pub calls: Vec<Timing>,
     pub memory: Memory,

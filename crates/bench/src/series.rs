@@ -171,13 +171,15 @@ impl<'a> Driver<'a> {
         calls: Vec<Timing>,
     ) -> Series {
         let cluster = &self.cluster.site().cluster;
+        let update = self.load.update.filter(|_| method == Method::TwoPhase);
         let saves = calls.iter().filter(|call| call.is_healthy_save());
+        let saves = saves.skip(update.is_some().into());
         let node = Usage::worst(calls.iter().map(|call| call.node_memory));
         Series {
             method: method.to_string(),
             note: yardstick::note(method),
             load: self.load.name(),
-            update: self.load.update,
+            update,
             file_size: self.load.file_size(),
             ranks: self.share.size,
             nodes: self.share.nodes.len() as u32 * self.machines.count,

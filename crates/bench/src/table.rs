@@ -49,6 +49,13 @@ impl Series {
     fn times(&self, out: &mut Formatter<'_>) -> fmt::Result {
         if let Some(Spread { median, worst }) = self.saves {
             writeln!(out, "The number that matters: median {median:.3} s, worst {worst:.3} s")?;
+            if let (Some(update), Some(full)) = (self.update, self.calls.first()) {
+                let [median, worst] = [median, worst].map(|time| 100.0 * time / full.seconds);
+                writeln!(
+                    out,
+                    "That is for updates of {update}%: {median:.0}% and {worst:.0}% of save 1"
+                )?;
+            }
         }
         let median = self.saves.map_or(0.0, |saves| saves.median);
         for timing @ Timing { call, seconds, bounds: [least, most], .. } in &self.calls {
