@@ -48,6 +48,10 @@ impl<'a> Victim<'a> {
     /// Strikes `after` the start of `work`, and says so, unless the work has ended by then.
     pub fn strike_during<T>(&self, after: Duration, work: impl FnOnce() -> T) -> Result<(T, bool)> {
         let (life, signal) = (self.life, self.signal);
+        if after.is_zero() {
+            life.signal(signal)?;
+            return Ok((work(), true));
+        }
         let (working, ended) = mpsc::channel::<()>();
         let striker = thread::spawn(move || match ended.recv_timeout(after) {
             Err(RecvTimeoutError::Timeout) => life.signal(signal).map(|()| true),
