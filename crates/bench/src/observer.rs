@@ -58,7 +58,7 @@ impl Observer {
         let aggregators = self.worst(Role::Aggregator, aggregators, self.memory.aggregator);
         let (answers, server, aggregator) =
             self.runtime.block_on(join3(self.servers.health(), servers, aggregators));
-        self.memory = Memory { node: None, aggregator, server };
+        self.memory = Memory { aggregator, server, ..self.memory };
 
         let mut total = Counters::default();
         for (id, now) in answers {

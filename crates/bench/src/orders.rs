@@ -95,6 +95,8 @@ pub struct Visit {
     pub pieces: u64,
     /// The peak resident size without the application's buffer and list, if that can be told.
     pub overhead: Option<u64>,
+    /// How much of that is the program's code, which a node's ranks share.
+    pub code: u64,
     /// Yardsticks have none.
     pub report: Option<Report>,
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use memmap2::MmapMut;
 use sheaf::Job;
 use sheaf_core::{ByteRange, Checkpoint, Piece, Report};
-use sheaf_net::os::peak_memory;
+use sheaf_net::os::memory_figure;
 
 use crate::load::{Reading, content};
 use crate::orders::{Call, Channel, Method, Order, Plan, Reply, Visit};
@@ -105,9 +105,11 @@ impl Application {
         let bytes = self.buffer.0.len() as u64;
         let own = bytes + mem::size_of_val(&self.pieces[..]) as u64;
         // Nothing says how much of a mapped file was resident at the peak.
-        let peak = peak_memory().filter(|_| report.is_some() && self.plan.buffers.is_none());
+        let peak =
+            memory_figure("VmHWM:").filter(|_| report.is_some() && self.plan.buffers.is_none());
         let overhead = peak.map(|peak| peak.saturating_sub(own));
-        Ok(Visit { entered, elapsed, bytes, pieces: self.pieces.len() as u64, overhead, report })
+        let (pieces, code) = (self.pieces.len() as u64, memory_figure("RssFile:").unwrap_or(0));
+        Ok(Visit { entered, elapsed, bytes, pieces, overhead, code, report })
     }
 
     fn call(&mut self, call: Call) -> Result<Option<Report>> {

@@ -46,6 +46,7 @@ pub struct Tally {
     pieces: u64,
     /// Of the library, on the worst node.
     memory: Option<Usage>,
+    unshared: Option<Usage>,
     report: Option<Report>,
 }
 
@@ -53,7 +54,11 @@ impl Tally {
     pub fn of_node<'a>(visits: impl Iterator<Item = &'a Visit> + Clone) -> Option<Self> {
         let peak: Option<u64> = visits.clone().map(|visit| visit.overhead).sum();
         let allowed: u64 = visits.clone().map(|v| BYTES_A_RANK + BYTES_A_PIECE * v.pieces).sum();
-        let memory = peak.map(|peak| Usage::new(peak, BYTES_A_NODE + allowed));
+        let code = visits.clone().map(|visit| visit.code);
+        let repeated = code.clone().sum::<u64>() - code.max()?;
+        let [memory, unshared] = [repeated, 0].map(|spared| {
+            peak.map(|peak| Usage::new(peak.saturating_sub(spared), BYTES_A_NODE + allowed))
+        });
         let of_rank = |visit: &Visit| Self {
             first_entry: visit.entered,
             last_entry: visit.entered,
@@ -63,6 +68,7 @@ impl Tally {
             bytes: visit.bytes,
             pieces: visit.pieces,
             memory,
+            unshared,
             report: visit.report.clone(),
         };
         visits.map(of_rank).reduce(Self::merge)
@@ -78,6 +84,7 @@ impl Tally {
             bytes: self.bytes + other.bytes,
             pieces: self.pieces + other.pieces,
             memory: Usage::worst([self.memory, other.memory]),
+            unshared: Usage::worst([self.unshared, other.unshared]),
             report: self.report,
         }
     }
@@ -113,6 +120,7 @@ pub struct Timing {
     pub report: Option<Report>,
     pub counters: Counters,
     pub node_memory: Option<Usage>,
+    pub node_memory_unshared: Option<Usage>,
     /// The fault that struck in this save, or that this restart had to work around.
     pub fault: Option<String>,
     /// What the servers' folders then held, if they are on this machine. Only after a restart.
@@ -141,6 +149,7 @@ impl Timing {
             report: tally.report,
             counters,
             node_memory: tally.memory,
+            node_memory_unshared: tally.unshared,
             fault: None,
             stored: None,
         }
@@ -170,7 +179,10 @@ impl Spread {
 /// The worst of each role.
 #[derive(Debug, Clone, Copy, Default, Serialize)]
 pub struct Memory {
+    /// The library on a node, with the program's code counted once.
     pub node: Option<Usage>,
+    /// The same as if every rank had a copy of the code to itself.
+    pub node_unshared: Option<Usage>,
     pub aggregator: Option<Usage>,
     pub server: Option<Usage>,
 }
@@ -209,6 +221,7 @@ mod tests {
             bytes: 1,
             pieces: 1000,
             overhead: Some(overhead),
+            code: 1_000_000,
             report: None,
         }
     }
@@ -221,7 +234,8 @@ mod tests {
         let timing = Timing::new(Call::Save(Checkpoint(1)), tally, Counters::default());
         assert_eq!((timing.seconds, timing.from_first_entry, timing.bounds), (7., 11., [5., 10.]));
         let Usage { peak, limit, holds } = timing.node_memory.unwrap();
-        assert_eq!((peak, limit, holds), (140_000_000, 136_064_000, false));
+        assert_eq!((peak, limit, holds), (139_000_000, 136_064_000, false));
+        assert_eq!(timing.node_memory_unshared.unwrap().peak, 140_000_000);
     }
 
     #[test]

@@ -31,6 +31,7 @@ impl Display for Series {
         writeln!(out, "\n{}\n", self.table().trim_fmt())?;
         self.times(out)?;
         memory(out, "the library on a node", self.memory.node)?;
+        memory(out, "the same, counting shared code for every rank", self.memory.node_unshared)?;
         memory(out, "an aggregator", self.memory.aggregator)?;
         memory(out, "a server", self.memory.server)
     }

@@ -22,7 +22,7 @@ pub use address::listening_place;
 pub use frame::Protection;
 pub use keys::Keys;
 pub use reader::{FrameReader, Unseal};
-pub use runtime::{Runtime, peak_memory};
+pub use runtime::{Runtime, memory_figure};
 pub use site::Site;
 pub use socket::traffic;
 pub use sys::raise_descriptor_limit;

@@ -159,7 +159,7 @@ impl Machine for Os {
     }
 
     fn identity(&self) -> Identity {
-        Identity { pid: process::id(), peak_memory: peak_memory().unwrap_or(0) }
+        Identity { pid: process::id(), peak_memory: memory_figure("VmHWM:").unwrap_or(0) }
     }
 
     #[cfg(debug_assertions)]
@@ -183,9 +183,9 @@ impl Machine for Os {
     }
 }
 
-/// The peak resident size of this process in bytes, according to the kernel.
-pub fn peak_memory() -> Option<u64> {
+/// One of this process's sizes in bytes, by its name in proc_pid_status(5), such as `VmHWM:`.
+pub fn memory_figure(name: &str) -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
-    let kibibytes = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
+    let kibibytes = status.split_once(name)?.1.split_whitespace().next()?;
     Some(kibibytes.parse::<u64>().ok()? << 10)
 }
