@@ -63,6 +63,8 @@ def disk(load, saves, jobs, depth, fallocate):
     each, seconds = max(1, round(load.bytes * STORED_FOR_EACH_BYTE / jobs / MIB)) * MIB, []
     for _ in range(saves):
         output = load.run(
+            # Huge pages, which Sheaf's servers have too, make direct I/O much faster.
+            "env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1",
             "fio", "--name=disk", f"--directory={load.scratch}", "--rw=write", "--bs=1M",
             "--direct=1", "--ioengine=libaio", "--end_fsync=1", "--unlink=1", f"--size={each}",
             f"--numjobs={jobs}", f"--iodepth={depth}", f"--fallocate={fallocate}",
@@ -116,7 +118,7 @@ def ompio_settings():
 def systems(programs):
     """For each system, the function that runs it and the settings to try."""
     disks = [{"jobs": jobs, "depth": depth, "fallocate": fallocate}
-             for jobs, depth in [(1, 32), (10, 8)] for fallocate in ["none", "native"]]
+             for jobs, depth in [(1, 32), (10, 8), (10, 32)] for fallocate in ["none", "native"]]
     found = {"disk": (disk, disks), "ROMIO": (mpi, romio_settings("new")),
              "OMPIO": (mpi, ompio_settings()), "ROMIO-overwrite": (mpi, romio_settings("overwrite"))}
     for name, program in programs.items():
