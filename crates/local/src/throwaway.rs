@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::{fs, io, thread};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use sheaf_core::Cluster;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -39,10 +39,12 @@ impl Throwaway {
             adjust(&mut cluster);
             Ok(cluster)
         })?;
-        let program = program.to_owned();
-        let cluster = cluster.launching_with(move |_| Command::new(&program));
+        let launched = program.to_owned();
+        let cluster = cluster.launching_with(move |_| Command::new(&launched));
         let throwaway = Self { cluster, folder };
-        throwaway.up()?;
+        // Detaching takes a fork for each process, which is slow from a caller with much memory.
+        let up = Command::new(program).arg("up").arg(throwaway.dir()).output()?;
+        ensure!(up.status.success(), "{}", String::from_utf8_lossy(&up.stderr).trim_end());
         Ok(throwaway)
     }
 

@@ -46,7 +46,7 @@ fn checkpoints_outlive_every_process() {
     let rig = Rig::new();
     let image = save_two(&rig);
     LocalCluster::down(rig.dir()).unwrap();
-    rig.up().unwrap();
+    succeeds(&mut rig.sheaf("up ."));
     rig.expect("f", &image);
     rig.expect("f", &update(&rig, &image));
 }
@@ -58,7 +58,7 @@ fn a_restart_can_do_without_any_one_server() {
     for id in 0..10 {
         rig.kill(server(id)).unwrap();
         rig.expect("f", &image);
-        rig.up().unwrap();
+        succeeds(&mut rig.sheaf("up ."));
     }
 }
 
@@ -71,7 +71,7 @@ fn disks_are_lost_one_after_another_and_repair_keeps_up() {
         rig.destroy(server(id));
         assert!(rig.degraded_bytes() > 0);
         rig.expect("f", &image);
-        rig.up().unwrap();
+        succeeds(&mut rig.sheaf("up ."));
         eventually("redundancy is whole again", || rig.degraded_bytes() == 0);
     }
     rig.expect("f", &image);
@@ -124,7 +124,7 @@ fn one_aggregator_is_enough_and_none_is_refused() {
 
     rig.kill(Role::Aggregator.number(3)).unwrap();
     refused(rig.save("f", 3, SIZE, &whole(SIZE, 2)), Status::Unavailable);
-    rig.up().unwrap();
+    succeeds(&mut rig.sheaf("up ."));
     rig.expect("f", &update(&rig, &image));
 }
 
@@ -134,6 +134,6 @@ fn a_save_that_could_not_lose_a_server_is_refused() {
     let image = save_two(&rig);
     (1..10).for_each(|id| rig.kill(server(id)).unwrap());
     refused(rig.save("f", 3, SIZE, &whole(SIZE, 2)), Status::Unavailable);
-    rig.up().unwrap();
+    succeeds(&mut rig.sheaf("up ."));
     rig.expect("f", &image);
 }
