@@ -173,6 +173,8 @@ impl Leader {
         self: Arc<Self>,
         Incoming { request, .. }: Incoming<Enlist>,
     ) -> Option<Seat> {
+        // An old root's port may now be that of a leader that wants a seat, even the asker's own.
+        self.state.read(|state| state.roll.is_some()).then_some(())?;
         self.run().await.ok().filter(|run| *run == request.run)?;
         self.state.update(|state| {
             let roll = state.roll.as_mut().filter(|roll| !roll.is_full())?;
