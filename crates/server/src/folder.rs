@@ -49,6 +49,16 @@ pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
     Err(Unusable::Foreign(flaw))
 }
 
+/// Writes the stamp afresh if it has rotted. Only a server that has claimed the folder may: once
+/// both copies are bad, nothing else shows whose it is, and the server would never start again.
+pub fn mend_stamp(disk: &dyn Disk, ours: &Stamp) -> io::Result<()> {
+    let encoded = ours.encode();
+    match disk.read(STAMP, 0, encoded.len() as u64) {
+        Ok(file) if file == encoded => Ok(()),
+        _ => disk.write(STAMP, 0, &encoded).and_then(|()| disk.sync(STAMP)),
+    }
+}
+
 /// A crash leaves the stamp either whole or absent.
 fn stamp(disk: &dyn Disk, contents: &[u8]) -> io::Result<()> {
     let draft = format!("{STAMP}.new");

@@ -12,7 +12,8 @@ use std::time::Duration;
 use sheaf_core::ObjectId;
 use sheaf_core::message::server::Refusal;
 
-use crate::format::Kind;
+use crate::folder::mend_stamp;
+use crate::format::{Kind, Stamp};
 use crate::objects::{Object, State};
 use crate::read::Wanted;
 use crate::server::{Server, refusal};
@@ -22,6 +23,7 @@ const LONGEST_REST: Duration = Duration::from_millis(250);
 
 impl Server {
     pub(crate) async fn scrub(self: Arc<Self>, objects: Vec<ObjectId>) -> Vec<(ObjectId, Refusal)> {
+        self.scrub_stamp().await;
         let verdicts = self.each(objects, |server, id| async move {
             server.verify(id, Duration::ZERO).await.err().map(|why| (id, why))
         });
@@ -43,6 +45,7 @@ impl Server {
     }
 
     async fn patrol_once(self: &Arc<Self>, sealed: Vec<ObjectId>, period: Duration) {
+        self.scrub_stamp().await;
         let mut stripes = 1;
         for &id in &sealed {
             let stat = self.on_disk(move |server| server.disk.stat(&Kind::Sealed.name(id))).await;
@@ -53,6 +56,14 @@ impl Server {
         for id in sealed {
             // What it finds is recorded where it is found.
             self.verify(id, rest).await.ok();
+        }
+    }
+
+    async fn scrub_stamp(self: &Arc<Self>) {
+        let (cluster, geometry) = (self.cluster.id.clone(), self.geometry);
+        let stamp = Stamp { cluster, server: self.id, geometry };
+        if let Err(error) = self.on_disk(move |server| mend_stamp(&*server.disk, &stamp)).await {
+            tracing::warn!(server = %self.id, "cannot mend the folder's stamp: {error}");
         }
     }
 
