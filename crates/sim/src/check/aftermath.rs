@@ -1,0 +1,131 @@
+//! Once all faults have healed: redundancy returns, leftovers go, and everything still reads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_coordinator::{Keeper, Verdict};
+use sheaf_core::{ByteRange, Checkpoint, Status};
+use sheaf_net::Host;
+use sheaf_server::format::Kind;
+use sheaf_store::{Reader, Servers};
+
+use super::check_durability;
+use crate::Promise;
+use crate::job::{Job, Script};
+use crate::pattern::{File, Plan, Verb};
+use crate::world::World;
+
+/// How long the cluster has to put itself right.
+const CONVALESCENCE: Duration = Duration::from_secs(150);
+/// The lane of the jobs that are started here.
+const LANE: usize = 9;
+
+pub async fn check_aftermath(world: &Arc<World>, host: &Host, files: &[File]) {
+    let is_ruined = world.harms.is_ruinous();
+    let images: Vec<_> = files.iter().flat_map(|file| world.history.kept(&file.name)).collect();
+    if is_ruined {
+        world.count("more lost than parity covers");
+    } else {
+        convalesce(world, host).await;
+        world.harms.forget();
+        let oldest = images.first().map(|image| image.attempt);
+        oldest.inspect(|attempt| check_durability(world, host, *attempt, world.now()));
+    }
+    let read = |image: &Arc<super::history::Image>| {
+        whole(world, &image.file, Verb::Load(Some(image.number)), image.size())
+    };
+    Job::start(world, LANE, Script::Fixed(images.iter().map(read).collect())).ended().await;
+    if !is_ruined && world.dice.one_in(16) {
+        roll_back(world, &files[0]).await;
+    }
+}
+
+/// A call on all of a file.
+fn whole(world: &World, file: &File, verb: Verb, size: u64) -> Plan {
+    let layout = vec![vec![ByteRange::new(0, size)]];
+    Plan { file: file.clone(), verb, size, layout, defect: None, salt: world.dice.any() }
+}
+
+async fn convalesce(world: &World, host: &Host) {
+    let keeper = Keeper::new(host, world.cluster.clone(), world.ledger(host));
+    let (deadline, mut rest) = (world.now() + CONVALESCENCE, Duration::from_secs(1));
+    loop {
+        host.sleep(rest).await;
+        rest += rest / 4;
+        match examine(world, host, &keeper).await {
+            Ok(()) => return,
+            Err(ailment) if world.now() > deadline => {
+                return world.violate(Promise::Healing, ailment.to_string());
+            }
+            Err(ailment) => tracing::info!("not well yet: {ailment}"),
+        }
+    }
+}
+
+async fn examine(
+    world: &World,
+    host: &Host,
+    keeper: &Keeper,
+) -> Result<(), Box<dyn std::error::Error>> {
+    let (servers, snapshot) =
+        (Servers::new(host, &world.cluster, 0, 1), world.records.snapshot(host));
+    if let Some(open) = snapshot.open.first() {
+        return Err(format!("attempt {} is open", open.id).into());
+    }
+    let degraded = keeper.degraded_bytes().await?;
+    if degraded > 0 {
+        world.count("repaired");
+        return Err(format!("{degraded} bytes are degraded").into());
+    }
+    let (reader, mut needed) = (Reader::new(&servers, BTreeSet::new()), BTreeSet::new());
+    for root in snapshot.files.values().flat_map(|file| &file.kept).map(|kept| &kept.root) {
+        let parts = reader.manifest(root).await?.parts();
+        needed.extend(parts.iter().chain(&root.parts).map(|part| (part.server, part.object)));
+    }
+    for id in world.cluster.servers.iter().map(|server| server.id) {
+        let objects = world.disk(id).names().into_iter().filter_map(|name| Kind::parse(&name));
+        if let Some(leftover) = { objects }.find(|(object, _)| !needed.contains(&(id, *object))) {
+            return Err(format!("server {id} still has {} {:?}", leftover.0, leftover.1).into());
+        }
+    }
+    // Rot is found only by reading, and the servers' own patrols take a day.
+    let has_rot = world.servers().into_iter().any(|site| world.harms.has_rotted(site));
+    for name in snapshot.files.keys().filter(|_| has_rot) {
+        let verdicts = keeper.verify(name, |_, _| {}).await?;
+        if !verdicts.iter().all(Verdict::is_intact) {
+            return Err(format!("{name} is damaged: {verdicts:?}").into());
+        }
+    }
+    match servers.health().await.len() == world.cluster.servers.len() {
+        true => Ok(()),
+        false => Err("a server is down".into()),
+    }
+}
+
+/// A catalog that has forgotten a commit is refused, and does no harm while it is there.
+async fn roll_back(world: &Arc<World>, file: &File) {
+    let newest = world.history.kept(&file.name).pop().map_or(0, |image| image.number.0);
+    let save = Verb::Save { number: Checkpoint(newest + 1), inherit: true };
+    let run = async |verbs: &[Verb]| {
+        let plans = verbs.iter().map(|verb| whole(world, file, *verb, file.limit)).collect();
+        let job = Job::start(world, LANE, Script::Fixed(plans));
+        job.ended().await;
+        job.statuses()
+    };
+    let old = world.records.back_up();
+    run(&[save]).await;
+    let new = world.records.back_up();
+    tracing::info!("FAULT: the catalog is rolled back");
+    world.count("fault Rollback");
+    world.history.blind(true);
+    world.records.restore(&old);
+    let statuses = run(&[save, Verb::Load(None)]).await;
+    if statuses != [Some(Err(Status::Unavailable)); 2] {
+        world.violate(Promise::NoMixing, format!("a rolled-back catalog gave {statuses:?}"));
+    }
+    world.sleep(2 * world.cluster.suspicion()).await;
+    world.records.restore(&new);
+    world.history.blind(false);
+    run(&[Verb::Load(None)]).await;
+}

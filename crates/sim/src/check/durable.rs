@@ -1,0 +1,94 @@
+//! Promise 1: success means durable.
+//!
+//! At the moment of a success the disks are copied into a world of their own. There the power fails
+//! everywhere, and as many failure domains are lost as parity should cover. The image must read as
+//! the model says, and every other server must have all its parts, so that any choice would do.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_core::extents::Extents;
+use sheaf_core::image::Root;
+use sheaf_core::{AttemptId, ByteRange, ServerId};
+use sheaf_net::{Budget, Host};
+use sheaf_store::{Reader, Servers};
+
+use super::history::Image;
+use crate::Promise;
+use crate::dice::Dice;
+use crate::world::{Site, World};
+
+/// Checks the checkpoint of `attempt`, if it is still kept. A loss since it was `sealed`, and any
+/// rot, is a loss that it has already had.
+pub fn check_durability(world: &World, host: &Host, attempt: AttemptId, sealed: Duration) {
+    let files = world.records.snapshot(host).files;
+    let roots =
+        files.iter().flat_map(|(name, file)| file.kept.iter().map(move |kept| (name, kept)));
+    for (name, kept) in roots.filter(|(_, kept)| kept.attempt == attempt) {
+        let image = world.history.kept(name.as_str()).into_iter().find(|i| i.attempt == attempt);
+        if let Some(image) = image.filter(|_| !world.harms.is_ruinous()) {
+            survive(world, kept.root.clone(), image, sealed);
+        }
+    }
+}
+
+fn survive(world: &World, root: Root, image: Arc<Image>, sealed: Duration) {
+    let (cluster, mut domains) = (&world.cluster, world.harms.losses(sealed));
+    while domains.len() < cluster.parity.into() {
+        domains.extend(world.harms.domain(world.dice.pick(&world.servers())));
+    }
+    let lost = cluster.servers.iter().filter(|server| domains.contains(&server.failure_domain));
+    let lost: BTreeSet<_> = lost.map(|server| server.id).collect();
+    let copy = World::new(Dice::new(world.dice.any()), cluster.clone(), None);
+    for id in cluster.servers.iter().map(|server| server.id).filter(|id| !lost.contains(id)) {
+        copy.disk(id).restore(&world.disk(id).snapshot());
+        copy.disk(id).crash(copy.dice.any());
+        let server = copy.clone();
+        let main = |host| async move {
+            let Err(failure) = server.run_server(&host, id).await;
+            tracing::warn!("a copy does not start: {failure}");
+        };
+        copy.launch(format!("copy of server{id}"), Site::Server(id), main);
+    }
+    let (attempt, inside) = (image.attempt, copy.clone());
+    let record = copy.run(|host| async move {
+        host.sleep(Duration::from_millis(20)).await;
+        if let Err(story) = read_back(&inside, &host, &root, &image, &lost).await {
+            inside.violate(Promise::Durable, format!("without servers {lost:?}: {story}"));
+        }
+    });
+    record.reached.into_iter().for_each(|what| world.count(what));
+    record.violation.inspect(|v| world.violate(v.promise, format!("{attempt}, {}", v.story)));
+}
+
+async fn read_back(
+    world: &World,
+    host: &Host,
+    root: &Root,
+    image: &Image,
+    lost: &BTreeSet<ServerId>,
+) -> Result<(), Box<dyn std::error::Error>> {
+    let servers = Servers::new(host, &world.cluster, 0, 1);
+    let reader = Reader::new(&servers, lost.clone());
+    let manifest = reader.manifest(root).await?;
+    let parts = manifest.parts().into_iter().chain(root.parts.iter().copied());
+    let lacking = servers.scrub(parts.filter(|part| !lost.contains(&part.server))).await;
+    if !lacking.is_empty() {
+        return Err(format!("it also lacks {lacking:?}").into());
+    }
+    if let Some(slice) = manifest.layers.first().and_then(|layer| layer.first())
+        && reader.entries(&slice.segment).await?.iter().any(|entry| entry.data.groups.len() > 1)
+    {
+        world.count("regrouped");
+    }
+    let pieces = image.file.pieces(&[ByteRange::new(0, image.size())]);
+    let ranges = pieces.iter().map(|piece| ByteRange::at(piece.offset, piece.length));
+    let all: Extents = ranges.filter(|range| !range.is_empty()).collect();
+    let (mut bytes, memory) = (vec![0; image.bytes.len()], Budget::new(usize::MAX));
+    sheaf_store::Image::new(reader, manifest).paint(&all, &all, &mut bytes, &memory).await?;
+    match bytes.iter().zip(&image.bytes).position(|(found, expected)| found != expected) {
+        Some(offset) => Err(format!("the byte at {offset} is wrong").into()),
+        None => Ok(()),
+    }
+}

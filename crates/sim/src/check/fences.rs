@@ -1,0 +1,123 @@
+//! Promise 5: no disk takes a write of an epoch that has been replaced.
+//!
+//! Grants are overheard on the network, fences are seen in the catalog, and writes on the disks.
+//! A fenced epoch is shut out from when its work is granted again, or one lease after its fence,
+//! whichever comes first.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use sheaf_catalog::Snapshot;
+use sheaf_core::codec::decode;
+use sheaf_core::message::Request;
+use sheaf_core::message::aggregator::{Task, Work};
+use sheaf_core::{AttemptId, ByteRange, Epoch};
+use sheaf_net::Frame;
+use sheaf_server::format::Kind;
+use sheaf_server::{Disk, Stat};
+
+use crate::Promise;
+use crate::world::World;
+
+#[derive(Default)]
+pub struct Fences(Mutex<BTreeMap<AttemptId, Epochs>>);
+
+#[derive(Default)]
+struct Epochs {
+    /// The range of the file that each was granted.
+    granted: BTreeMap<Epoch, ByteRange>,
+    fenced_at: BTreeMap<Epoch, Duration>,
+    replaced: BTreeSet<Epoch>,
+}
+
+/// The request in a frame, if it is one of this kind.
+fn request<R: Request>(frame: &Frame) -> Option<R> {
+    let (body, [tag, kind, ..]) = frame.head.split_last_chunk::<10>()?;
+    ((*tag, *kind) == (0, R::KIND)).then(|| decode(body).ok())?
+}
+
+impl Fences {
+    pub fn observe(&self, world: &World, snapshot: &Snapshot) {
+        for open in &snapshot.open {
+            let mut attempts = self.0.lock();
+            let fenced_at = &mut attempts.entry(open.id).or_default().fenced_at;
+            open.fenced.iter().for_each(|epoch| _ = fenced_at.entry(*epoch).or_insert(world.now()));
+        }
+    }
+
+    /// `first_grant` is when the frame's connection first carried one. Only from then on are
+    /// grants sent at the moment at which they are made.
+    pub fn overhear(&self, world: &World, frame: &Frame, first_grant: &mut Option<Duration>) {
+        let Some(Task { attempt, epoch, work, .. }) = request(frame) else { return };
+        let prompt_since = *first_grant.get_or_insert(world.now());
+        let range = match &*work {
+            Work::Save(cell) => {
+                (!cell.image.layers.is_empty()).then(|| world.count("folded"));
+                cell.range
+            }
+            Work::Mend(..) | Work::Load(_) => ByteRange::default(),
+        };
+        let mut attempts = self.0.lock();
+        let Epochs { granted, fenced_at, replaced } = attempts.entry(attempt).or_default();
+        // A grant that races one still running replaces nothing. An unheard one may be running.
+        let has_heard_all = granted.range(..epoch).count() + 1 == epoch.0 as usize;
+        let earlier = granted.iter().filter(|(_, other)| other.intersect(range).is_some());
+        let earlier: Vec<_> = earlier.map(|(epoch, _)| *epoch).collect();
+        let is_fenced = |epoch| fenced_at.get(epoch).is_some_and(|at| *at > prompt_since);
+        if has_heard_all && !earlier.is_empty() && earlier.iter().all(is_fenced) {
+            world.count("replaced epochs");
+            replaced.extend(earlier);
+        }
+        granted.insert(epoch, range);
+    }
+
+    fn judge_write(&self, world: &World, file: &str) {
+        let Some((object, Kind::Open)) = Kind::parse(file) else { return };
+        let attempts = self.0.lock();
+        let Some(epochs) = attempts.get(&object.attempt) else { return };
+        if let Some(at) = epochs.fenced_at.get(&object.epoch)
+            && (epochs.replaced.contains(&object.epoch)
+                || world.now() > *at + world.cluster.fence_lease())
+        {
+            world.violate(Promise::Fenced, format!("{file} was written, and fenced at {at:?}"));
+        }
+    }
+}
+
+/// A disk that has its writes judged.
+pub struct WatchedDisk {
+    pub world: Arc<World>,
+    pub disk: Arc<dyn Disk>,
+}
+
+/// Passes methods on to the disk within.
+macro_rules! forward {
+    ($($name:ident($($argument:ident: $type:ty),*) -> $output:ty;)*) => {$(
+        fn $name(&self, $($argument: $type),*) -> $output {
+            self.disk.$name($($argument),*)
+        }
+    )*};
+}
+
+impl Disk for WatchedDisk {
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.world.fences.judge_write(&self.world, name);
+        self.disk.write(name, offset, bytes)
+    }
+
+    forward! {
+        alignment() -> u64;
+        list() -> io::Result<Vec<String>>;
+        create(name: &str) -> io::Result<()>;
+        read(name: &str, offset: u64, length: u64) -> io::Result<Bytes>;
+        stat(name: &str) -> io::Result<Stat>;
+        sync(name: &str) -> io::Result<()>;
+        rename(from: &str, to: &str) -> io::Result<()>;
+        remove(name: &str) -> io::Result<()>;
+        sync_folder() -> io::Result<()>;
+    }
+}

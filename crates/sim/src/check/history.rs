@@ -1,0 +1,285 @@
+//! Promises 2, 3, 4 and 7: what ranks are told, held against a model of each file.
+//!
+//! The model takes from the catalog only the *order* of commits. What each image must hold it works
+//! out by itself, from what the ranks declared. A call's result must fit some state that its file
+//! was in between the first rank's entry and this rank's return.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sheaf_catalog::Snapshot;
+use sheaf_core::records::Kept;
+use sheaf_core::{AttemptId, Checkpoint, Failure, Outcome, Report, Status};
+
+use crate::Promise;
+use crate::harm::Span;
+use crate::pattern::{File, Plan, Verb};
+use crate::world::World;
+
+/// A committed checkpoint, as it must read.
+pub struct Image {
+    pub attempt: AttemptId,
+    pub file: File,
+    pub number: Checkpoint,
+    pub bytes: Vec<u8>,
+    /// Which bytes its own ranks declared.
+    declared: Vec<bool>,
+}
+
+impl Image {
+    fn new(call: &Call, number: Checkpoint, base: Option<&Arc<Self>>) -> Self {
+        let (plan, size) = (&call.plan, call.plan.size as usize);
+        let (mut bytes, mut declared) =
+            (base.map_or(vec![], |b| b.bytes.clone()), vec![false; size]);
+        bytes.resize(size, 0);
+        for range in plan.ranges() {
+            bytes[range.indices()]
+                .iter_mut()
+                .zip(plan.content(range))
+                .for_each(|(old, new)| *old = new);
+            declared[range.indices()].fill(true);
+        }
+        Self { attempt: call.attempt, file: plan.file.clone(), number, bytes, declared }
+    }
+
+    pub fn size(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    /// The first offset at which a rank's `buffer` differs from this.
+    fn mismatch(&self, plan: &Plan, rank: usize, buffer: &[u8]) -> Option<usize> {
+        let offsets = plan.layout[rank].iter().flat_map(|range| range.indices());
+        offsets.zip(buffer).find(|(at, byte)| self.bytes.get(*at) != Some(byte)).map(|(at, _)| at)
+    }
+}
+
+/// A file between two commits.
+#[derive(Clone, Default)]
+struct State {
+    kept: Vec<Arc<Image>>,
+    expired: BTreeSet<Checkpoint>,
+}
+
+impl State {
+    fn find(&self, number: Option<Checkpoint>) -> Result<&Arc<Image>, Status> {
+        let found = self.kept.iter().rfind(|image| number.is_none_or(|n| n == image.number));
+        let has_expired = number.is_some_and(|number| self.expired.contains(&number));
+        found.ok_or(if has_expired { Status::Expired } else { Status::NotCommitted })
+    }
+
+    fn attempts(&self) -> Vec<AttemptId> {
+        self.kept.iter().map(|image| image.attempt).collect()
+    }
+}
+
+/// One collective call.
+pub struct Call {
+    pub attempt: AttemptId,
+    pub plan: Plan,
+    pub span: Span,
+    /// The number of the state that its file was in when it began.
+    first_state: usize,
+    told: Mutex<Option<Result<Report, Status>>>,
+    /// The images that some rank's read does not match.
+    ruled_out: Mutex<BTreeSet<AttemptId>>,
+}
+
+impl Call {
+    pub fn status(&self) -> Option<Result<(), Status>> {
+        self.told.lock().clone().map(|told| told.map(drop))
+    }
+}
+
+#[derive(Default)]
+pub struct History(Mutex<Model>);
+
+#[derive(Default)]
+struct Model {
+    /// Every state that each file has been in.
+    files: BTreeMap<String, Vec<State>>,
+    calls: BTreeMap<AttemptId, Arc<Call>>,
+    committed: BTreeSet<AttemptId>,
+    is_blind: bool,
+}
+
+type Verdict = Result<(), (Promise, String)>;
+
+impl History {
+    pub fn begin(&self, attempt: AttemptId, plan: Plan, span: Span) -> Arc<Call> {
+        let Plan { verb, file, size, defect, .. } = &plan;
+        tracing::info!("call {attempt} begins: {verb:?} {file:?}, {size} bytes, defect {defect:?}");
+        tracing::debug!("its layout is {:?}", plan.layout);
+        let mut model = self.0.lock();
+        let states = model.files.entry(file.name.clone()).or_insert_with(|| vec![State::default()]);
+        let (first_state, told, ruled_out) = (states.len() - 1, Mutex::default(), Mutex::default());
+        let call = Arc::new(Call { attempt, plan, span, first_state, told, ruled_out });
+        model.calls.insert(attempt, call.clone());
+        call
+    }
+
+    /// The checkpoints that a file has now, the oldest first.
+    pub fn kept(&self, file: &str) -> Vec<Arc<Image>> {
+        let model = self.0.lock();
+        model.files.get(file).and_then(|states| states.last()).map_or(vec![], |s| s.kept.clone())
+    }
+
+    /// Has the model ignore the catalog, or heed it again.
+    pub fn blind(&self, is_blind: bool) {
+        self.0.lock().is_blind = is_blind;
+    }
+
+    /// Follows one change to the catalog.
+    pub fn observe(&self, world: &World, snapshot: &Snapshot) {
+        let mut model = self.0.lock();
+        let names: Vec<_> = model.files.keys().filter(|_| !model.is_blind).cloned().collect();
+        for name in names {
+            let record = snapshot.files.iter().find(|(other, _)| other.as_str() == name);
+            let kept = record.map_or(&[][..], |(_, file)| &file.kept);
+            if let Err((promise, story)) = model.follow(world, &name, kept) {
+                world.violate(promise, story);
+            }
+        }
+    }
+
+    /// Judges what one rank got from a call.
+    pub fn returned(
+        &self,
+        world: &World,
+        call: &Call,
+        rank: usize,
+        outcome: &Outcome,
+        buffer: &[u8],
+    ) {
+        let (model, told) = (self.0.lock(), outcome.clone().map_err(|failure| failure.status));
+        let first = call.told.lock().get_or_insert(told.clone()).clone();
+        let verdict = match (outcome, call.plan.verb) {
+            _ if first != told => {
+                Err((Promise::SameOutcome, format!("{outcome:?}, but another rank got {first:?}")))
+            }
+            (Err(failure), _) => model.judge_failure(world, call, failure),
+            (Ok(report), Verb::Load(number)) => {
+                model.judge_read(call, number, report, rank, buffer)
+            }
+            (Ok(_), _) if model.committed.contains(&call.attempt) => Ok(()),
+            (Ok(_), _) => Err((Promise::Durable, "it succeeded, and is not committed".into())),
+        };
+        if let Err((promise, story)) = verdict {
+            world.violate(promise, format!("rank {rank} in call {}: {story}", call.attempt));
+        }
+        match told {
+            Ok(report) => count_recoveries(world, &report),
+            Err(status) => world.count(format!("status {status:?}")),
+        }
+    }
+}
+
+fn count_recoveries(world: &World, report: &Report) {
+    let recoveries = [(1, "status Ok"), (report.revoked, "revoked"), (report.mended, "mended")];
+    recoveries.iter().filter(|(count, _)| *count > 0).for_each(|(_, name)| world.count(*name));
+}
+
+impl Model {
+    fn follow(&mut self, world: &World, name: &str, kept: &[Kept]) -> Verdict {
+        let attempts: Vec<_> = kept.iter().map(|kept| kept.attempt).collect();
+        let current = self.files[name].last().expect("a file starts with a state");
+        if current.attempts() == attempts {
+            return Ok(());
+        }
+        let next = match attempts.last() {
+            Some(newest) => self.commit(current.clone(), *newest, world.cluster.keep)?,
+            None => {
+                world.count("removed files");
+                State::default()
+            }
+        };
+        if next.attempts() != attempts {
+            return Err((Promise::NoMixing, format!("{name} keeps the wrong checkpoints")));
+        }
+        tracing::info!("{name} now has {:?}", kept.iter().map(|k| k.number.0).collect::<Vec<_>>());
+        self.files.entry(name.to_owned()).or_default().push(next);
+        Ok(())
+    }
+
+    fn commit(
+        &mut self,
+        mut state: State,
+        attempt: AttemptId,
+        keep: u32,
+    ) -> Result<State, (Promise, String)> {
+        let wrong = |why| Err((Promise::SameOutcome, format!("{attempt} is committed, {why}")));
+        let Some(call) = self.calls.get(&attempt) else { return wrong("and was never made") };
+        let Verb::Save { number, inherit } = call.plan.verb else { return wrong("and is a read") };
+        if call.status().is_some() || call.plan.defect.is_some() {
+            return wrong("although it failed, or should have");
+        }
+        let newest = state.kept.last();
+        if !self.committed.insert(attempt) || newest.is_some_and(|old| old.number >= number) {
+            return wrong("out of order");
+        }
+        state.kept.push(Arc::new(Image::new(call, number, newest.filter(|_| inherit))));
+        let excess = state.kept.len().saturating_sub(keep as usize);
+        state.expired.extend(state.kept.drain(..excess).map(|image| image.number));
+        Ok(state)
+    }
+
+    fn states_during(&self, call: &Call) -> &[State] {
+        &self.files[&call.plan.file.name][call.first_state..]
+    }
+
+    fn judge_read(
+        &self,
+        call: &Call,
+        number: Option<Checkpoint>,
+        report: &Report,
+        rank: usize,
+        buffer: &[u8],
+    ) -> Verdict {
+        let mut ruled_out = call.ruled_out.lock();
+        let is_reported = |image: &&Arc<Image>| {
+            (image.number, image.file.size(image.size())) == (report.checkpoint, report.file_size)
+        };
+        let images = self.states_during(call).iter().filter_map(|state| state.find(number).ok());
+        let mut verdict = Err((Promise::NoMixing, format!("it cannot have been {report:?}")));
+        for image in images.filter(is_reported) {
+            let Some(offset) = image.mismatch(&call.plan, rank, buffer) else {
+                verdict = if ruled_out.contains(&image.attempt) { verdict } else { Ok(()) };
+                continue;
+            };
+            ruled_out.insert(image.attempt);
+            let is_declared = image.declared.get(offset) == Some(&true);
+            let promise = if is_declared { Promise::NoMixing } else { Promise::NoCollateralDamage };
+            verdict = verdict.map_err(|_| (promise, format!("the byte at {offset} is wrong")));
+        }
+        verdict
+    }
+
+    fn judge_failure(&self, world: &World, call: &Call, failure: &Failure) -> Verdict {
+        if self.committed.contains(&call.attempt) {
+            return Err((Promise::SameOutcome, format!("{failure:?}, but it is committed")));
+        }
+        if self.is_deserved(call, failure.status) || world.harms.excuse(failure.status, call.span) {
+            return Ok(());
+        }
+        Err((Promise::Progress, format!("nothing excuses {failure:?}")))
+    }
+
+    /// Whether what a call asked for could fail with `status` if nothing else were wrong.
+    fn is_deserved(&self, call: &Call, status: Status) -> bool {
+        let (plan, states) = (&call.plan, self.states_during(call));
+        match (plan.verb, status) {
+            (_, Status::Unavailable) => self.is_blind,
+            (Verb::Save { .. }, Status::Invalid) => plan.defect.is_some(),
+            (Verb::Save { number, .. }, Status::Conflict) => {
+                states.len() > 1 || states[0].find(None).is_ok_and(|newest| newest.number >= number)
+            }
+            (Verb::Save { .. }, _) => false,
+            (Verb::Load(number), _) => states.iter().any(|state| match state.find(number) {
+                Ok(image) => {
+                    status == Status::Invalid && plan.ranges().any(|r| r.end > image.size())
+                }
+                Err(deserved) => status == deserved,
+            }),
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! The checks. Each watches from outside, and takes no process's word for what it has done.
+
+mod aftermath;
+mod durable;
+mod fences;
+mod history;
+mod loan;
+
+pub use aftermath::check_aftermath;
+pub use durable::check_durability;
+pub use fences::{Fences, WatchedDisk};
+pub use history::{Call, History};
+pub use loan::Loan;

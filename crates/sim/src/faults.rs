@@ -1,0 +1,315 @@
+//! What goes wrong, where, when and for how long.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sheaf_core::ServerId;
+use sheaf_net::{Step, Watched};
+
+use crate::harm::Effect;
+use crate::world::{Condition, Cue, Death, Process, Site, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Fault {
+    Kill,
+    PowerLoss,
+    Blackout,
+    Pause,
+    Slow,
+    Isolation,
+    OneWayIsolation,
+    Cut,
+    Reset,
+    Dithering,
+    Disk(DiskFault),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum DiskFault {
+    Wiped,
+    Old,
+    Rot,
+    FailingSyncs,
+    FailingWrites,
+    Full,
+}
+
+const ANYWHERE: [Fault; 8] = {
+    use Fault::*;
+    [Kill, PowerLoss, Pause, Slow, Isolation, OneWayIsolation, Cut, Reset]
+};
+const OF_DISKS: [DiskFault; 7] = {
+    use DiskFault::*;
+    [Wiped, Wiped, Old, Rot, FailingSyncs, FailingWrites, Full]
+};
+
+/// How far a simulation's faults go.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Temper {
+    /// They spare the ranks, one aggregator and all servers but one, so every call must succeed.
+    Gentle,
+    /// They strike anywhere, but destroy no more than parity is there for.
+    Rough,
+    Reckless,
+}
+
+pub struct Nemesis {
+    world: Arc<World>,
+    temper: Temper,
+    /// The one server that gentle faults strike.
+    scapegoat: Site,
+    phase: Watched<Phase>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    Striking,
+    /// No new fault begins.
+    Relenting,
+    /// Those in progress end early.
+    Healing,
+}
+
+impl Nemesis {
+    pub fn new(world: &Arc<World>) -> Self {
+        use Temper::*;
+        let temper =
+            world.dice.pick(&[Gentle, Gentle, Gentle, Rough, Rough, Rough, Rough, Reckless]);
+        tracing::info!("the faults are {temper:?}");
+        let (scapegoat, phase) = (world.dice.pick(&world.servers()), Watched::new(Phase::Striking));
+        Self { world: world.clone(), temper, scapegoat, phase }
+    }
+
+    pub fn enter(&self, phase: Phase) {
+        self.phase.update(|current| *current = phase);
+    }
+
+    /// Ends when the last fault has healed.
+    pub async fn run(&self) {
+        join_all((0..self.world.dice.within(0..=6)).map(|_| self.ambush())).await;
+    }
+
+    /// Waits for a cue and strikes, perhaps again while the cluster is recovering.
+    async fn ambush(&self) {
+        let World { dice, cues, .. } = &*self.world;
+        let (cue, skip) = self.draw_cue();
+        let Some(Some(culprit)) = self.before(Phase::Relenting, cues.wait_for(cue, skip)).await
+        else {
+            return;
+        };
+        self.world.count(format!("struck at {cue:?}"));
+        let follow_up = async |delay| {
+            if self.before(Phase::Relenting, self.world.sleep(delay)).await.is_some() {
+                self.strike(None).await;
+            }
+        };
+        let later = (0..dice.pick(&[0, 0, 0, 1, 1, 2])).map(|_| follow_up(dice.time(8 * SECOND)));
+        tokio::join!(biased; self.strike(Some(culprit)), join_all(later));
+    }
+
+    fn draw_cue(&self) -> (Cue, u64) {
+        let dice = &self.world.dice;
+        match (dice.below(8), dice.pick(&Step::ALL)) {
+            (0, _) => (Cue::Success, dice.skewed(2)),
+            (1 | 2, _) => (Cue::Frame, dice.skewed(4000)),
+            (_, step @ (Step::RankCopying | Step::ServerWriting)) => {
+                (Cue::Step(step), dice.skewed(200))
+            }
+            (_, step @ (Step::Written | Step::Sealed | Step::Confirmed | Step::Reclaiming)) => {
+                (Cue::Step(step), dice.skewed(2))
+            }
+            (_, step @ (Step::Opened | Step::Decided)) => (Cue::Step(step), dice.skewed(4)),
+            (_, step) => (Cue::Step(step), dice.skewed(24)),
+        }
+    }
+
+    async fn before<T>(&self, phase: Phase, future: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.phase.wait_until(|current| *current >= phase) => None,
+            output = future => Some(output),
+        }
+    }
+
+    async fn strike(&self, culprit: Option<Arc<Process>>) {
+        let dice = &self.world.dice;
+        let culprit = culprit.filter(|one| self.may_strike(one.site) && !dice.one_in(3));
+        let site = culprit.as_ref().map_or_else(|| self.draw_site(), |culprit| culprit.site);
+        let residents = self.world.executor.living(|other| other == site);
+        let process = culprit.or_else(|| (!residents.is_empty()).then(|| dice.pick(&residents)));
+        let fault = self.draw_fault(site);
+        let length = match (self.temper, site) {
+            (Temper::Gentle, Site::Catalog) => dice.time(SECOND),
+            _ => dice.time(SECOND * dice.pick(&[1, 10, 100, 100])),
+        };
+        tracing::info!("FAULT: {fault:?} at {site}, for {length:?}");
+        self.world.count(format!("fault {fault:?}"));
+        self.inflict(fault, site, process, length).await;
+        tracing::info!("HEALED: {fault:?} at {site}");
+    }
+
+    fn may_strike(&self, site: Site) -> bool {
+        match site {
+            Site::Director => false,
+            _ if self.temper != Temper::Gentle => true,
+            Site::Aggregator(id) => id.0 > 0,
+            _ => site == self.scapegoat || site == Site::Catalog,
+        }
+    }
+
+    fn nodes(&self) -> Vec<Site> {
+        let ranks = self.world.executor.living(|site| matches!(site, Site::Node { .. }));
+        ranks.iter().map(|rank| rank.site).collect()
+    }
+
+    /// Any machine at all, with each role about as likely as any other.
+    fn any_site(&self) -> Site {
+        let World { dice, .. } = &*self.world;
+        let (servers, aggregators) = (self.world.servers(), self.world.aggregators());
+        let sites = dice.pick(&[servers.clone(), servers, aggregators, self.nodes(), Vec::new()]);
+        if sites.is_empty() { Site::Catalog } else { dice.pick(&sites) }
+    }
+
+    fn draw_site(&self) -> Site {
+        match self.any_site() {
+            site if self.may_strike(site) => site,
+            Site::Server(_) => self.scapegoat,
+            _ => self.draw_site(),
+        }
+    }
+
+    fn draw_fault(&self, site: Site) -> Fault {
+        let dice = &self.world.dice;
+        match site {
+            _ if self.temper != Temper::Gentle && dice.one_in(16) => Fault::Blackout,
+            Site::Server(_) if dice.one_in(2) => Fault::Disk(dice.pick(&OF_DISKS)),
+            Site::Catalog if dice.one_in(2) => Fault::Dithering,
+            _ => dice.pick(&ANYWHERE),
+        }
+    }
+
+    async fn inflict(
+        &self,
+        fault: Fault,
+        site: Site,
+        process: Option<Arc<Process>>,
+        length: Duration,
+    ) {
+        let (world, here) = (&self.world, Some(site));
+        let [outward, inward] = [Condition::Cut(here, None), Condition::Cut(None, here)];
+        match (fault, process, site) {
+            (Fault::Kill, Some(process), _) => self.kill(&process, length).await,
+            (Fault::Pause, Some(process), _) => {
+                process.pause();
+                self.suffer(site, Effect::Paused, &[], length).await;
+                process.resume();
+            }
+            (Fault::PowerLoss, ..) => self.cut_power(site, length).await,
+            (Fault::Blackout, ..) => {
+                let sites =
+                    [world.servers(), world.aggregators(), self.nodes(), vec![Site::Catalog]];
+                join_all(sites.concat().into_iter().map(|site| self.cut_power(site, length))).await;
+            }
+            (Fault::Slow, ..) => {
+                let slow = Condition::Slow(site, world.dice.time(3 * SECOND).min(length));
+                self.impair(site, &[slow], length).await;
+            }
+            (Fault::Isolation, ..) => self.impair(site, &[outward, inward], length).await,
+            (Fault::OneWayIsolation, ..) => {
+                self.impair(site, &[world.dice.pick(&[outward, inward])], length).await;
+            }
+            (Fault::Cut, ..) => self.cut(site, length).await,
+            (Fault::Reset, ..) => {
+                let is_node = matches!(site, Site::Node { .. });
+                world.reset(site);
+                let effect = if is_node { Effect::Severed } else { Effect::Impaired };
+                self.suffer(site, effect, &[], Duration::ZERO).await;
+            }
+            (Fault::Dithering, ..) => self.impair(site, &[Condition::Dithering], length).await,
+            (Fault::Disk(fault), _, Site::Server(id)) => self.harm_disk(fault, id, length).await,
+            (Fault::Kill | Fault::Pause | Fault::Disk(_), ..) => {}
+        }
+    }
+
+    async fn suffer(&self, site: Site, effect: Effect, conditions: &[Condition], length: Duration) {
+        let world = &self.world;
+        world.harms.add(site, effect, world.now(), length);
+        let _imposed: Vec<_> = conditions.iter().map(|one| world.conditions.impose(*one)).collect();
+        self.before(Phase::Healing, world.sleep(length)).await;
+    }
+
+    async fn impair(&self, site: Site, conditions: &[Condition], length: Duration) {
+        self.suffer(site, Effect::Impaired, conditions, length).await;
+    }
+
+    /// Cuts `site` off from one other, in one direction or both.
+    async fn cut(&self, site: Site, length: Duration) {
+        let (here, there) = (Some(site), Some(self.any_site()));
+        let cuts = [Condition::Cut(here, there), Condition::Cut(there, here)];
+        let ways = self.world.dice.pick(&[0..1, 1..2, 0..2]);
+        self.impair(site, &cuts[ways], length).await;
+    }
+
+    async fn kill(&self, process: &Process, length: Duration) {
+        process.kill(Death::Killed);
+        match process.site {
+            site @ Site::Node { .. } => self.suffer(site, Effect::Fatal, &[], Duration::ZERO).await,
+            site => self.impair(site, &[Condition::Down(site)], length).await,
+        }
+    }
+
+    fn switch_off(&self, site: Site) {
+        let World { executor, dice, .. } = &*self.world;
+        executor.living(|other| other == site).iter().for_each(|one| one.kill(Death::PowerLost));
+        if let Site::Server(id) = site {
+            self.world.disk(id).crash(dice.any());
+        }
+    }
+
+    async fn cut_power(&self, site: Site, length: Duration) {
+        self.switch_off(site);
+        let dark = [Condition::Down(site), Condition::Cut(Some(site), None)];
+        let is_node = matches!(site, Site::Node { .. });
+        self.suffer(site, if is_node { Effect::Fatal } else { Effect::Impaired }, &dark, length)
+            .await;
+    }
+
+    async fn harm_disk(&self, fault: DiskFault, id: ServerId, length: Duration) {
+        let (World { dice, cues, .. }, site) = (&*self.world, Site::Server(id));
+        let (disk, old) = (self.world.disk(id), self.world.disk(id).snapshot());
+        if fault == DiskFault::Old {
+            self.before(Phase::Relenting, cues.wait_for(Cue::Success, dice.skewed(1))).await;
+        }
+        let count = dice.pick(&[1, 2, u32::MAX]);
+        match fault {
+            DiskFault::Wiped | DiskFault::Old if self.spend(site, Effect::Lost) => {
+                disk.restore(&if fault == DiskFault::Old { old } else { Default::default() });
+                return self.cut_power(site, length).await;
+            }
+            DiskFault::Rot if self.spend(site, Effect::Rotted) => {
+                return (0..=dice.skewed(16)).for_each(|_| _ = disk.rot(dice.any()));
+            }
+            DiskFault::Wiped | DiskFault::Old | DiskFault::Rot => return,
+            DiskFault::FailingSyncs => disk.fail_syncs(count),
+            DiskFault::FailingWrites => disk.fail_writes(count),
+            DiskFault::Full => disk.limit(Some(disk.used() + dice.skewed(4096))),
+        }
+        let effect = if fault == DiskFault::Full { Effect::Full } else { Effect::Impaired };
+        self.suffer(site, effect, &[], length).await;
+        disk.fail_syncs(0);
+        disk.fail_writes(0);
+        disk.limit(None);
+    }
+
+    /// Records a loss of data, unless the temper does not run to it.
+    fn spend(&self, site: Site, effect: Effect) -> bool {
+        let World { harms, cluster, .. } = &*self.world;
+        let mut losses = harms.losses(Duration::ZERO);
+        losses.extend(harms.domain(site));
+        let is_allowed = losses.len() <= cluster.parity.into() || self.temper == Temper::Reckless;
+        is_allowed.then(|| harms.add(site, effect, self.world.now(), Duration::ZERO)).is_some()
+    }
+}

@@ -1,0 +1,263 @@
+//! Jobs: ranks that join, make their calls, tell the checks what they got, and leave.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sheaf::{Domains, Member, Request, Settings};
+use sheaf_coordinator::Context;
+use sheaf_core::{Checkpoint, Failure, Rank, Status};
+use sheaf_net::{Host, Watched};
+
+use crate::Promise;
+use crate::check::{Call, Loan, check_durability};
+use crate::harm::{Effect, Span};
+use crate::pattern::{Defect, File, Plan, Verb, add_overlaps, draw_layout};
+use crate::world::{Cue, Process, Site, World};
+
+/// The contract's.
+const SILENCE: Duration = Duration::from_secs(20);
+const VERDICT_ON_DEATH: Duration = Duration::from_secs(30);
+/// Shorter than the contract's, which would only make more virtual time pass.
+const LATENESS: Duration = Duration::from_secs(60);
+
+/// Where a job's calls come from.
+pub enum Script {
+    /// This many, each drawn when its time comes. The second number is how many in eight are saves.
+    Drawn(Vec<File>, usize, usize),
+    /// These, on one rank.
+    Fixed(Vec<Plan>),
+}
+
+pub struct Job {
+    world: Arc<World>,
+    lane: usize,
+    began: Duration,
+    /// Each rank's.
+    nodes: Vec<usize>,
+    domains: Domains,
+    script: Script,
+    calls: Mutex<Vec<Arc<Call>>>,
+    processes: Mutex<Vec<Arc<Process>>>,
+    roll: Watched<Roll>,
+}
+
+#[derive(Default)]
+struct Roll {
+    joined: usize,
+    refused: usize,
+    ended: usize,
+}
+
+/// Counts a rank as ended, however it ends.
+struct Presence(Arc<Job>);
+
+impl Presence {
+    async fn run(self, host: Host, rank: usize) {
+        self.0.run(host, rank).await;
+    }
+}
+
+impl Drop for Presence {
+    fn drop(&mut self) {
+        self.0.roll.update(|roll| roll.ended += 1);
+    }
+}
+
+impl Job {
+    /// Starts a job. All jobs of a lane have the same name, and run on the same nodes.
+    pub fn start(world: &Arc<World>, lane: usize, script: Script) -> Arc<Self> {
+        let dice = &world.dice;
+        let nodes = match script {
+            Script::Fixed(_) => vec![0],
+            Script::Drawn(..) if dice.one_in(150) => {
+                world.count("trees of two levels");
+                (0..36).collect()
+            }
+            Script::Drawn(..) => {
+                let nodes = 1 + dice.below(4);
+                (0..=dice.below(8)).map(|_| dice.below(nodes)).collect()
+            }
+        };
+        let (calls, processes, roll) = Default::default();
+        let (began, domains) = (world.now(), dice.pick(&[Domains::Contiguous, Domains::Local]));
+        tracing::info!("lane {lane} starts a job, with ranks on nodes {nodes:?}");
+        let world = world.clone();
+        let job =
+            Arc::new(Self { world, lane, began, nodes, domains, script, calls, processes, roll });
+        for rank in 0..job.nodes.len() {
+            let (name, presence) =
+                (format!("rank{rank}@{}", job.site(rank)), Presence(job.clone()));
+            let main = |host| presence.run(host, rank);
+            job.processes.lock().push(job.world.launch(name, job.site(rank), main));
+        }
+        job
+    }
+
+    pub async fn ended(&self) {
+        self.roll.wait_until(|roll| roll.ended == self.nodes.len()).await;
+    }
+
+    /// Waits until its name may be used again, although some of its ranks may be lingering.
+    pub async fn is_ending(&self) {
+        let size = self.nodes.len();
+        self.roll
+            .wait_until(|roll| roll.ended == size || (roll.joined == size && roll.ended > 0))
+            .await;
+    }
+
+    /// What each call came to, if any rank knows.
+    pub fn statuses(&self) -> Vec<Option<Result<(), Status>>> {
+        self.calls.lock().iter().map(|call| call.status()).collect()
+    }
+
+    fn site(&self, rank: usize) -> Site {
+        Site::Node { lane: self.lane, node: self.nodes[rank] }
+    }
+
+    fn span(&self, call_began: Duration) -> Span {
+        Span { lane: self.lane, job_began: self.began, call_began }
+    }
+
+    async fn run(&self, host: Host, rank: usize) {
+        self.dawdle(rank).await;
+        let context = Context::new(&host, self.world.cluster.clone(), self.world.ledger(&host));
+        let settings = Settings {
+            cluster: Default::default(),
+            job: format!("job{}", self.lane),
+            rank: Rank(rank as u32),
+            size: self.nodes.len() as u32,
+            node: format!("n{}", self.nodes[rank]),
+            silence: SILENCE,
+            lateness: LATENESS,
+            domains: self.domains,
+        };
+        let joined = Member::join(context, &settings, &[]).await;
+        self.check_joining(joined.as_ref().err());
+        let Ok(mut member) = joined else { return };
+        let count = match &self.script {
+            Script::Drawn(_, count, _) => *count,
+            Script::Fixed(plans) => plans.len(),
+        };
+        for index in 0..count {
+            self.dawdle(rank).await;
+            self.make_call(&host, &mut member, rank, index).await;
+        }
+        member.leave().await;
+    }
+
+    /// Ranks are out of step: mostly a little, now and then by longer than they may be silent.
+    async fn dawdle(&self, rank: usize) {
+        let World { dice, harms, .. } = &*self.world;
+        let time = match (&self.script, dice.below(2000)) {
+            (Script::Fixed(_), _) => Duration::ZERO,
+            (_, 0) => {
+                harms.add(self.site(rank), Effect::Severed, self.world.now(), 2 * LATENESS);
+                LATENESS + SILENCE / 2
+            }
+            (_, 1..8) => SILENCE * 5 / 4,
+            (_, 8..100) => dice.time(SILENCE / 8),
+            _ => dice.time(Duration::from_millis(10)),
+        };
+        self.world.sleep(time).await;
+    }
+
+    fn check_joining(&self, failure: Option<&Failure>) {
+        tracing::info!("joins: {failure:?}");
+        let is_split = self.roll.update(|roll| {
+            *(if failure.is_some() { &mut roll.refused } else { &mut roll.joined }) += 1;
+            roll.joined > 0 && roll.refused > 0
+        });
+        if is_split {
+            self.world.violate(Promise::SameOutcome, "some ranks have joined, and some have not");
+        }
+        if let Some(failure) = failure
+            && !self.world.harms.excuse(failure.status, self.span(self.began))
+        {
+            self.world.violate(Promise::Progress, format!("joining failed: {failure:?}"));
+        }
+    }
+
+    async fn make_call(&self, host: &Host, member: &mut Member, rank: usize, index: usize) {
+        let (world, entered) = (&self.world, self.world.now());
+        if self.calls.lock().len() == index {
+            let call =
+                world.history.begin(member.next_attempt(), self.plan(index), self.span(entered));
+            self.calls.lock().push(call);
+        }
+        let call = self.calls.lock()[index].clone();
+        let (plan, loan) = (&call.plan, Loan::new(world, &call.plan, rank));
+        let pieces = plan.file.pieces(&plan.layout[rank]);
+        let outcome = member.call(self.request(plan, rank), &pieces, loan.clone()).await;
+        tracing::info!("call {} returns {outcome:?}", call.attempt);
+        let is_first_success = outcome.is_ok() && call.status().is_none();
+        world.history.returned(world, &call, rank, &outcome, &loan.end());
+        if let Some(death) = world.harms.clean_death(call.span)
+            && world.now() > death.max(entered) + VERDICT_ON_DEATH
+        {
+            world.violate(Promise::Progress, format!("a rank died at {death:?}, long before this"));
+        }
+        if is_first_success && matches!(plan.verb, Verb::Save { .. }) {
+            let processes = self.processes.lock().clone();
+            let sealed = processes.iter().map(|process| *process.sealed_at.lock()).max();
+            check_durability(world, host, call.attempt, sealed.unwrap_or_default());
+            world.cues.give(Cue::Success, &processes[rank]);
+        }
+    }
+
+    fn request<'a>(&self, plan: &'a Plan, rank: usize) -> Request<'a> {
+        let file = match plan.defect {
+            Some(Defect::Name(name)) if rank + 1 == self.nodes.len() => name,
+            _ => &plan.file.name,
+        };
+        match plan.verb {
+            Verb::Save { number, inherit } => {
+                Request::Save { file, number, size: plan.file.size(plan.size), inherit }
+            }
+            Verb::Load(number) => Request::Load { file, number },
+        }
+    }
+
+    fn plan(&self, index: usize) -> Plan {
+        let (files, saves) = match &self.script {
+            Script::Drawn(files, _, saves) => (files, *saves),
+            Script::Fixed(plans) => return plans[index].clone(),
+        };
+        let World { dice, history, .. } = &*self.world;
+        let file = dice.pick(files);
+        let newest = history.kept(&file.name).pop();
+        let (last, old_size) =
+            newest.map_or((0, None), |image| (image.number.0, Some(image.size())));
+        let is_save = dice.below(8) < saves || (last == 0 && !dice.one_in(8));
+        let resized = || dice.within(0..=file.limit);
+        let size = old_size.filter(|_| !is_save || !dice.one_in(3)).unwrap_or_else(resized);
+        let mut layout = draw_layout(dice, self.nodes.len(), size);
+        let verb = if is_save {
+            let number =
+                Checkpoint((last + dice.pick(&[0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 10])).max(1));
+            Verb::Save { number, inherit: !dice.one_in(8) }
+        } else {
+            add_overlaps(dice, &mut layout, size);
+            let number = (last + 1).saturating_sub(dice.pick(&[0, 1, 1, 2, 2, 3])).max(1);
+            Verb::Load(dice.one_in(2).then_some(Checkpoint(number)))
+        };
+        let mut plan = Plan { file, verb, size, layout, defect: None, salt: dice.any() };
+        match dice.below(16) {
+            0 if is_save => plan.spoil(dice),
+            1..5 => self.repeat_layout(&mut plan),
+            _ => {}
+        }
+        plan
+    }
+
+    /// A model asks for the same pieces call after call.
+    fn repeat_layout(&self, plan: &mut Plan) {
+        let Some(last) = self.calls.lock().last().cloned() else { return };
+        let last = &last.plan;
+        let is_disjoint = matches!(last.verb, Verb::Save { .. }) && last.defect.is_none();
+        if is_disjoint && last.file.name == plan.file.name {
+            (plan.size, plan.layout) = (last.size, last.layout.clone());
+            self.world.count("repeated layouts");
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! A seeded simulator that runs Sheaf's own code under faults, and checks its promises.
+//!
+//! Ranks, node leaders, coordinators, aggregators, servers, keepers and the ledger are the ones
+//! that ship. Only the machine under them is made up, and with stripes of a few hundred bytes a
+//! small file has many windows, cells and segments. A seed decides everything, so it replays.
+//!
+//! - `world`: processes, virtual time, the network, the disks and the catalog.
+//! - `story`, `job` and `pattern`: what the applications do.
+//! - `faults`: what is done to them, and `harm`: which failures that excuses.
+//! - `check`: the promises.
+
+mod check;
+mod dice;
+mod faults;
+mod harm;
+mod job;
+mod pattern;
+mod story;
+mod sweep;
+mod world;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::fmt;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::{Arc, Once};
+use std::time::Duration;
+
+use sheaf_net::Flaw;
+use tracing::Level;
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::FormatTime;
+
+use crate::dice::Dice;
+pub use crate::sweep::{Sweep, sweep};
+use crate::world::World;
+
+/// What users may rely on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Promise {
+    /// 1. Success means durable.
+    Durable,
+    /// 2. Same outcome everywhere, and a failed attempt never becomes visible.
+    SameOutcome,
+    /// 3. No mixed checkpoints, and none older than the last success.
+    NoMixing,
+    /// 4. Undeclared bytes keep their values.
+    NoCollateralDamage,
+    /// 5. Stale aggregators are fenced.
+    Fenced,
+    /// 7. A call fails only for a reason, and ends in time.
+    Progress,
+    /// No buffer is touched after its call has returned.
+    BuffersLeftAlone,
+    /// Redundancy comes back, and leftovers are reclaimed.
+    Healing,
+    /// Nothing panics, not even where the panic is caught.
+    NoPanic,
+}
+
+/// A broken promise.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// When, in virtual time.
+    pub at: Duration,
+    /// How.
+    pub story: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} is broken at {:.3?}: {}", self.promise, self.at, self.story)
+    }
+}
+
+/// What one simulation came to.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Record {
+    /// The first promise that was broken, which ended it.
+    pub violation: Option<Violation>,
+    /// The things worth reaching that it reached.
+    pub reached: BTreeSet<String>,
+    /// A digest of every turn that any task had, with its time, and of every message.
+    pub trace: u64,
+}
+
+thread_local! {
+    /// The world that this thread is running.
+    static WORLD: RefCell<Option<Arc<World>>> = const { RefCell::new(None) };
+}
+
+/// Runs one seed, perhaps with a deliberate bug. If there is a `log` level, prints what happens.
+pub fn simulate(seed: u64, flaw: Option<Flaw>, log: Option<Level>) -> Record {
+    notice_panics();
+    let dice = Dice::new(seed);
+    let cluster = Arc::new(world::draw_cluster(&dice));
+    let world = World::new(dice, cluster, flaw);
+    let logger = |level| {
+        let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false);
+        tracing::subscriber::set_default(logger.with_timer(Byline(world.clone())).finish())
+    };
+    let _logger = log.map(logger);
+    WORLD.set(Some(world.clone()));
+    let run = AssertUnwindSafe(|| world.run(|host| story::direct(world.clone(), host)));
+    let record = panic::catch_unwind(run).unwrap_or_else(|_| world.finish());
+    WORLD.take();
+    record
+}
+
+/// Links and tasks catch panics, so only a hook sees them all.
+fn notice_panics() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| match WORLD.with_borrow(Clone::clone) {
+            Some(world) => world.violate(Promise::NoPanic, panic.to_string()),
+            None => usual(panic),
+        }));
+    });
+}
+
+/// Starts each line of the log with the virtual time, and the process that speaks.
+struct Byline(Arc<World>);
+
+impl FormatTime for Byline {
+    fn format_time(&self, writer: &mut Writer<'_>) -> fmt::Result {
+        let name = self.0.executor.running().map(|process| process.name.clone());
+        write!(writer, "{:>11.6} {:<14}", self.0.now().as_secs_f64(), name.unwrap_or_default())
+    }
+}

@@ -1,0 +1,57 @@
+//! Runs a range of seeds, or replays one.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use sheaf_net::Flaw;
+use tracing::Level;
+
+/// Runs Sheaf under simulated faults, and checks its promises. Build it without --release, which
+/// leaves out the steps at which faults strike.
+#[derive(Parser)]
+struct Options {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+    /// Stop after this many have failed.
+    #[arg(long, default_value_t = 20)]
+    enough: usize,
+    /// Run only this seed, and print what happens.
+    #[arg(long, value_name = "SEED")]
+    replay: Option<u64>,
+    /// How much a replay prints: info, debug (steps too) or trace (frames too).
+    #[arg(long, default_value_t = Level::INFO)]
+    log: Level,
+    /// Put in a deliberate bug, such as NoFence.
+    #[arg(long, value_parser = parse_flaw)]
+    flaw: Option<Flaw>,
+}
+
+fn parse_flaw(name: &str) -> Result<Flaw, String> {
+    let found = Flaw::ALL.into_iter().find(|flaw| format!("{flaw:?}") == name);
+    found.ok_or_else(|| format!("expected one of {:?}", Flaw::ALL))
+}
+
+fn main() -> ExitCode {
+    let Options { from, seeds, enough, replay, log, flaw } = Options::parse();
+    if !cfg!(debug_assertions) {
+        eprintln!("a release build has no steps to strike at: build without --release");
+        return ExitCode::FAILURE;
+    }
+    let is_sound = if let Some(seed) = replay {
+        let record = sheaf_sim::simulate(seed, flaw, Some(log));
+        println!("seed {seed} has the trace {:016x}", record.trace);
+        record.violation.inspect(|violation| println!("{violation}")).is_none()
+    } else {
+        let began = Instant::now();
+        let sweep = sheaf_sim::sweep(from..from.saturating_add(seeds), flaw, enough);
+        let rate = sweep.seeds as f64 / began.elapsed().as_secs_f64();
+        println!("{sweep}, at {rate:.0} seeds a second");
+        sweep.violations.is_empty()
+    };
+    if is_sound { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

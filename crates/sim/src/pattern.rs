@@ -1,0 +1,126 @@
+//! What ranks ask for.
+//!
+//! Patterns and images are made in *dense* offsets, so that an image is a plain array. A [`File`]
+//! turns those into real ones by opening a gap, which can be nearly as large as any file may be.
+
+use sheaf_core::{ByteRange, Checkpoint, Piece};
+
+use crate::dice::Dice;
+
+#[derive(Debug, Clone)]
+pub struct File {
+    pub name: String,
+    /// The most dense bytes that it has.
+    pub limit: u64,
+    gap_at: u64,
+    gap: u64,
+}
+
+impl File {
+    pub fn draw(dice: &Dice, name: &str, stripe: u64) -> Self {
+        let limit = stripe * dice.pick(&[2, 6, 12, 24]);
+        let gap = if dice.one_in(4) { dice.skewed(1 << 59) } else { 0 };
+        Self { name: name.into(), limit, gap_at: dice.within(0..=limit), gap }
+    }
+
+    /// The real size of the file that has `size` dense bytes.
+    pub fn size(&self, size: u64) -> u64 {
+        if size > self.gap_at { size + self.gap } else { size }
+    }
+
+    /// Each range becomes two pieces, of which one is usually empty.
+    pub fn pieces(&self, ranges: &[ByteRange]) -> Vec<Piece> {
+        let halves = ranges.iter().flat_map(|range| {
+            let cut = self.gap_at.clamp(range.start, range.end);
+            let after = Piece { offset: cut + self.gap, length: range.end - cut };
+            [Piece { offset: range.start, length: cut - range.start }, after]
+        });
+        halves.collect()
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+pub enum Verb {
+    Save { number: Checkpoint, inherit: bool },
+    Load(Option<Checkpoint>),
+}
+
+/// What is wrong with the arguments of a call.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Defect {
+    Overlap,
+    PastTheEnd,
+    /// The last rank names another file.
+    Name(&'static str),
+}
+
+/// The ranges of each rank, in the order of its buffer.
+pub type Layout = Vec<Vec<ByteRange>>;
+
+/// One collective call.
+#[derive(Debug, Clone)]
+pub struct Plan {
+    pub file: File,
+    pub verb: Verb,
+    /// In dense bytes.
+    pub size: u64,
+    pub layout: Layout,
+    pub defect: Option<Defect>,
+    /// Makes this call's bytes unlike any other's.
+    pub salt: u64,
+}
+
+impl Plan {
+    /// What a save puts in `range`. No byte of it is zero.
+    pub fn content(&self, range: ByteRange) -> impl Iterator<Item = u8> {
+        let byte = |offset| (sheaf_core::codec::scramble(self.salt ^ offset) as u8).max(1);
+        (range.start..range.end).map(byte)
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = ByteRange> {
+        self.layout.iter().flatten().copied()
+    }
+
+    /// Makes a save invalid.
+    pub fn spoil(&mut self, dice: &Dice) {
+        let ranges: Vec<_> = self.ranges().collect();
+        let rank = dice.below(self.layout.len());
+        self.defect = Some(match dice.below(4) {
+            0 | 1 if !ranges.is_empty() => {
+                let ByteRange { start, end } = dice.pick(&ranges);
+                self.layout[rank].push(ByteRange::at(dice.within(start..=end - 1), 1));
+                Defect::Overlap
+            }
+            2 if self.layout.len() > 1 => Defect::Name(dice.pick(&["other", "../up", ""])),
+            _ => {
+                self.layout[rank].push(ByteRange::at(self.size, 1));
+                Defect::PastTheEnd
+            }
+        });
+    }
+}
+
+/// Disjoint ranges of `0..size`: from a few long ones to many short ones, with or without holes.
+pub fn draw_layout(dice: &Dice, ranks: usize, size: u64) -> Layout {
+    let (a, b) = (dice.within(0..=size), dice.within(0..=size));
+    let (mut start, end) = if dice.one_in(3) { (a.min(b), a.max(b)) } else { (0, size) };
+    let longest = (2 * (end - start) / (1 + dice.skewed(96))).max(1);
+    let (holes, stickiness) = (dice.pick(&[0, 0, 1, 4, 7]), dice.pick(&[1, 1, 4]));
+    let (mut layout, mut rank) = (vec![Vec::new(); ranks], dice.below(ranks));
+    while start < end {
+        let range = ByteRange::new(start, (start + dice.within(1..=longest)).min(end));
+        rank = if dice.one_in(stickiness) { dice.below(ranks) } else { rank };
+        layout[rank].extend((dice.below(8) >= holes).then_some(range));
+        start = range.end;
+    }
+    layout.iter_mut().filter(|_| dice.one_in(2)).for_each(|ranges| dice.shuffle(ranges));
+    layout
+}
+
+/// Adds ranges that overlap the others, as a read's may.
+pub fn add_overlaps(dice: &Dice, layout: &mut Layout, size: u64) {
+    for _ in 0..dice.skewed(6) {
+        let (start, rank) = (dice.within(0..=size), dice.below(layout.len()));
+        layout[rank].push(ByteRange::at(start, dice.skewed(size - start)));
+    }
+}

@@ -1,0 +1,76 @@
+//! The course of one simulation: jobs under faults, then healing, then the reckoning.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sheaf_coordinator::Keeper;
+use sheaf_core::FileName;
+use sheaf_net::Host;
+
+use crate::Promise;
+use crate::check::check_aftermath;
+use crate::faults::{Nemesis, Phase};
+use crate::job::{Job, Script};
+use crate::pattern::File;
+use crate::world::{Cue, World};
+
+/// Far longer than all the faults of a simulation, and all that is waited for after them, can last.
+const FOR_EVER: Duration = Duration::from_secs(1500);
+
+pub async fn direct(world: Arc<World>, host: Host) {
+    let sheaf_core::Cluster { servers, aggregators, parity, stripe, keep, .. } = &*world.cluster;
+    let (servers, aggregators, width) = (servers.len(), aggregators.len(), world.cluster.width());
+    tracing::info!(servers, aggregators, width, parity, stripe, keep, "the cluster");
+    world.start_cluster(&host);
+    host.sleep(Duration::from_millis(50)).await;
+    if host.timeout(FOR_EVER, tell(&world, &host)).await.is_none() {
+        let waiting = world.executor.living(|site| matches!(site, crate::world::Site::Node { .. }));
+        let names: Vec<_> = waiting.iter().map(|process| &process.name).collect();
+        world.violate(Promise::Progress, format!("it hangs, with these ranks alive: {names:?}"));
+    }
+}
+
+async fn tell(world: &Arc<World>, host: &Host) {
+    let (dice, nemesis) = (&world.dice, Nemesis::new(world));
+    let names = dice.pick(&[&["climate"][..], &["climate"], &["climate", "ocean"]]);
+    let files: Vec<_> =
+        names.iter().map(|name| File::draw(dice, name, world.cluster.stripe)).collect();
+    let work = async {
+        let lanes =
+            join_all((0..dice.pick(&[1, 1, 2, 2, 3])).map(|lane| run_lane(world, lane, &files)));
+        tokio::join!(biased; lanes, remove_a_file(world, host, &files));
+        // The keeper goes on working, and can be struck as well.
+        host.sleep(dice.time(Duration::from_secs(8))).await;
+        nemesis.enter(Phase::Relenting);
+        host.sleep(Duration::from_secs(dice.pick(&[0, 0, 0, 0, 0, 0, 5, 35]))).await;
+        nemesis.enter(Phase::Healing);
+    };
+    tokio::join!(biased; nemesis.run(), work);
+    check_aftermath(world, host, &files).await;
+}
+
+/// One job after another, all with one name. Lanes run side by side, on the same files.
+async fn run_lane(world: &Arc<World>, lane: usize, files: &[File]) {
+    let (dice, mut jobs) = (&world.dice, Vec::new());
+    let saves = if lane == 0 { 6 } else { dice.pick(&[0, 4, 7]) };
+    for _ in 0..dice.pick(&[1, 1, 2]) {
+        let calls = if dice.one_in(100) { 20 } else { 1 + dice.below(4) };
+        let job = Job::start(world, lane, Script::Drawn(files.to_vec(), calls, saves));
+        job.is_ending().await;
+        jobs.push(job);
+    }
+    join_all(jobs.iter().map(|job| job.ended())).await;
+}
+
+/// Now and then, in the midst of the jobs. It may fail: the model follows what the catalog does.
+async fn remove_a_file(world: &Arc<World>, host: &Host, files: &[File]) {
+    let World { dice, cues, cluster, .. } = &**world;
+    let success = host.timeout(Duration::from_secs(5), cues.wait_for(Cue::Success, 0));
+    if dice.one_in(8) && success.await.is_some() {
+        host.sleep(dice.time(Duration::from_millis(200))).await;
+        let name = FileName::new(&dice.pick(files).name).expect("these names are good");
+        let removed = Keeper::new(host, cluster.clone(), world.ledger(host)).remove(&name).await;
+        tracing::info!("removing {name}: {removed:?}");
+    }
+}

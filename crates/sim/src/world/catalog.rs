@@ -1,0 +1,100 @@
+//! A catalog that never loses what it has applied, and is as unhelpful as its trait allows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use sheaf_catalog::{Catalog, Item, Ledger, Memory, Selector, Snapshot, Swap, Unknown};
+use sheaf_net::Host;
+
+use super::{Condition, Site, World};
+
+/// The latest that a swap lands after its caller was told that nothing is known.
+const LATEST: Duration = Duration::from_secs(40);
+
+/// The catalog's disk.
+#[derive(Default)]
+pub struct Records {
+    applied: Mutex<Vec<Swap>>,
+    memory: Mutex<Arc<Memory>>,
+}
+
+fn at_once<T>(answer: impl Future<Output = Result<T, Unknown>>) -> T {
+    answer.now_or_never().and_then(Result::ok).expect("memory answers at once")
+}
+
+impl Records {
+    fn memory(&self) -> Arc<Memory> {
+        self.memory.lock().clone()
+    }
+
+    fn apply(&self, swap: &Swap) -> bool {
+        let is_applied = at_once(self.memory().swap(swap));
+        self.applied.lock().extend(is_applied.then(|| swap.clone()));
+        is_applied
+    }
+
+    /// All that has happened to it.
+    pub fn back_up(&self) -> Vec<Swap> {
+        self.applied.lock().clone()
+    }
+
+    pub fn restore(&self, backup: &[Swap]) {
+        (*self.applied.lock(), *self.memory.lock()) = Default::default();
+        backup.iter().for_each(|swap| _ = self.apply(swap));
+    }
+
+    /// What it holds, seen from outside the world.
+    pub fn snapshot(&self, host: &Host) -> Snapshot {
+        at_once(Ledger::new(host, self.memory()).snapshot())
+    }
+}
+
+/// What the catalog's process serves.
+#[derive(Clone)]
+pub struct Served {
+    pub world: Arc<World>,
+    pub host: Host,
+}
+
+impl Served {
+    async fn apply_after(self, delay: Duration, swap: Swap) -> bool {
+        let Self { world, host } = self;
+        host.sleep(delay).await;
+        let is_applied = world.records.apply(&swap);
+        // The keepers' duty changes often, and concerns no check.
+        if is_applied && swap.expect.iter().any(|(key, _)| key != "duty") {
+            let snapshot = world.records.snapshot(&host);
+            world.fences.observe(&world, &snapshot);
+            world.history.observe(&world, &snapshot);
+        }
+        host.sleep(world.disk_latency(Site::Catalog)).await;
+        is_applied
+    }
+}
+
+#[async_trait]
+impl Catalog for Served {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+        self.world.records.memory().read(selectors).await
+    }
+
+    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+        let World { dice, conditions, .. } = &*self.world;
+        let apply = |delay| self.clone().apply_after(delay, swap.clone());
+        let usual = self.world.disk_latency(Site::Catalog);
+        if !conditions.has(Condition::Dithering) {
+            return Ok(apply(usual).await);
+        }
+        match dice.below(4) {
+            0 => return Ok(apply(usual).await),
+            1 => return Ok(apply(usual).then(|_| apply(usual)).await),
+            2 => _ = apply(usual).await,
+            _ => self.host.task(apply(dice.time(LATEST))).detach(),
+        }
+        self.world.count("swaps with unknown results");
+        Err(Unknown::Unreachable("it is dithering".into()))
+    }
+}

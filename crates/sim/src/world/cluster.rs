@@ -1,0 +1,116 @@
+//! Drawing a cluster, and keeping its programs running.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use sheaf_catalog::{Ledger, embedded};
+use sheaf_coordinator::Keeper;
+use sheaf_core::cluster::{Aggregator, Server};
+use sheaf_core::{AggregatorId, Cluster, Failure, ServerId, Status};
+use sheaf_net::Host;
+
+use super::catalog::Served;
+use super::{Condition, Site, World};
+use crate::check::WatchedDisk;
+use crate::dice::Dice;
+
+/// A cluster with the shipped timeouts, that has at least one failure domain to spare.
+pub fn draw_cluster(dice: &Dice) -> Cluster {
+    let parity = 1 + u8::from(dice.one_in(4));
+    let least = u64::from(parity) + 2;
+    let servers = least + dice.skewed(12 - least);
+    let domains = if dice.one_in(4) { dice.within(least..=servers) } else { servers };
+    let server = |id| Server {
+        id: ServerId(id),
+        address: Site::Server(ServerId(id)).address(0),
+        dir: Default::default(),
+        failure_domain: Some(format!("rack {}", u64::from(id) % domains)),
+        retired: false,
+    };
+    let aggregator = |id| Aggregator {
+        id: AggregatorId(id),
+        address: Site::Aggregator(AggregatorId(id)).address(0),
+        node: format!("n{id}"),
+        memory_mb: dice.pick(&[128, 256]),
+    };
+    Cluster {
+        id: "simulated".into(),
+        keep: dice.within(1..=3) as u32,
+        parity,
+        repair_after: dice.pick(&[2.0, 30.0]),
+        servers: (0..servers as u16).map(server).collect(),
+        aggregators: (0..dice.within(1..=5) as u16).map(aggregator).collect(),
+        stripe: 64 << dice.below(5),
+        ..Cluster::default()
+    }
+}
+
+impl World {
+    pub fn servers(&self) -> Vec<Site> {
+        self.cluster.servers.iter().map(|server| Site::Server(server.id)).collect()
+    }
+
+    pub fn aggregators(&self) -> Vec<Site> {
+        self.cluster.aggregators.iter().map(|one| Site::Aggregator(one.id)).collect()
+    }
+
+    /// The catalog, as the process of `host` reaches it.
+    pub fn ledger(&self, host: &Host) -> Ledger {
+        Ledger::new(host, Arc::new(embedded::Client::new(host, &Site::Catalog.address(0))))
+    }
+
+    /// Starts every program of the cluster, and starts each again whenever it ends.
+    pub fn start_cluster(self: &Arc<Self>, director: &Host) {
+        for site in [vec![Site::Catalog], self.servers(), self.aggregators()].concat() {
+            director.task(self.clone().supervise(site)).detach();
+        }
+    }
+
+    async fn supervise(self: Arc<Self>, site: Site) -> Infallible {
+        loop {
+            self.conditions.until_lifted(Condition::Down(site)).await;
+            let (world, (sender, ended)) = (self.clone(), oneshot::channel());
+            self.launch(site.to_string(), site, |host| async move {
+                let Err(failure) = world.serve(&host, site).await;
+                tracing::info!("ends: {failure}");
+                sender.send(failure.status).ok();
+            });
+            match (ended.await, site) {
+                // Its stamp has rotted, so it is given an empty folder.
+                (Ok(Status::Invalid), Site::Server(id)) if self.harms.has_rotted(site) => {
+                    self.disk(id).wipe();
+                }
+                (Ok(_), _) => self.sleep(Duration::from_millis(500)).await,
+                (Err(oneshot::Canceled), _) => {}
+            }
+        }
+    }
+
+    async fn serve(self: &Arc<Self>, host: &Host, site: Site) -> Result<Infallible, Failure> {
+        match site {
+            Site::Aggregator(id) => sheaf_aggregator::run(host, self.cluster.clone(), id).await,
+            Site::Server(id) => {
+                let keeper = Keeper::new(host, self.cluster.clone(), self.ledger(host));
+                let _keeper = host.task(async move { keeper.run(id).await });
+                self.run_server(host, id).await
+            }
+            _ => {
+                let served = Arc::new(Served { world: self.clone(), host: host.clone() });
+                let ended = embedded::serve(host, &site.address(0), served).await;
+                ended.map_err(|error| Status::Unavailable.because(error.to_string()))
+            }
+        }
+    }
+
+    /// A storage server without its keeper.
+    pub async fn run_server(
+        self: &Arc<Self>,
+        host: &Host,
+        id: ServerId,
+    ) -> Result<Infallible, Failure> {
+        let disk = Arc::new(WatchedDisk { world: self.clone(), disk: self.disk(id).mount() });
+        sheaf_server::run(host, self.cluster.clone(), id, disk, self.ledger(host)).await
+    }
+}

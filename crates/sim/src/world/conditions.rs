@@ -1,0 +1,108 @@
+//! What is wrong with the world just now, and the moments at which more can go wrong.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use sheaf_net::{Step, Watched};
+
+use super::{Process, Site};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Condition {
+    /// Nothing passes from one to the other. `None` is everywhere else.
+    Cut(Option<Site>, Option<Site>),
+    /// Its frames and its disk take up to this much longer.
+    Slow(Site, Duration),
+    /// Its program is not started again.
+    Down(Site),
+    /// The catalog loses replies, and applies swaps late or twice.
+    Dithering,
+}
+
+#[derive(Default)]
+pub struct Conditions(Watched<Vec<Condition>>);
+
+/// Lifts a condition when it is dropped.
+pub struct Imposed<'a>(&'a Conditions, Condition);
+
+impl Drop for Imposed<'_> {
+    fn drop(&mut self) {
+        self.0.0.update(|all| all.iter().position(|one| *one == self.1).map(|at| all.remove(at)));
+    }
+}
+
+impl Conditions {
+    pub fn impose(&self, condition: Condition) -> Imposed<'_> {
+        self.0.update(|all| all.push(condition));
+        Imposed(self, condition)
+    }
+
+    pub fn has(&self, condition: Condition) -> bool {
+        self.0.read(|all| all.contains(&condition))
+    }
+
+    pub async fn until_lifted(&self, condition: Condition) {
+        self.0.wait_until(|all| !all.contains(&condition)).await;
+    }
+
+    pub async fn until_open(&self, from: Site, to: Site) {
+        let blocks = |condition: &Condition| match *condition {
+            Condition::Cut(a, b) => a.unwrap_or(from) == from && b.unwrap_or(to) == to,
+            _ => false,
+        };
+        self.0.wait_until(|all| from == to || !all.iter().any(blocks)).await;
+    }
+
+    /// The worst slowness of any of `sites`.
+    pub fn slowness(&self, sites: &[Site]) -> Duration {
+        let delay = |condition: &Condition| match condition {
+            Condition::Slow(site, delay) if sites.contains(site) => Some(*delay),
+            _ => None,
+        };
+        self.0.read(|all| all.iter().filter_map(delay).max().unwrap_or_default())
+    }
+}
+
+/// Something that a process does, and that a fault can wait for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Cue {
+    Step(Step),
+    /// It sends any frame.
+    Frame,
+    /// It is the first rank to see a save succeed.
+    Success,
+}
+
+struct Trap {
+    cue: Cue,
+    skip: u64,
+    sprung: oneshot::Sender<Arc<Process>>,
+}
+
+#[derive(Default)]
+pub struct Cues(Mutex<Vec<Trap>>);
+
+impl Cues {
+    /// Lets `cue` pass `skip` times, and names the process that gives it next.
+    pub async fn wait_for(&self, cue: Cue, skip: u64) -> Option<Arc<Process>> {
+        let (sprung, process) = oneshot::channel();
+        self.0.lock().push(Trap { cue, skip, sprung });
+        process.await.ok()
+    }
+
+    /// Says whether anything was waiting for it.
+    pub fn give(&self, cue: Cue, process: &Arc<Process>) -> bool {
+        let is_due = |trap: &mut Trap| {
+            trap.skip = trap.skip.wrapping_sub((trap.cue == cue).into());
+            trap.skip == u64::MAX
+        };
+        let mut traps = self.0.lock();
+        traps
+            .extract_if(.., is_due)
+            .filter_map(|trap| trap.sprung.send(process.clone()).ok())
+            .count()
+            > 0
+    }
+}

@@ -1,0 +1,83 @@
+//! The simulated machine, as Sheaf's code sees it.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use sheaf_core::message::Identity;
+use sheaf_net::{Address, Flaw, Listener, Machine, Pipe, Step};
+
+use super::{Cue, Process, World};
+
+/// The shortest wait: enough for all that is due now to happen first.
+const INSTANT: Duration = Duration::from_micros(1);
+
+pub struct Simulated {
+    pub world: Arc<World>,
+    pub process: Arc<Process>,
+}
+
+impl Machine for Simulated {
+    fn now(&self) -> Duration {
+        self.world.now()
+    }
+
+    fn date(&self) -> u64 {
+        1_800_000_000 + self.now().as_secs()
+    }
+
+    fn random(&self) -> u64 {
+        self.world.dice.any()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.world.sleep(duration.max(INSTANT)).boxed()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.world.executor.spawn(&self.process, task);
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        let latency = self.world.disk_latency(self.process.site);
+        self.spawn(self.world.sleep(latency).map(|()| work()).boxed());
+    }
+
+    fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>> {
+        self.world.clone().dial(self.process.clone(), address.clone()).boxed()
+    }
+
+    fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        self.world.listen(&self.process, address)
+    }
+
+    fn listen_anywhere(&self) -> io::Result<Box<dyn Listener>> {
+        let listen = |port| self.listen(&Address::Network(self.process.site.address(port))).ok();
+        (1..u16::MAX).find_map(listen).ok_or(io::ErrorKind::AddrInUse.into())
+    }
+
+    fn widen(self: Arc<Self>) -> Arc<dyn Machine> {
+        self
+    }
+
+    fn identity(&self) -> Identity {
+        Identity::default()
+    }
+
+    fn reach(&self, step: Step) -> BoxFuture<'static, ()> {
+        tracing::debug!("reaches {step:?}");
+        if step == Step::Sealed {
+            *self.process.sealed_at.lock() = self.now();
+        }
+        match self.world.cues.give(Cue::Step(step), &self.process) {
+            true => self.sleep(INSTANT),
+            false => std::future::ready(()).boxed(),
+        }
+    }
+
+    fn has_flaw(&self, flaw: Flaw) -> bool {
+        self.world.flaw == Some(flaw)
+    }
+}

@@ -1,0 +1,194 @@
+//! Machines, a network, disks and a catalog, in which nothing happens but by the dice.
+
+mod catalog;
+mod cluster;
+mod conditions;
+mod executor;
+mod machine;
+mod network;
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use sheaf_core::{AggregatorId, Cluster, ServerId};
+use sheaf_net::{Address, Flaw, Host};
+use sheaf_server::MemoryDisk;
+
+pub use self::cluster::draw_cluster;
+pub use self::conditions::{Condition, Cue};
+pub use self::executor::{Death, Process};
+use crate::check::{Fences, History};
+use crate::dice::Dice;
+use crate::harm::Harms;
+use crate::{Promise, Record, Violation};
+
+/// No honest simulation comes near this many turns.
+const MOST_TURNS: u64 = 50_000_000;
+
+/// A machine.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Site {
+    /// Where the simulation is run from, and where no fault strikes.
+    Director,
+    Catalog,
+    Server(ServerId),
+    Aggregator(AggregatorId),
+    /// A compute node. Each lane of jobs has its own.
+    Node {
+        lane: usize,
+        node: usize,
+    },
+}
+
+impl fmt::Display for Site {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Director => write!(formatter, "director"),
+            Self::Catalog => write!(formatter, "catalog"),
+            Self::Server(id) => write!(formatter, "server{id}"),
+            Self::Aggregator(id) => write!(formatter, "aggregator{id}"),
+            Self::Node { lane, node } => write!(formatter, "node{lane}.{node}"),
+        }
+    }
+}
+
+impl Site {
+    fn address(self, port: u16) -> String {
+        format!("{self}:{port}")
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        if let Some((lane, node)) = name.strip_prefix("node").and_then(|n| n.split_once('.')) {
+            return Some(Self::Node { lane: lane.parse().ok()?, node: node.parse().ok()? });
+        }
+        let number = |prefix| name.strip_prefix(prefix)?.parse().ok();
+        let server = number("server").map(ServerId).map(Self::Server);
+        let aggregator = number("aggregator").map(AggregatorId).map(Self::Aggregator);
+        server.or(aggregator).or((name == "catalog").then_some(Self::Catalog))
+    }
+}
+
+pub struct World {
+    pub dice: Dice,
+    pub cluster: Arc<Cluster>,
+    pub executor: executor::Executor,
+    pub conditions: conditions::Conditions,
+    pub cues: conditions::Cues,
+    pub records: catalog::Records,
+    pub harms: Harms,
+    pub fences: Fences,
+    pub history: History,
+    flaw: Option<Flaw>,
+    network: network::Network,
+    disks: Vec<MemoryDisk>,
+    /// The most that a frame, and a call to a disk, take when nothing is wrong.
+    latencies: (Duration, Duration),
+    record: Mutex<Record>,
+}
+
+impl World {
+    pub fn new(dice: Dice, cluster: Arc<Cluster>, flaw: Option<Flaw>) -> Arc<Self> {
+        let latency = || Duration::from_micros(dice.pick(&[100, 1000, 10_000]));
+        Arc::new(Self {
+            latencies: (latency(), latency()),
+            disks: cluster.servers.iter().map(|_| MemoryDisk::default()).collect(),
+            harms: Harms::new(cluster.clone()),
+            executor: Default::default(),
+            conditions: Default::default(),
+            cues: Default::default(),
+            records: Default::default(),
+            fences: Default::default(),
+            history: Default::default(),
+            network: Default::default(),
+            record: Default::default(),
+            dice,
+            cluster,
+            flaw,
+        })
+    }
+
+    /// Runs until the director has finished or a promise is broken.
+    pub fn run<F>(self: &Arc<Self>, direct: impl FnOnce(Host) -> F) -> Record
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let director = self.launch("director".into(), Site::Director, direct);
+        let mut turns = 0;
+        while director.death().is_none() && self.record.lock().violation.is_none() {
+            turns += 1;
+            if !self.executor.step(&self.dice) || turns > MOST_TURNS {
+                self.violate(Promise::Progress, "everything has stopped, or something spins");
+            }
+        }
+        self.finish()
+    }
+
+    /// Ends every process, and says what happened.
+    pub fn finish(&self) -> Record {
+        let record = Record { trace: self.executor.trace(0), ..self.record.lock().clone() };
+        self.executor.shut_down();
+        record
+    }
+
+    /// Starts a process, which ends when its `main` does.
+    pub fn launch<F>(
+        self: &Arc<Self>,
+        name: String,
+        site: Site,
+        main: impl FnOnce(Host) -> F,
+    ) -> Arc<Process>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let process = self.executor.process(name, site);
+        let machine = machine::Simulated { world: self.clone(), process: process.clone() };
+        let ending = process.clone();
+        let main = main(Host::new(Arc::new(machine))).map(move |()| ending.kill(Death::Killed));
+        self.executor.spawn(&process, main.boxed());
+        process
+    }
+
+    pub fn now(&self) -> Duration {
+        self.executor.clock.now()
+    }
+
+    pub fn sleep(&self, duration: Duration) -> executor::Sleep {
+        self.executor.clock.sleep(duration)
+    }
+
+    pub fn disk(&self, server: ServerId) -> &MemoryDisk {
+        &self.disks[usize::from(server.0)]
+    }
+
+    /// Ends the simulation as a failure.
+    pub fn violate(&self, promise: Promise, story: impl Into<String>) {
+        let violation = Violation { promise, at: self.now(), story: story.into() };
+        tracing::error!("{violation}");
+        self.record.lock().violation.get_or_insert(violation);
+    }
+
+    /// Notes that the simulation has reached something worth reaching.
+    pub fn count(&self, what: impl Into<String>) {
+        self.record.lock().reached.insert(what.into());
+    }
+
+    fn site_of(&self, address: &Address) -> Site {
+        let address = address.to_string();
+        address.split(':').next().and_then(Site::parse).expect("an address names its site")
+    }
+
+    fn latency(&self, from: Site, to: Site) -> Duration {
+        self.up_to(self.latencies.0 + self.conditions.slowness(&[from, to]))
+    }
+
+    fn disk_latency(&self, site: Site) -> Duration {
+        self.up_to(self.latencies.1 + self.conditions.slowness(&[site]))
+    }
+
+    fn up_to(&self, limit: Duration) -> Duration {
+        Duration::from_micros(self.dice.within(1..=limit.as_micros() as u64))
+    }
+}

@@ -1,0 +1,219 @@
+//! Connections that behave as TCP's do.
+//!
+//! - Frames arrive in order or not at all. A cut holds them up, for however long it lasts.
+//! - What a process has sent is still delivered after its death.
+//! - A peer that lost its power says nothing, and resets the connection when it is next spoken to.
+//! - Ports are used again as soon as they are free.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use sheaf_core::codec::checksum;
+use sheaf_net::{Address, Frame, Pipe, Watched};
+
+use super::{Cue, Death, Process, Site, World};
+
+/// Connections that wait to be accepted, each with a way to tell its dialler.
+type Backlog = Watched<VecDeque<(Arc<Process>, oneshot::Sender<Pipe>)>>;
+/// A local address means something only at its own site.
+type Port = (Option<Site>, Address);
+
+#[derive(Default)]
+pub struct Network {
+    ports: Mutex<BTreeMap<Port, Arc<Backlog>>>,
+    wires: Mutex<Vec<Weak<Wire>>>,
+}
+
+/// One direction of a connection.
+struct Wire {
+    from: Site,
+    to: Site,
+    state: Watched<InFlight>,
+}
+
+#[derive(Default)]
+struct InFlight {
+    /// Each with its time of arrival. `None` is the end.
+    frames: VecDeque<(Duration, Option<Frame>)>,
+    is_unheard: bool,
+}
+
+impl Wire {
+    fn carry(&self, world: &World, frames: impl IntoIterator<Item = Option<Frame>>) {
+        let arrival = world.now() + world.latency(self.from, self.to);
+        self.state.update(|state| state.frames.extend(frames.into_iter().map(|f| (arrival, f))));
+    }
+}
+
+fn port(process: &Process, address: &Address) -> Port {
+    (matches!(address, Address::Local(_)).then_some(process.site), address.clone())
+}
+
+impl World {
+    pub(super) fn listen(
+        self: &Arc<Self>,
+        process: &Arc<Process>,
+        address: &Address,
+    ) -> io::Result<Box<dyn sheaf_net::Listener>> {
+        let (mut ports, port) = (self.network.ports.lock(), port(process, address));
+        if ports.contains_key(&port) {
+            return Err(ErrorKind::AddrInUse.into());
+        }
+        let backlog = Arc::<Backlog>::default();
+        ports.insert(port.clone(), backlog.clone());
+        Ok(Box::new(Listener { world: self.clone(), process: process.clone(), port, backlog }))
+    }
+
+    /// As with a handshake, this ends only when the other process has had its turn.
+    pub(super) async fn dial(
+        self: Arc<Self>,
+        process: Arc<Process>,
+        address: Address,
+    ) -> io::Result<Pipe> {
+        let (here, port) = (process.site, port(&process, &address));
+        let there = port.0.unwrap_or_else(|| self.site_of(&address));
+        self.cross(here, there, self.latency(here, there)).await;
+        let (sender, accepted) = oneshot::channel();
+        match self.network.ports.lock().get(&port) {
+            Some(backlog) => backlog.update(|waiting| waiting.push_back((process, sender))),
+            None => drop(sender),
+        }
+        let pipe = accepted.await;
+        self.cross(there, here, self.latency(there, here)).await;
+        pipe.map_err(|_| ErrorKind::ConnectionRefused.into())
+    }
+
+    async fn cross(&self, from: Site, to: Site, latency: Duration) {
+        self.sleep(latency).await;
+        self.conditions.until_open(from, to).await;
+    }
+
+    fn connect(self: &Arc<Self>, ends: [Arc<Process>; 2]) -> [Pipe; 2] {
+        let wire = |from, to| Arc::new(Wire { from, to, state: Watched::default() });
+        let wires = [wire(ends[0].site, ends[1].site), wire(ends[1].site, ends[0].site)];
+        self.network.wires.lock().extend(wires.iter().map(Arc::downgrade));
+        [0, 1].map(|side| {
+            let end = Arc::new(End {
+                world: self.clone(),
+                process: ends[side].clone(),
+                outward: wires[side].clone(),
+                inward: wires[1 - side].clone(),
+            });
+            let progress = Arc::<AtomicU64>::default();
+            let receiver = Receiver { end: end.clone(), progress: progress.clone(), bulk: vec![] };
+            let sender = Sender { end, first_grant: None };
+            Pipe { sender: Box::new(sender), receiver: Box::new(receiver), progress }
+        })
+    }
+
+    /// Breaks about half of the connections between `site` and others, losing what is in flight.
+    pub fn reset(&self, site: Site) {
+        let wires: Vec<_> = self.network.wires.lock().iter().filter_map(Weak::upgrade).collect();
+        let is_hit = |wire: &&Arc<Wire>| (wire.from == site) != (wire.to == site);
+        for wire in wires.iter().filter(is_hit).filter(|_| self.dice.one_in(3)) {
+            wire.state.update(|state| state.frames.truncate(self.dice.below(2)));
+            wire.carry(self, [None]);
+        }
+    }
+}
+
+/// One process's end of a connection, which is closed when both its halves are dropped.
+struct End {
+    world: Arc<World>,
+    process: Arc<Process>,
+    outward: Arc<Wire>,
+    inward: Arc<Wire>,
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        self.inward.state.update(|state| state.is_unheard = true);
+        if self.process.death() != Some(Death::PowerLost) {
+            self.outward.carry(&self.world, [None]);
+        }
+    }
+}
+
+struct Sender {
+    end: Arc<End>,
+    /// When it first carried a grant of work.
+    first_grant: Option<Duration>,
+}
+
+#[async_trait]
+impl sheaf_net::Sender for Sender {
+    async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
+        let End { world, process, outward, inward } = &*self.end;
+        for frame in &frames {
+            let label = frame.head.last_chunk::<10>();
+            tracing::trace!("to {}: {label:?}, {} bytes", outward.to, frame.bulk_len());
+            world.executor.trace(checksum(&frame.head).into());
+            world.fences.overhear(world, frame, &mut self.first_grant);
+            world.cues.give(Cue::Frame, process);
+        }
+        match outward.state.read(|state| state.is_unheard) {
+            true => inward.carry(world, [None]),
+            false => outward.carry(world, frames.into_iter().map(Some)),
+        }
+        Ok(())
+    }
+}
+
+struct Receiver {
+    end: Arc<End>,
+    progress: Arc<AtomicU64>,
+    /// Of the last head.
+    bulk: Vec<Bytes>,
+}
+
+#[async_trait]
+impl sheaf_net::Receiver for Receiver {
+    async fn head(&mut self) -> io::Result<(Vec<u8>, usize)> {
+        let End { world, inward, .. } = &*self.end;
+        let (arrival, frame) = inward.state.wait_for(|state| state.frames.pop_front()).await;
+        world.cross(inward.from, inward.to, arrival.saturating_sub(world.now())).await;
+        let frame = frame.ok_or(ErrorKind::ConnectionReset)?;
+        self.progress.fetch_add(1, Relaxed);
+        let length = frame.bulk_len();
+        self.bulk = frame.bulk;
+        Ok((frame.head, length))
+    }
+
+    async fn bulk(&mut self, mut into: &mut [u8]) -> io::Result<()> {
+        self.bulk.drain(..).try_for_each(|chunk| io::Write::write_all(&mut into, &chunk))
+    }
+}
+
+struct Listener {
+    world: Arc<World>,
+    process: Arc<Process>,
+    port: Port,
+    backlog: Arc<Backlog>,
+}
+
+#[async_trait]
+impl sheaf_net::Listener for Listener {
+    fn address(&self) -> Address {
+        self.port.1.clone()
+    }
+
+    async fn accept(&mut self) -> Pipe {
+        let (dialler, answer) = self.backlog.wait_for(VecDeque::pop_front).await;
+        let [ours, theirs] = self.world.connect([self.process.clone(), dialler]);
+        answer.send(theirs).ok();
+        ours
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        self.world.network.ports.lock().remove(&self.port);
+    }
+}
