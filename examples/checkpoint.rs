@@ -1,4 +1,4 @@
-//! Every rank counts how often the job has run, and keeps its count in a checkpoint.
+//! Every rank counts how often a job of this size has run, and keeps its count in a checkpoint.
 //!
 //! ```text
 //! cargo build --release --example checkpoint
@@ -10,15 +10,16 @@ use sheaf::{Checkpoint, Failure, Job, Piece, Status};
 fn main() -> Result<(), Failure> {
     let mut job = Job::join()?;
     let (rank, ranks) = (u64::from(job.rank().0), u64::from(job.size()));
+    let file = format!("counts-of-{ranks}");
     let (pieces, mut count) = ([Piece { offset: 8 * rank, length: 8 }], [0; 8]);
 
-    let newest = match job.read_all("counts", None, &pieces, &mut count) {
+    let newest = match job.read_all(&file, None, &pieces, &mut count) {
         Ok(report) => report.checkpoint.0,
         Err(failure) if failure.status == Status::NotCommitted => 0,
         Err(failure) => return Err(failure),
     };
     let count = u64::from_le_bytes(count) + 1;
-    job.write_all("counts", Checkpoint(newest + 1), 8 * ranks, &pieces, &count.to_le_bytes())?;
+    job.write_all(&file, Checkpoint(newest + 1), 8 * ranks, &pieces, &count.to_le_bytes())?;
     println!("rank {rank} has run {count} times");
     job.leave();
     Ok(())
