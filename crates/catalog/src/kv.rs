@@ -11,7 +11,7 @@ use sheaf_net::{Host, LinkError};
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Changes whenever a key is written. A key that exists never has the same version twice.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version(pub u64);
 
 impl Version {
@@ -46,7 +46,8 @@ impl Selector {
         first
     }
 
-    pub(crate) fn matches(&self, key: &str) -> bool {
+    /// Whether it selects `key`.
+    pub fn matches(&self, key: &str) -> bool {
         match self {
             Self::Key(wanted) => key == wanted,
             Self::Prefix(prefix) => key.starts_with(prefix),
@@ -55,7 +56,7 @@ impl Selector {
 }
 
 /// A compare-and-swap over several keys, of at most 4 MiB in all.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Swap {
     /// Nothing is written unless all these keys have these versions.
     pub expect: Vec<(String, Version)>,

@@ -78,7 +78,7 @@ impl Blob {
 }
 
 /// One object on one server: the unit of syncing, confirming and reclaiming.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Part {
     /// The server.
     pub server: ServerId,

@@ -1,0 +1,91 @@
+//! A storage server: objects that are open or sealed, and leases on what the catalog said.
+//!
+//! The message that tells a server of a fence is left out. It can be lost, so nothing may rest on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sheaf_core::image::Part;
+use sheaf_core::{AttemptId, Boot, Epoch, ObjectId};
+use sheaf_net::Flaw;
+
+use crate::Scenario;
+use crate::catalog::Store;
+
+pub const SERVERS: usize = 2;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Object {
+    /// The life of the server that took its bytes.
+    boot: Boot,
+    sealed: bool,
+    bytes_synced: bool,
+    name_synced: bool,
+}
+
+impl Object {
+    fn is_durable(&self) -> bool {
+        self.sealed && self.bytes_synced && self.name_synced
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub struct Server {
+    boot: Boot,
+    pub objects: BTreeMap<ObjectId, Object>,
+    /// The attempts that the catalog showed open less than a lease ago, and their fences then.
+    leases: BTreeMap<AttemptId, BTreeSet<Epoch>>,
+}
+
+impl Server {
+    /// Takes a write, under a lease that it has or now asks for, or refuses it.
+    pub fn write(&mut self, id: ObjectId, catalog: &Store, scenario: &Scenario) -> Option<Boot> {
+        if !scenario.is_flawed(Flaw::NoFence) {
+            let ask = || catalog.look(async |ledger| ledger.fences(id.attempt).await);
+            let fenced = self.leases.remove(&id.attempt).or_else(ask)?;
+            if self.leases.entry(id.attempt).or_insert(fenced).contains(&id.epoch) {
+                return None;
+            }
+        }
+        self.objects.insert(id, Object { boot: self.boot, ..Object::default() });
+        Some(self.boot)
+    }
+
+    /// One lease has gone by since the catalog recorded the fence of `id`.
+    pub fn outwait(&mut self, id: ObjectId) {
+        self.leases.retain(|attempt, fenced| *attempt != id.attempt || fenced.contains(&id.epoch));
+    }
+
+    pub fn seal(&mut self, part: &Part, scenario: &Scenario) {
+        let is_open = |object: &&mut Object| !object.sealed && part.boot == self.boot;
+        if let Some(object) = self.objects.get_mut(&part.object).filter(is_open) {
+            object.sealed = true;
+            object.bytes_synced = !scenario.is_flawed(Flaw::NoDataSync);
+            object.name_synced = !scenario.is_flawed(Flaw::NoFolderSync);
+        }
+    }
+
+    fn find(&self, part: &Part) -> Option<&Object> {
+        self.objects.get(&part.object).filter(|object| object.boot == part.boot)
+    }
+
+    /// What the server says.
+    pub fn confirms(&self, part: &Part) -> bool {
+        self.find(part).is_some_and(|object| object.sealed)
+    }
+
+    /// What is so.
+    pub fn holds_durably(&self, part: &Part) -> bool {
+        self.find(part).is_some_and(Object::is_durable)
+    }
+
+    pub fn restart(&mut self) {
+        self.boot.0 += 1;
+        self.leases.clear();
+        self.objects.retain(|_, object| object.is_durable());
+    }
+
+    pub fn wipe(&mut self) {
+        self.objects.clear();
+        self.restart();
+    }
+}
