@@ -57,11 +57,12 @@ const SHARE: &str = "One machine's share of a larger job";
 impl Args {
     pub fn run(self) -> Result<()> {
         let mut failed: Option<Failed> = None;
-        self.share()?.start(|rank| self.command(rank))?.supervise(|rank, status| {
+        let note = |rank, status| {
             if status != 0 {
                 failed.get_or_insert(Failed { rank, status, count: 0 }).count += 1;
             }
-        })?;
+        };
+        self.share()?.supervise(|rank| self.command(rank), note)?;
         failed.map_or(Ok(()), |failed| Err(failed.into()))
     }
 

@@ -13,7 +13,7 @@ use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
-use nix::sys::wait::{Id, WaitPidFlag, waitid};
+use nix::sys::wait::{Id, WaitPidFlag, waitid, waitpid};
 use nix::unistd::Pid;
 use sheaf::Settings;
 use sheaf_core::Rank;
@@ -109,6 +109,33 @@ impl Share {
         }
         Ok(ranks)
     }
+
+    /// Starts the ranks, passes on the signals that this process gets, and tells `ended` of each
+    /// rank's end at once. For a program with no other children: it installs signal handlers.
+    pub fn supervise(
+        &self,
+        command: impl FnMut(Rank) -> Command,
+        mut ended: impl FnMut(Rank, u8),
+    ) -> Result<()> {
+        let watched = [SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
+        let mut signals = SignalsInfo::<WithRawSiginfo>::new(watched)?;
+        let mut ranks = self.start(command)?;
+        let mut living: BTreeMap<_, _> =
+            ranks.children.iter().map(|(rank, child)| (pid(child), *rank)).collect();
+        let mut unsent: Vec<_> = signals.pending().collect();
+        loop {
+            for signal in unsent.iter().filter(|signal| signal.si_signo != SIGCHLD) {
+                let signal = Signal::try_from(signal.si_signo)?;
+                living.keys().try_for_each(|pid| kill(*pid, signal))?;
+            }
+            ranks.reap(&mut living, &mut ended)?;
+            if living.is_empty() {
+                return Ok(());
+            }
+            // Now that all ranks exist, what the terminal sends reaches them by itself.
+            unsent = signals.wait().filter(|signal| signal.si_code != libc::SI_KERNEL).collect();
+        }
+    }
 }
 
 /// Ranks that have been started. Dropping this kills those that have not ended.
@@ -137,35 +164,22 @@ impl Ranks {
         self.children.iter_mut().map(|(rank, child)| Ok((*rank, child.wait()?))).collect()
     }
 
-    /// Waits for them all, passes on the signals that this process gets, and tells `ended` of each
-    /// rank at once, with its status as a shell would give it.
-    ///
-    /// For a program whose only children these are: it installs signal handlers.
-    pub fn supervise(mut self, mut ended: impl FnMut(Rank, u8)) -> Result<()> {
-        let watched = [SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2];
-        let mut signals = SignalsInfo::<WithRawSiginfo>::new(watched)?;
-        let mut living: BTreeMap<_, _> =
-            self.children.iter().map(|(rank, child)| (pid(child), *rank)).collect();
-        loop {
-            while let Some(zombie) = next_zombie() {
-                let Some(rank) = living.remove(&zombie) else {
-                    // Left to this process by the program that it replaced.
-                    nix::sys::wait::waitpid(zombie, None)?;
-                    continue;
-                };
-                let status = self.children.get_mut(&rank).context("no such rank")?.wait()?;
-                ended(rank, status.code().or(status.signal().map(|s| 128 + s)).unwrap_or(1) as u8);
-            }
-            if living.is_empty() {
-                return Ok(());
-            }
-            // What the terminal sends, it has sent to the ranks too.
-            let from_others = signals.wait().filter(|signal| signal.si_code != libc::SI_KERNEL);
-            for signal in from_others.filter(|signal| signal.si_signo != SIGCHLD) {
-                let signal = Signal::try_from(signal.si_signo)?;
-                living.values().try_for_each(|rank| kill(pid(&self.children[rank]), signal))?;
-            }
+    /// Tells `ended` of those that have ended, with their status as a shell would give it.
+    fn reap(
+        &mut self,
+        living: &mut BTreeMap<Pid, Rank>,
+        ended: &mut impl FnMut(Rank, u8),
+    ) -> Result<()> {
+        while let Some(zombie) = next_zombie() {
+            let Some(rank) = living.remove(&zombie) else {
+                // Left to this process by the program that it replaced.
+                waitpid(zombie, None)?;
+                continue;
+            };
+            let status = self.children.get_mut(&rank).context("no such rank")?.wait()?;
+            ended(rank, status.code().or(status.signal().map(|s| 128 + s)).unwrap_or(1) as u8);
         }
+        Ok(())
     }
 }
 
