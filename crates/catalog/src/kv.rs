@@ -11,7 +11,9 @@ use sheaf_net::{Host, LinkError};
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Changes whenever a key is written. A key that exists never has the same version twice.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Version(pub u64);
 
 impl Version {

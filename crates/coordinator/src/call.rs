@@ -154,12 +154,13 @@ impl Conduct<'_> {
 
     /// Cuts the file into cells, and finds out what the ranks hold of each.
     async fn survey(&self, demand: Demand, old: &Manifest, size: u64) -> Vec<(ByteRange, Tally)> {
-        let cells = plan::cut(&self.attempt.context.cluster, demand.sketch, old, size);
-        let Census(mut tallies) = self.tree.census(cells.clone()).await;
-        (0..)
-            .zip(cells)
-            .map(|(number, range)| (range, tallies.remove(&number).unwrap_or_default()))
-            .collect()
+        let cluster = &self.attempt.context.cluster;
+        let cells = plan::cut(cluster, demand.sketch, old, size);
+        let stretches = match self.domains {
+            Domains::Contiguous => cells.clone(),
+            Domains::Local => plan::stretches(cluster, &cells),
+        };
+        plan::settle(cluster, &cells, &stretches, self.tree.census(stretches.clone()).await)
     }
 
     /// Has the chores done, and checks that what was moved adds up to what was declared.

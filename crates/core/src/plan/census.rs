@@ -58,11 +58,17 @@ impl Tally {
         super::work(self.bytes, self.pieces)
     }
 
-    fn merge(&mut self, other: Self) {
+    /// Adds other nodes' bytes, or other bytes of the same nodes.
+    pub(super) fn merge(&mut self, other: Self) {
         self.bytes = self.bytes.saturating_add(other.bytes);
         self.pieces = self.pieces.saturating_add(other.pieces);
         self.nodes.merge(&other.nodes);
-        self.top.extend(other.top);
+        for (node, bytes) in other.top {
+            match self.top.iter_mut().find(|(known, _)| *known == node) {
+                Some((_, held)) => *held = held.saturating_add(bytes),
+                None => self.top.push((node, bytes)),
+            }
+        }
         self.top.sort_unstable_by_key(|&(node, bytes)| (Reverse(bytes), node));
         self.top.truncate(TOP_HOLDERS);
     }

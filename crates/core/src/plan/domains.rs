@@ -14,9 +14,9 @@ use crate::NodeId;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Domains {
     /// One contiguous domain for each aggregator, as in classic two-phase I/O.
-    #[default]
     Contiguous,
     /// Each cell by itself, so that it can go to the node that holds most of it.
+    #[default]
     Local,
 }
 

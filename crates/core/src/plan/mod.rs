@@ -4,18 +4,21 @@
 //! 2. The coordinator [`cut`]s the file into *cells* of about equal work. A cell is the unit that
 //!    is granted to an aggregator, and that is lost if the aggregator is.
 //! 3. A [`Census`] goes up the tree: exactly how much each cell holds, and on which nodes.
+//!    Cells whose [`stretches`] lie on different nodes are then cut further.
 //! 4. Cells are dealt into one domain for each aggregator.
 //! 5. A [`Schedule`] grants them, and moves them away from whoever fails or falls behind.
 
 mod cells;
 mod census;
 mod domains;
+mod locality;
 mod schedule;
 mod sketch;
 
 pub use cells::cut;
 pub use census::{Census, NodeSet, Tally};
 pub use domains::{Domains, deal};
+pub use locality::{settle, stretches};
 pub use schedule::{Grant, Schedule};
 pub use sketch::Sketch;
 
