@@ -11,6 +11,8 @@ use crate::harm::Effect;
 use crate::world::{Condition, Cue, Death, Process, Site, World};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// Longer than any call may wait, so in effect until the jobs are over.
+const FOR_GOOD: Duration = Duration::from_secs(400);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Fault {
@@ -25,6 +27,8 @@ enum Fault {
     Reset,
     Dithering,
     Disk(DiskFault),
+    /// The same, on most of the servers.
+    Epidemic(DiskFault),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -89,7 +93,8 @@ impl Nemesis {
 
     /// Ends when the last fault has healed.
     pub async fn run(&self) {
-        join_all((0..self.world.dice.within(0..=6)).map(|_| self.ambush())).await;
+        let count = self.world.dice.pick(&[0, 1, 2, 3, 4, 6, 8, 12, 20]);
+        join_all((0..count).map(|_| self.ambush())).await;
     }
 
     /// Waits for a cue and strikes, perhaps again while the cluster is recovering.
@@ -143,8 +148,11 @@ impl Nemesis {
         let fault = self.draw_fault(site);
         let length = match (self.temper, site) {
             (Temper::Gentle, Site::Catalog) => dice.time(SECOND),
-            _ => dice.time(SECOND * dice.pick(&[1, 10, 100, 100])),
+            _ if dice.one_in(6) && self.is_expendable(site) => FOR_GOOD,
+            _ if dice.one_in(3) => Duration::from_millis(dice.within(1000..=40_000)),
+            _ => dice.time(SECOND * dice.pick(&[1, 10, 100])),
         };
+        let length = if fault == Fault::Blackout { length.min(40 * SECOND) } else { length };
         tracing::info!("FAULT: {fault:?} at {site}, for {length:?}");
         self.world.count(format!("fault {fault:?}"));
         self.inflict(fault, site, process, length).await;
@@ -158,6 +166,11 @@ impl Nemesis {
             Site::Aggregator(id) => id.0 > 0,
             _ => site == self.scapegoat || site == Site::Catalog,
         }
+    }
+
+    /// Whether calls come to an end without it.
+    fn is_expendable(&self, site: Site) -> bool {
+        matches!(site, Site::Server(_) | Site::Aggregator(_))
     }
 
     fn nodes(&self) -> Vec<Site> {
@@ -185,6 +198,9 @@ impl Nemesis {
         let dice = &self.world.dice;
         match site {
             _ if self.temper != Temper::Gentle && dice.one_in(16) => Fault::Blackout,
+            Site::Server(_) if self.temper != Temper::Gentle && dice.one_in(12) => {
+                Fault::Epidemic(dice.pick(&OF_DISKS))
+            }
             Site::Server(_) if dice.one_in(2) => Fault::Disk(dice.pick(&OF_DISKS)),
             Site::Catalog if dice.one_in(2) => Fault::Dithering,
             _ => dice.pick(&ANYWHERE),
@@ -230,6 +246,10 @@ impl Nemesis {
             }
             (Fault::Dithering, ..) => self.impair(site, &[Condition::Dithering], length).await,
             (Fault::Disk(fault), _, Site::Server(id)) => self.harm_disk(fault, id, length).await,
+            (Fault::Epidemic(fault), ..) => {
+                let struck = world.cluster.servers.iter().filter(|_| !world.dice.one_in(4));
+                join_all(struck.map(|server| self.harm_disk(fault, server.id, length))).await;
+            }
             (Fault::Kill | Fault::Pause | Fault::Disk(_), ..) => {}
         }
     }

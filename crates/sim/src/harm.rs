@@ -127,6 +127,11 @@ impl Harms {
         }
     }
 
+    /// Whether a call in `span` must succeed without waiting for anything to heal.
+    pub fn is_tolerable(&self, span: Span) -> bool {
+        !self.may_lose_run(span) && !self.may_refuse(span)
+    }
+
     fn may_lose_run(&self, span: Span) -> bool {
         let is_fatal = |harm: &Harm| matches!(harm.effect, Effect::Fatal | Effect::Severed);
         self.any(|harm| span.has(harm.site) && is_fatal(harm) && harm.from >= span.job_began)

@@ -18,6 +18,8 @@ use crate::world::{Cue, Process, Site, World};
 /// The contract's.
 const SILENCE: Duration = Duration::from_secs(20);
 const VERDICT_ON_DEATH: Duration = Duration::from_secs(30);
+/// Ample for working around all faults at once, and far less than a fault can last.
+const LONGEST_CALL: Duration = Duration::from_secs(30);
 /// Shorter than the contract's, which would only make more virtual time pass.
 const LATENESS: Duration = Duration::from_secs(60);
 
@@ -186,22 +188,40 @@ impl Job {
             self.calls.lock().push(call);
         }
         let call = self.calls.lock()[index].clone();
+        *call.last_entry.lock() = entered;
         let (plan, loan) = (&call.plan, Loan::new(world, &call.plan, rank));
         let pieces = plan.file.pieces(&plan.layout[rank]);
         let outcome = member.call(self.request(plan, rank), &pieces, loan.clone()).await;
         tracing::info!("call {} returns {outcome:?}", call.attempt);
         let is_first_success = outcome.is_ok() && call.status().is_none();
         world.history.returned(world, &call, rank, &outcome, &loan.end());
-        if let Some(death) = world.harms.clean_death(call.span)
-            && world.now() > death.max(entered) + VERDICT_ON_DEATH
-        {
-            world.violate(Promise::Progress, format!("a rank died at {death:?}, long before this"));
-        }
+        self.check_time(&call, entered);
         if is_first_success && matches!(plan.verb, Verb::Save { .. }) {
             let processes = self.processes.lock().clone();
             let sealed = processes.iter().map(|process| *process.sealed_at.lock()).max();
             check_durability(world, host, call.attempt, sealed.unwrap_or_default());
             world.cues.give(Cue::Success, &processes[rank]);
+        }
+    }
+
+    /// Judges how long a rank that `entered` a call has had to wait.
+    fn check_time(&self, call: &Call, entered: Duration) {
+        let (world, now, span) = (&self.world, self.world.now(), call.span);
+        if let Some(death) = world.harms.clean_death(span) {
+            world.count("deaths timed");
+            if now > death.max(entered) + VERDICT_ON_DEATH {
+                world.violate(
+                    Promise::Progress,
+                    format!("a rank died at {death:?}, long before this"),
+                );
+            }
+        }
+        let took = now - *call.last_entry.lock();
+        if took > LONGEST_CALL && world.harms.is_tolerable(span) {
+            world.violate(
+                Promise::Progress,
+                format!("a call took {took:?}, waiting for what it can do without"),
+            );
         }
     }
 

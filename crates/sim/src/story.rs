@@ -13,10 +13,10 @@ use crate::check::check_aftermath;
 use crate::faults::{Nemesis, Phase};
 use crate::job::{Job, Script};
 use crate::pattern::File;
-use crate::world::{Cue, World};
+use crate::world::{Cue, Site, World};
 
 /// Far longer than all the faults of a simulation, and all that is waited for after them, can last.
-const FOR_EVER: Duration = Duration::from_secs(1500);
+const FOR_EVER: Duration = Duration::from_secs(4000);
 
 pub async fn direct(world: Arc<World>, host: Host) {
     let sheaf_core::Cluster { servers, aggregators, parity, stripe, keep, .. } = &*world.cluster;
@@ -25,21 +25,31 @@ pub async fn direct(world: Arc<World>, host: Host) {
     world.start_cluster(&host);
     host.sleep(Duration::from_millis(50)).await;
     if host.timeout(FOR_EVER, tell(&world, &host)).await.is_none() {
-        let waiting = world.executor.living(|site| matches!(site, crate::world::Site::Node { .. }));
+        let waiting = world.executor.living(|site| matches!(site, Site::Node { .. }));
         let names: Vec<_> = waiting.iter().map(|process| &process.name).collect();
         world.violate(Promise::Progress, format!("it hangs, with these ranks alive: {names:?}"));
     }
 }
 
 async fn tell(world: &Arc<World>, host: &Host) {
-    let (dice, nemesis) = (&world.dice, Nemesis::new(world));
+    let dice = &world.dice;
     let names = dice.pick(&[&["climate"][..], &["climate"], &["climate", "ocean"]]);
     let files: Vec<_> =
         names.iter().map(|name| File::draw(dice, name, world.cluster.stripe)).collect();
+    act(world, host, &files).await;
+    // What has been repaired must stand up to fresh losses.
+    while !world.harms.is_ruinous() && dice.one_in(8) {
+        world.count("second acts");
+        act(world, host, &files).await;
+    }
+}
+
+async fn act(world: &Arc<World>, host: &Host, files: &[File]) {
+    let (dice, nemesis) = (&world.dice, Nemesis::new(world));
     let work = async {
         let lanes =
-            join_all((0..dice.pick(&[1, 1, 2, 2, 3])).map(|lane| run_lane(world, lane, &files)));
-        tokio::join!(biased; lanes, remove_a_file(world, host, &files));
+            join_all((0..dice.pick(&[1, 1, 2, 2, 3])).map(|lane| run_lane(world, lane, files)));
+        tokio::join!(biased; lanes, remove_a_file(world, host, files));
         // The keeper goes on working, and can be struck as well.
         host.sleep(dice.time(Duration::from_secs(8))).await;
         nemesis.enter(Phase::Relenting);
@@ -47,7 +57,7 @@ async fn tell(world: &Arc<World>, host: &Host) {
         nemesis.enter(Phase::Healing);
     };
     tokio::join!(biased; nemesis.run(), work);
-    check_aftermath(world, host, &files).await;
+    check_aftermath(world, host, files).await;
 }
 
 /// One job after another, all with one name. Lanes run side by side, on the same files.

@@ -15,7 +15,7 @@ const WORTH_REACHING: &str = "\
     status Ok, status Invalid, status NotCommitted, status Expired, status PeerLost, \
     status Unavailable, status NoSpace, status Corrupt, status Conflict, \
     folded, mended, regrouped, repaired, revoked, replaced epochs, \
-    removed files, repeated layouts, trees of two levels";
+    deaths timed, second acts, removed files, repeated layouts, trees of two levels";
 
 #[test]
 fn every_promise_holds() {

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_catalog::Snapshot;
@@ -78,6 +79,7 @@ pub struct Call {
     pub attempt: AttemptId,
     pub plan: Plan,
     pub span: Span,
+    pub last_entry: Mutex<Duration>,
     /// The number of the state that its file was in when it began.
     first_state: usize,
     told: Mutex<Option<Result<Report, Status>>>,
@@ -112,8 +114,8 @@ impl History {
         tracing::debug!("its layout is {:?}", plan.layout);
         let mut model = self.0.lock();
         let states = model.files.entry(file.name.clone()).or_insert_with(|| vec![State::default()]);
-        let (first_state, told, ruled_out) = (states.len() - 1, Mutex::default(), Mutex::default());
-        let call = Arc::new(Call { attempt, plan, span, first_state, told, ruled_out });
+        let (first_state, (last_entry, told, ruled_out)) = (states.len() - 1, Default::default());
+        let call = Arc::new(Call { attempt, plan, span, last_entry, first_state, told, ruled_out });
         model.calls.insert(attempt, call.clone());
         call
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use sheaf_catalog::{Ledger, embedded};
 use sheaf_coordinator::Keeper;
-use sheaf_core::cluster::{Aggregator, Server};
+use sheaf_core::cluster::{Aggregator, Model, Server};
 use sheaf_core::{AggregatorId, Cluster, Failure, ServerId, Status};
 use sheaf_net::Host;
 
@@ -39,7 +39,9 @@ pub fn draw_cluster(dice: &Dice) -> Cluster {
         id: "simulated".into(),
         keep: dice.within(1..=3) as u32,
         parity,
+        model: if dice.one_in(8) { Model::Pfs } else { Model::None },
         repair_after: dice.pick(&[2.0, 30.0]),
+        scrub_every: if dice.one_in(8) { 10.0 } else { 86_400.0 },
         servers: (0..servers as u16).map(server).collect(),
         aggregators: (0..dice.within(1..=5) as u16).map(aggregator).collect(),
         stripe: 64 << dice.below(5),
