@@ -45,12 +45,17 @@ impl Context {
     /// Declares a run lost, and waits to learn what had become of its calls by then.
     pub async fn give_up(&self, run: RunId, reason: &str) -> Fate {
         tracing::warn!("giving up, because {reason}");
-        let ask =
-            || async { self.ledger.give_up(run, reason, self.servers.roll_call().await).await };
+        // A silence has already used most of the time that the ranks were promised an outcome in,
+        // so silent servers get less than usual.
+        let (host, haste) = (&self.host, self.cluster.suspicion() / 3);
+        let ask = || async {
+            host.timeout(haste, self.servers.roll_call()).await;
+            self.ledger.give_up(run, reason, self.servers.witnessed()).await
+        };
         let (fate, commits) = self.ledger.insist(ask).await;
         // The commit may have won, and its coordinator have died before telling the servers.
         if commits > self.servers.witnessed() {
-            self.servers.witness(commits, None).await;
+            host.timeout(haste, self.servers.witness(commits, None)).await;
         }
         fate
     }

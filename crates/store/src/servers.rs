@@ -100,9 +100,12 @@ impl Servers {
     }
 
     async fn probe(&self, enough: usize) -> BTreeMap<ServerId, Health> {
-        let healths = self.ask_all(Probe, enough, |_| true).await;
-        healths.values().for_each(|health| _ = self.witnessed.fetch_max(health.commits.0, Relaxed));
-        healths
+        // Each answer counts as it comes, in case the caller cannot wait for the rest.
+        let note = |health: &Health| {
+            self.witnessed.fetch_max(health.commits.0, Relaxed);
+            true
+        };
+        self.ask_all(Probe, enough, note).await
     }
 
     /// How each server is, of those that answer.
