@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_coordinator::{Keeper, Verdict};
+use sheaf_core::message::server::Scrub;
 use sheaf_core::{ByteRange, Checkpoint, Status};
 use sheaf_net::Host;
 use sheaf_server::format::Kind;
@@ -97,10 +98,10 @@ async fn examine(
             return Err(format!("{name} is damaged: {verdicts:?}").into());
         }
     }
-    match servers.health().await.len() == world.cluster.servers.len() {
-        true => Ok(()),
-        false => Err("a server is down".into()),
+    for server in &world.cluster.servers {
+        servers.ask(server.id, Scrub(Vec::new())).await.ok_or("a server is down")?;
     }
+    Ok(())
 }
 
 /// A catalog that has forgotten a commit is refused, and does no harm while it is there.
