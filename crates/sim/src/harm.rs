@@ -25,9 +25,9 @@ pub enum Effect {
     /// It is out of reach or out of order for a while.
     Impaired,
     Full,
-    /// A rank has died, or has missed its time.
+    /// A rank has died.
     Fatal,
-    /// A connection between two ranks may have been broken.
+    /// A connection between two ranks may have been broken, or a rank comes too late.
     Severed,
     /// A disk has lost what it had synced, which its server can tell.
     Lost,
@@ -149,15 +149,11 @@ impl Harms {
             || self.any(|h| span.has(h.site) && h.effect == Effect::Impaired && h.is_felt(since))
     }
 
-    /// When a rank of the job died, if it did, and if nothing keeps the rest from the catalog.
-    pub fn clean_death(&self, span: Span) -> Option<Duration> {
-        let all = self.all.lock();
-        let is_near = |harm: &&Harm| span.has(harm.site) || harm.site == Site::Catalog;
-        let harms = all.iter().filter(is_near).filter(|harm| harm.is_felt(span.job_began));
-        let deaths = harms.map(|harm| {
-            (harm.effect == Effect::Fatal && harm.from >= span.job_began).then_some(harm.from)
-        });
-        deaths.min().flatten()
+    /// Whether nothing but deaths has come between the job's ranks and the catalog.
+    pub fn has_only_deaths(&self, span: Span) -> bool {
+        let is_near = |harm: &Harm| span.has(harm.site) || harm.site == Site::Catalog;
+        let is_death = |harm: &Harm| harm.effect == Effect::Fatal && harm.from > span.job_began;
+        !self.any(|harm| is_near(harm) && harm.is_felt(span.job_began) && !is_death(harm))
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use sheaf::{Domains, Member, Request, Settings};
 use sheaf_coordinator::Context;
@@ -49,20 +50,30 @@ struct Roll {
     joined: usize,
     refused: usize,
     ended: usize,
+    first_death: Option<Duration>,
 }
 
 /// Counts a rank as ended, however it ends.
-struct Presence(Arc<Job>);
+struct Presence {
+    job: Arc<Job>,
+    has_calls_left: bool,
+}
 
 impl Presence {
-    async fn run(self, host: Host, rank: usize) {
-        self.0.run(host, rank).await;
+    async fn run(mut self, host: Host, rank: usize) {
+        let member = self.job.run(host, rank).await;
+        self.has_calls_left = false;
+        OptionFuture::from(member.map(Member::leave)).await;
     }
 }
 
 impl Drop for Presence {
     fn drop(&mut self) {
-        self.0.roll.update(|roll| roll.ended += 1);
+        let death = self.has_calls_left.then(|| self.job.world.now());
+        self.job.roll.update(|roll| {
+            roll.ended += 1;
+            roll.first_death = roll.first_death.or(death);
+        });
     }
 }
 
@@ -88,8 +99,8 @@ impl Job {
         let job =
             Arc::new(Self { world, lane, began, nodes, domains, script, calls, processes, roll });
         for rank in 0..job.nodes.len() {
-            let (name, presence) =
-                (format!("rank{rank}@{}", job.site(rank)), Presence(job.clone()));
+            let name = format!("rank{rank}@{}", job.site(rank));
+            let presence = Presence { job: job.clone(), has_calls_left: true };
             let main = |host| presence.run(host, rank);
             job.processes.lock().push(job.world.launch(name, job.site(rank), main));
         }
@@ -121,7 +132,7 @@ impl Job {
         Span { lane: self.lane, job_began: self.began, call_began }
     }
 
-    async fn run(&self, host: Host, rank: usize) {
+    async fn run(&self, host: Host, rank: usize) -> Option<Member> {
         self.dawdle(rank).await;
         let context = Context::new(&host, self.world.cluster.clone(), self.world.ledger(&host));
         let settings = Settings {
@@ -136,7 +147,7 @@ impl Job {
         };
         let joined = Member::join(context, &settings, &[]).await;
         self.check_joining(joined.as_ref().err());
-        let Ok(mut member) = joined else { return };
+        let mut member = joined.ok()?;
         let count = match &self.script {
             Script::Drawn(_, count, _) => *count,
             Script::Fixed(plans) => plans.len(),
@@ -145,7 +156,7 @@ impl Job {
             self.dawdle(rank).await;
             self.make_call(&host, &mut member, rank, index).await;
         }
-        member.leave().await;
+        Some(member)
     }
 
     /// Ranks are out of step: mostly a little, now and then by longer than they may be silent.
@@ -207,7 +218,8 @@ impl Job {
     /// Judges how long a rank that `entered` a call has had to wait.
     fn check_time(&self, call: &Call, entered: Duration) {
         let (world, now, span) = (&self.world, self.world.now(), call.span);
-        if let Some(death) = world.harms.clean_death(span) {
+        let death = self.roll.read(|roll| roll.first_death);
+        if let Some(death) = death.filter(|_| world.harms.has_only_deaths(span)) {
             world.count("deaths timed");
             if now > death.max(entered) + VERDICT_ON_DEATH {
                 world.violate(

@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use bytes::Bytes;
+
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use sheaf_core::codec::checksum;
@@ -38,15 +38,18 @@ struct Wire {
     state: Watched<InFlight>,
 }
 
+/// A frame's head and bulk. They are copies, so that the sender's memory is free once it has sent.
+type Packet = (Vec<u8>, Vec<u8>);
+
 #[derive(Default)]
 struct InFlight {
     /// Each with its time of arrival. `None` is the end.
-    frames: VecDeque<(Duration, Option<Frame>)>,
+    frames: VecDeque<(Duration, Option<Packet>)>,
     is_unheard: bool,
 }
 
 impl Wire {
-    fn carry(&self, world: &World, frames: impl IntoIterator<Item = Option<Frame>>) {
+    fn carry(&self, world: &World, frames: impl IntoIterator<Item = Option<Packet>>) {
         let arrival = world.now() + world.latency(self.from, self.to);
         self.state.update(|state| state.frames.extend(frames.into_iter().map(|f| (arrival, f))));
     }
@@ -113,7 +116,7 @@ impl World {
         })
     }
 
-    /// Breaks about half of the connections between `site` and others, losing what is in flight.
+    /// Breaks some of the connections between `site` and others, losing what is in flight.
     pub fn reset(&self, site: Site) {
         let wires: Vec<_> = self.network.wires.lock().iter().filter_map(Weak::upgrade).collect();
         let is_hit = |wire: &&Arc<Wire>| (wire.from == site) != (wire.to == site);
@@ -160,7 +163,9 @@ impl sheaf_net::Sender for Sender {
         }
         match outward.state.read(|state| state.is_unheard) {
             true => inward.carry(world, [None]),
-            false => outward.carry(world, frames.into_iter().map(Some)),
+            false => {
+                outward.carry(world, frames.into_iter().map(|f| Some((f.head, f.bulk.concat()))))
+            }
         }
         Ok(())
     }
@@ -170,7 +175,7 @@ struct Receiver {
     end: Arc<End>,
     progress: Arc<AtomicU64>,
     /// Of the last head.
-    bulk: Vec<Bytes>,
+    bulk: Vec<u8>,
 }
 
 #[async_trait]
@@ -179,15 +184,15 @@ impl sheaf_net::Receiver for Receiver {
         let End { world, inward, .. } = &*self.end;
         let (arrival, frame) = inward.state.wait_for(|state| state.frames.pop_front()).await;
         world.cross(inward.from, inward.to, arrival.saturating_sub(world.now())).await;
-        let frame = frame.ok_or(ErrorKind::ConnectionReset)?;
+        let (head, bulk) = frame.ok_or(ErrorKind::ConnectionReset)?;
         self.progress.fetch_add(1, Relaxed);
-        let length = frame.bulk_len();
-        self.bulk = frame.bulk;
-        Ok((frame.head, length))
+        self.bulk = bulk;
+        Ok((head, self.bulk.len()))
     }
 
-    async fn bulk(&mut self, mut into: &mut [u8]) -> io::Result<()> {
-        self.bulk.drain(..).try_for_each(|chunk| io::Write::write_all(&mut into, &chunk))
+    async fn bulk(&mut self, into: &mut [u8]) -> io::Result<()> {
+        into.copy_from_slice(&self.bulk);
+        Ok(())
     }
 }
 
