@@ -1,6 +1,7 @@
 //! Connections that behave as TCP's do.
 //!
 //! - Frames arrive in order or not at all. A cut holds them up, for however long it lasts.
+//! - A sender waits, and keeps its buffers, while a few stripes of its bulk data are unread.
 //! - What a process has sent is still delivered after its death.
 //! - A peer that lost its power says nothing, and resets the connection when it is next spoken to.
 //! - Ports are used again as soon as they are free.
@@ -46,6 +47,13 @@ struct InFlight {
     /// Each with its time of arrival. `None` is the end.
     frames: VecDeque<(Duration, Option<Packet>)>,
     is_unheard: bool,
+}
+
+impl InFlight {
+    fn is_clogged(&self, room: usize) -> bool {
+        let packets = self.frames.iter().filter_map(|(_, packet)| packet.as_ref());
+        !self.is_unheard && packets.map(|(_, bulk)| bulk.len()).sum::<usize>() > room
+    }
 }
 
 impl Wire {
@@ -111,7 +119,8 @@ impl World {
             });
             let progress = Arc::<AtomicU64>::default();
             let receiver = Receiver { end: end.clone(), progress: progress.clone(), bulk: vec![] };
-            let sender = Sender { end, first_grant: None };
+            let room = (self.cluster.stripe << self.dice.below(5)) as usize;
+            let sender = Sender { end, room, first_grant: None };
             Pipe { sender: Box::new(sender), receiver: Box::new(receiver), progress }
         })
     }
@@ -146,6 +155,7 @@ impl Drop for End {
 
 struct Sender {
     end: Arc<End>,
+    room: usize,
     /// When it first carried a grant of work.
     first_grant: Option<Duration>,
 }
@@ -154,6 +164,7 @@ struct Sender {
 impl sheaf_net::Sender for Sender {
     async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
         let End { world, process, outward, inward } = &*self.end;
+        outward.state.wait_until(|state| !state.is_clogged(self.room)).await;
         for frame in &frames {
             let label = frame.head.last_chunk::<10>();
             tracing::trace!("to {}: {label:?}, {} bytes", outward.to, frame.bulk_len());
@@ -182,8 +193,9 @@ struct Receiver {
 impl sheaf_net::Receiver for Receiver {
     async fn head(&mut self) -> io::Result<(Vec<u8>, usize)> {
         let End { world, inward, .. } = &*self.end;
-        let (arrival, frame) = inward.state.wait_for(|state| state.frames.pop_front()).await;
+        let arrival = inward.state.wait_for(|state| Some(state.frames.front()?.0)).await;
         world.cross(inward.from, inward.to, arrival.saturating_sub(world.now())).await;
+        let frame = inward.state.update(|state| state.frames.pop_front()?.1);
         let (head, bulk) = frame.ok_or(ErrorKind::ConnectionReset)?;
         self.progress.fetch_add(1, Relaxed);
         self.bulk = bulk;
