@@ -26,6 +26,7 @@ mod leader;
 mod loan;
 mod member;
 mod settings;
+mod trial;
 
 pub use job::Job;
 pub use loan::Memory;
