@@ -5,21 +5,30 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::{join_all, join3};
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::Keeper;
+use sheaf_core::message::Identity;
 use sheaf_core::message::server::{Counters, Health};
 use sheaf_core::{Boot, Checkpoint, FileName, ServerId, Status};
 use sheaf_local::{Process, Role};
 use sheaf_net::os::{Runtime, Site};
 use sheaf_store::Servers;
 
-use crate::results::{Memory, Usage};
+use crate::results::{Activity, Memory, Processor, Usage};
 
 /// The contract's limit.
 const SERVER_MEMORY: u64 = 512_000_000;
+
+/// A process that answered, and the limit on its memory.
+struct Seen {
+    process: Process,
+    identity: Identity,
+    limit: u64,
+}
 
 pub struct Observer {
     site: Site,
@@ -28,6 +37,8 @@ pub struct Observer {
     pub servers: Arc<Servers>,
     /// Each server, as it last answered.
     health: BTreeMap<ServerId, Health>,
+    /// The processor time of each process, by its pid, when it last answered.
+    used: BTreeMap<(Process, u32), Duration>,
     /// Over all lives that have been seen of the cluster's processes.
     pub memory: Memory,
     pub runtime: Runtime,
@@ -44,42 +55,50 @@ impl Observer {
             ledger,
             servers: Servers::new(&host, &site.cluster, 0, 1),
             health: BTreeMap::new(),
+            used: BTreeMap::new(),
             memory: Memory::default(),
             runtime,
         })
     }
 
-    /// Notes the peaks of memory, and says what the servers have done since the last look.
-    pub fn look(&mut self) -> Counters {
-        let cluster = &self.site.cluster;
+    /// Notes the peaks of memory, and says what the cluster has done since the last look.
+    pub fn look(&mut self) -> Activity {
+        let cluster = self.site.cluster.clone();
         let servers = cluster.servers.iter().map(|one| (one.id.0, SERVER_MEMORY));
-        let servers = self.worst(Role::Server, servers, self.memory.server);
         let aggregators = cluster.aggregators.iter().map(|a| (a.id.0, a.memory_mb * 1_000_000));
-        let aggregators = self.worst(Role::Aggregator, aggregators, self.memory.aggregator);
-        let (answers, server, aggregator) =
-            self.runtime.block_on(join3(self.servers.health(), servers, aggregators));
-        self.memory = Memory { aggregator, server, ..self.memory };
+        let (answers, servers, aggregators) = self.runtime.block_on(join3(
+            self.servers.health(),
+            self.identify(Role::Server, servers),
+            self.identify(Role::Aggregator, aggregators),
+        ));
+        self.memory.server = worst(&servers, self.memory.server);
+        self.memory.aggregator = worst(&aggregators, self.memory.aggregator);
+        let [servers, aggregators] = [servers, aggregators].map(|seen| self.used_since(seen));
 
-        let mut total = Counters::default();
+        let mut counters = Counters::default();
         for (id, now) in answers {
             let before = self.health.insert(id, now.clone()).filter(|then| then.boot == now.boot);
-            add_growth(&mut total, before.unwrap_or_default().counters, now.counters);
+            add_growth(&mut counters, before.unwrap_or_default().counters, now.counters);
         }
-        total
+        Activity { counters, processor: Processor { ranks: 0.0, aggregators, servers } }
     }
 
-    async fn worst(
-        &self,
-        role: Role,
-        limits: impl Iterator<Item = (u16, u64)>,
-        so_far: Option<Usage>,
-    ) -> Option<Usage> {
+    async fn identify(&self, role: Role, limits: impl Iterator<Item = (u16, u64)>) -> Vec<Seen> {
         let host = self.runtime.host();
-        let usages = join_all(limits.map(async |(id, limit)| {
-            let identity = Process { role, id }.identify(&host, &self.site).await?;
-            Some(Usage::new(identity.peak_memory, limit))
+        let seen = join_all(limits.map(async |(id, limit)| {
+            let process = Process { role, id };
+            Some(Seen { process, identity: process.identify(&host, &self.site).await?, limit })
         }));
-        Usage::worst(usages.await.into_iter().chain([so_far]))
+        seen.await.into_iter().flatten().collect()
+    }
+
+    /// The processor seconds that these have used since they were last seen.
+    fn used_since(&mut self, seen: Vec<Seen>) -> f64 {
+        let used = seen.into_iter().map(|Seen { process, identity, .. }| {
+            let before = self.used.insert((process, identity.pid), identity.processor);
+            identity.processor.saturating_sub(before.unwrap_or_default()).as_secs_f64()
+        });
+        used.sum()
     }
 
     /// The life that each server was last seen in.
@@ -114,6 +133,11 @@ impl Observer {
         self.reclaim().ok()?;
         folders.map(|folder| disk_usage(&folder)).sum()
     }
+}
+
+fn worst(seen: &[Seen], so_far: Option<Usage>) -> Option<Usage> {
+    let usages = seen.iter().map(|one| Some(Usage::new(one.identity.peak_memory, one.limit)));
+    Usage::worst(usages.chain([so_far]))
 }
 
 fn disk_usage(folder: &Path) -> Option<u64> {

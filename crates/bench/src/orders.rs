@@ -91,6 +91,7 @@ pub type Reply = Result<Option<Visit>, String>;
 pub struct Visit {
     pub entered: SystemTime,
     pub elapsed: Duration,
+    pub processor: Duration,
     pub bytes: u64,
     pub pieces: u64,
     /// The peak resident size without the application's buffer and list, if that can be told.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use memmap2::MmapMut;
 use sheaf::Job;
 use sheaf_core::{ByteRange, Checkpoint, Piece, Report};
-use sheaf_net::os::memory_figure;
+use sheaf_net::os::{memory_figure, processor_time};
 
 use crate::load::{Reading, content};
 use crate::orders::{Call, Channel, Method, Order, Plan, Reply, Visit};
@@ -99,9 +99,9 @@ impl Application {
     }
 
     fn enter(&mut self, call: Call) -> Result<Visit> {
-        let (entered, started) = (SystemTime::now(), Instant::now());
+        let (entered, started, used) = (SystemTime::now(), Instant::now(), processor_time());
         let report = self.call(call).with_context(|| format!("{call} failed"))?;
-        let elapsed = started.elapsed();
+        let (elapsed, processor) = (started.elapsed(), processor_time() - used);
         let bytes = self.buffer.0.len() as u64;
         let own = bytes + mem::size_of_val(&self.pieces[..]) as u64;
         // Nothing says how much of a mapped file was resident at the peak.
@@ -109,7 +109,7 @@ impl Application {
             memory_figure("VmHWM:").filter(|_| report.is_some() && self.plan.buffers.is_none());
         let overhead = peak.map(|peak| peak.saturating_sub(own));
         let (pieces, code) = (self.pieces.len() as u64, memory_figure("RssFile:").unwrap_or(0));
-        Ok(Visit { entered, elapsed, bytes, pieces, overhead, code, report })
+        Ok(Visit { entered, elapsed, processor, bytes, pieces, overhead, code, report })
     }
 
     fn call(&mut self, call: Call) -> Result<Option<Report>> {

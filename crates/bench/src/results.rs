@@ -42,6 +42,7 @@ pub struct Tally {
     last_return: SystemTime,
     shortest: Duration,
     longest: Duration,
+    processor: Duration,
     bytes: u64,
     pieces: u64,
     /// Of the library, on the worst node.
@@ -65,6 +66,7 @@ impl Tally {
             last_return: visit.entered + visit.elapsed,
             shortest: visit.elapsed,
             longest: visit.elapsed,
+            processor: visit.processor,
             bytes: visit.bytes,
             pieces: visit.pieces,
             memory,
@@ -81,6 +83,7 @@ impl Tally {
             last_return: self.last_return.max(other.last_return),
             shortest: self.shortest.min(other.shortest),
             longest: self.longest.max(other.longest),
+            processor: self.processor + other.processor,
             bytes: self.bytes + other.bytes,
             pieces: self.pieces + other.pieces,
             memory: Usage::worst([self.memory, other.memory]),
@@ -95,6 +98,22 @@ impl Tally {
         self.shortest += extra;
         self.longest += extra;
     }
+}
+
+/// Processor seconds, summed over the processes of each role.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+pub struct Processor {
+    /// With their leaders, and the coordinator.
+    pub ranks: f64,
+    pub aggregators: f64,
+    pub servers: f64,
+}
+
+/// What the cluster's processes have done between two looks.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Activity {
+    pub counters: Counters,
+    pub processor: Processor,
 }
 
 /// One timed call.
@@ -119,6 +138,7 @@ pub struct Timing {
     pub wire: f64,
     pub report: Option<Report>,
     pub counters: Counters,
+    pub processor: Processor,
     pub node_memory: Option<Usage>,
     pub node_memory_unshared: Option<Usage>,
     /// The fault that struck in this save, or that this restart had to work around.
@@ -128,7 +148,7 @@ pub struct Timing {
 }
 
 impl Timing {
-    pub fn new(call: Call, tally: Tally, counters: Counters) -> Self {
+    pub fn new(call: Call, tally: Tally, Activity { counters, processor }: Activity) -> Self {
         let since = |start| tally.last_return.duration_since(start).unwrap_or_default();
         let on_the_wire = match &tally.report {
             Some(report) => report.traffic.exchange + report.traffic.storage,
@@ -148,6 +168,7 @@ impl Timing {
             wire: on_the_wire as f64 / tally.bytes.max(1) as f64,
             report: tally.report,
             counters,
+            processor: Processor { ranks: tally.processor.as_secs_f64(), ..processor },
             node_memory: tally.memory,
             node_memory_unshared: tally.unshared,
             fault: None,
@@ -218,6 +239,7 @@ mod tests {
         Visit {
             entered: SystemTime::UNIX_EPOCH + Duration::from_secs(entered),
             elapsed: Duration::from_secs(elapsed),
+            processor: Duration::ZERO,
             bytes: 1,
             pieces: 1000,
             overhead: Some(overhead),
@@ -231,7 +253,7 @@ mod tests {
         let lean = Tally::of_node([visit(0, 10, 130_000_000)].iter()).unwrap();
         let fat = [visit(4, 5, 70_000_000), visit(2, 9, 70_000_000)];
         let tally = lean.merge(Tally::of_node(fat.iter()).unwrap());
-        let timing = Timing::new(Call::Save(Checkpoint(1)), tally, Counters::default());
+        let timing = Timing::new(Call::Save(Checkpoint(1)), tally, Activity::default());
         assert_eq!((timing.seconds, timing.from_first_entry, timing.bounds), (7., 11., [5., 10.]));
         let Usage { peak, limit, holds } = timing.node_memory.unwrap();
         assert_eq!((peak, limit, holds), (139_000_000, 136_064_000, false));

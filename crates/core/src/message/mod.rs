@@ -40,6 +40,8 @@ pub struct Identity {
     pub pid: u32,
     /// Its peak resident size in bytes, according to the operating system.
     pub peak_memory: u64,
+    /// The processor time that all its threads have used, in the kernel too.
+    pub processor: std::time::Duration,
 }
 
 requests! {

@@ -159,7 +159,8 @@ impl Machine for Os {
     }
 
     fn identity(&self) -> Identity {
-        Identity { pid: process::id(), peak_memory: memory_figure("VmHWM:").unwrap_or(0) }
+        let peak_memory = memory_figure("VmHWM:").unwrap_or(0);
+        Identity { pid: process::id(), peak_memory, processor: sys::processor_time() }
     }
 
     #[cfg(debug_assertions)]

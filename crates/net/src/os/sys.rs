@@ -4,6 +4,7 @@
 
 use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 use std::{io, ptr};
 
 use libc::c_int;
@@ -29,6 +30,14 @@ pub fn descriptor_limit() -> libc::rlimit {
     // SAFETY: The call only writes `limit`, and cannot fail for a resource that exists.
     unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) };
     limit
+}
+
+/// The processor time that this process has used.
+pub fn processor_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: The call only writes `time`, and cannot fail for a clock that exists.
+    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Leaves signals to the application's threads, except those that this thread would itself cause.
