@@ -57,6 +57,7 @@ enum Command {
     Export(export::Args),
     Import(import::Args),
     Bench(Box<sheaf_bench::Args>),
+    Chaos(sheaf_chaos::Args),
     Init(init::Args),
     /// Run one storage server in the foreground
     #[command(after_help = "Example:\n  sheaf server --cluster /etc/sheaf/cluster.toml --id 3")]
@@ -83,6 +84,7 @@ impl Command {
             Self::Export(args) => args.run(),
             Self::Import(args) => args.run(),
             Self::Bench(args) => sheaf_bench::run(*args),
+            Self::Chaos(args) => sheaf_chaos::run(args),
             Self::Init(args) => args.run(),
             Self::Server(args) => args.run(Role::Server),
             Self::Aggregator(args) => args.run(Role::Aggregator),

@@ -1,0 +1,252 @@
+//! What no rank can see, asked of the cluster itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use sheaf_catalog::Ledger;
+use sheaf_coordinator::{Context, Keeper};
+use sheaf_core::message::server::{Inventory, Refusal, Scrub, Write};
+use sheaf_core::records::Purpose;
+use sheaf_core::{
+    AggregatorId, AttemptId, Boot, Call, Checkpoint, Epoch, FileName, ObjectId, RunId, ServerId,
+};
+use sheaf_local::{Process, Role};
+use sheaf_net::os::{Runtime, Site};
+use sheaf_store::Reader;
+
+use crate::record::{Event, Promise, Recorder, now};
+
+/// Only there so that what would hang fails instead.
+const PATIENCE: Duration = Duration::from_secs(180);
+const POLL: Duration = Duration::from_millis(100);
+const SERVER_MEMORY: u64 = 512_000_000;
+const PROBE: &str = "fence probe";
+const FENCED: Epoch = Epoch(1);
+const SUCCESSOR: Epoch = Epoch(2);
+
+/// Wait for an idle cluster to be whole and tidy, verify it, try its fences, and record the findings
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  sheaf chaos audit --records out")]
+pub struct Args {
+    /// The cluster file
+    #[arg(long, env = "SHEAF_CLUSTER", value_name = "FILE", hide_env_values = true)]
+    cluster: PathBuf,
+    /// The folder for the record
+    #[arg(long, value_name = "DIR")]
+    records: PathBuf,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let recorder = Recorder::create(&self.records, &format!("audit-{:.0}", now()))?;
+        let auditor = Auditor::new(Site::load(&self.cluster)?, recorder)?;
+        auditor.recorder.count("writes refused as fenced", auditor.fenced_writes())?;
+        let audited = auditor.try_fences(|| Ok(())).and_then(|()| auditor.close_the_books());
+        auditor.recorder.note_violation(audited)
+    }
+}
+
+/// Waits for something on which `promise` depends.
+pub fn eventually(promise: Promise, what: &str, mut holds: impl FnMut() -> bool) -> Result<()> {
+    let started = Instant::now();
+    while !holds() {
+        ensure!(
+            started.elapsed() < PATIENCE,
+            promise.broken(format!("waited in vain until {what}"))
+        );
+        thread::sleep(POLL);
+    }
+    Ok(())
+}
+
+pub struct Auditor {
+    pub recorder: Recorder,
+    site: Site,
+    context: Context,
+    keeper: Keeper,
+    /// For each life of a server, as last seen.
+    fenced_writes: Mutex<BTreeMap<Boot, u64>>,
+    peaks: Mutex<BTreeMap<Process, u64>>,
+    runtime: Runtime,
+}
+
+impl Auditor {
+    pub fn new(site: Site, recorder: Recorder) -> Result<Self> {
+        let runtime = Runtime::new(&site, 2)?;
+        let host = runtime.host();
+        let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));
+        let keeper = Keeper::new(&host, site.cluster.clone(), ledger.clone());
+        let context = Context::new(&host, site.cluster.clone(), ledger);
+        let (fenced_writes, peaks) = Default::default();
+        Ok(Self { recorder, site, context, keeper, fenced_writes, peaks, runtime })
+    }
+
+    /// The process's peak resident size, if it answers.
+    fn identify(&self, process: Process) -> Option<u64> {
+        Some(self.runtime.block_on(process.identify(&self.context.host, &self.site))?.peak_memory)
+    }
+
+    pub fn await_answer(&self, process: Process) -> Result<()> {
+        eventually(Promise::Progress, &format!("{process} answered"), || {
+            self.identify(process).is_some()
+        })
+    }
+
+    /// Records a process's peak resident size, if it has a limit and the peak is news.
+    pub fn weigh(&self, process: Process, bytes: u64) -> Result<()> {
+        let limit = match (process.role, self.site.cluster.aggregator(AggregatorId(process.id))) {
+            (Role::Server, _) => SERVER_MEMORY,
+            (Role::Aggregator, Some(aggregator)) => aggregator.memory_mb * 1_000_000,
+            _ => return Ok(()),
+        };
+        if bytes <= *self.peaks.lock().entry(process).or_default() {
+            return Ok(());
+        }
+        self.peaks.lock().insert(process, bytes);
+        self.recorder.note(Event::Peak { role: process.role.to_string(), bytes, limit })
+    }
+
+    /// How many writes the servers have refused, in all their lives that this has seen.
+    pub fn fenced_writes(&self) -> u64 {
+        let healths = self.runtime.block_on(self.context.servers.health());
+        let mut counts = self.fenced_writes.lock();
+        counts.extend(healths.values().map(|health| (health.boot, health.counters.fenced_writes)));
+        counts.values().sum()
+    }
+
+    /// The sum of the files' newest numbers.
+    pub fn progress(&self) -> u64 {
+        let files = self.runtime.block_on(self.keeper.files()).unwrap_or_default();
+        files.values().filter_map(|file| file.kept.last()).map(|kept| kept.number.0).sum()
+    }
+
+    /// Has a server read all that it holds, as its patrol would within a day.
+    pub fn scrub(&self, server: ServerId) -> Result<()> {
+        eventually(Promise::Durable, &format!("server {server} was scrubbed"), || {
+            let ask =
+                |objects| self.runtime.block_on(self.context.servers.ask(server, Scrub(objects)));
+            self.inventory(server).and_then(ask).is_some()
+        })
+    }
+
+    /// Waits until a disk that has been lost no longer matters to anyone.
+    pub fn await_redundancy(&self) -> Result<()> {
+        // An attempt may yet commit what the disk had confirmed, or read by an unrepaired manifest.
+        self.outlast_attempts()?;
+        eventually(Promise::Durable, "no byte was degraded", || {
+            self.runtime.block_on(self.keeper.degraded_bytes()) == Ok(0)
+        })?;
+        self.outlast_attempts()
+    }
+
+    fn outlast_attempts(&self) -> Result<()> {
+        let mut awaited = None::<BTreeSet<_>>;
+        eventually(Promise::Progress, "the open attempts were over", || {
+            let Ok(activity) = self.runtime.block_on(self.context.ledger.activity()) else {
+                return false;
+            };
+            let open = activity.open.iter().map(|open| open.id).collect();
+            awaited = Some(awaited.as_ref().unwrap_or(&open) & &open);
+            awaited.as_ref().is_some_and(BTreeSet::is_empty)
+        })
+    }
+
+    /// Plays an aggregator that is replaced, and that goes on writing before and after `interlude`.
+    pub fn try_fences(&self, interlude: impl FnOnce() -> Result<()>) -> Result<()> {
+        let Context { host, ledger, servers, .. } = &self.context;
+        let attempt = AttemptId { run: RunId(host.random()), call: Call(1) };
+        self.runtime.block_on(async {
+            ledger.insist(|| ledger.start_run(PROBE, attempt.run, None)).await;
+            let (file, purpose) = (FileName::new(PROBE)?, Purpose::Save(Checkpoint(1)));
+            ledger.open(attempt, &file, purpose, PATIENCE, servers.roll_call().await).await
+        })?;
+        let write = |epoch, serial| self.write_everywhere(ObjectId { attempt, epoch, serial });
+        let challenge = |serial| {
+            let (stale, fresh) = (write(FENCED, serial)?, write(SUCCESSOR, serial)?);
+            let how = format!(
+                "servers {stale:?} took a fenced epoch's write, and {fresh:?} its successor's"
+            );
+            ensure!(
+                stale.is_empty() && fresh.len() == self.site.cluster.servers.len(),
+                Promise::Fenced.broken(how)
+            );
+            self.recorder.count("fenced writes tried on purpose, and refused", fresh.len() as u64)
+        };
+        write(FENCED, 0)?;
+        self.runtime.block_on(async {
+            ledger.renew(attempt, &[FENCED].into()).await;
+            servers.fence(attempt, [FENCED].into()).await;
+        });
+        let tried = challenge(1).and_then(|()| interlude()).and_then(|()| challenge(2));
+        self.runtime.block_on(ledger.insist(|| ledger.forget_run(PROBE, attempt.run)));
+        tried
+    }
+
+    /// The servers that take a write to `object`. The others have said that it is fenced.
+    fn write_everywhere(&self, object: ObjectId) -> Result<Vec<ServerId>> {
+        let mut takers = Vec::new();
+        for id in self.site.cluster.servers.iter().map(|server| server.id) {
+            let (peer, write) =
+                (self.context.servers.peer(id)?, Write { object, offset: 0, client: 0 });
+            eventually(Promise::Progress, &format!("server {id} judged a write"), || {
+                let reply = self.runtime.block_on(peer.exchange(&write, vec![PROBE.into()]));
+                takers.extend(matches!(reply, Ok((Ok(_), _))).then_some(id));
+                matches!(reply, Ok((Ok(_) | Err(Refusal::Fenced), _)))
+            })?;
+        }
+        Ok(takers)
+    }
+
+    /// With no job and no fault left: all is redundant and intact, and nothing else is stored.
+    pub fn close_the_books(&self) -> Result<()> {
+        for process in Process::all(&self.site.cluster) {
+            self.weigh(process, self.identify(process).unwrap_or(0))?;
+        }
+        self.await_redundancy()?;
+        for file in self.runtime.block_on(self.keeper.files())?.keys() {
+            for verdict in self.runtime.block_on(self.keeper.verify(file, |_, _| {}))? {
+                ensure!(
+                    verdict.is_intact(),
+                    Promise::Durable.broken(format!("{file}: {verdict:?}"))
+                );
+                self.recorder.count("checkpoints verified at the end", 1)?;
+            }
+        }
+        eventually(Promise::Progress, "all leftovers were reclaimed", || {
+            self.leftovers() == Some(0)
+        })
+    }
+
+    /// How many stored objects no kept checkpoint names.
+    fn leftovers(&self) -> Option<usize> {
+        let mut stored = BTreeSet::new();
+        for server in &self.site.cluster.servers {
+            stored.extend(self.inventory(server.id)?.into_iter().map(|object| (server.id, object)));
+        }
+        let reader = Reader::new(&self.context.servers, Default::default());
+        for kept in
+            self.runtime.block_on(self.keeper.files()).ok()?.values().flat_map(|file| &file.kept)
+        {
+            let parts = self.runtime.block_on(reader.manifest(&kept.root)).ok()?.parts();
+            for part in parts.iter().chain(&kept.root.parts) {
+                stored.remove(&(part.server, part.object));
+            }
+        }
+        Some(stored.len())
+    }
+
+    fn inventory(&self, server: ServerId) -> Option<Vec<ObjectId>> {
+        let mut objects = Vec::new();
+        loop {
+            let request = Inventory { after: objects.last().copied() };
+            match self.runtime.block_on(self.context.servers.ask(server, request))?.ok()? {
+                batch if batch.is_empty() => return Some(objects),
+                batch => objects.extend(batch),
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The worst moments, staged one by one before the load starts, so that no run misses them.
+
+use std::fs;
+
+use anyhow::Result;
+use sheaf_local::{Role, Signal};
+use sheaf_net::Step;
+
+use super::jobs::{Errand, Run};
+use super::stage::Stage;
+use super::victim::{Trap, signal};
+use crate::audit::eventually;
+use crate::record::{Harm, Promise, now};
+
+impl Stage {
+    pub fn drill(&self) -> Result<()> {
+        self.auditor.try_fences(|| self.restart_servers())?;
+        for drill in [
+            Self::lose_everything_after_a_success,
+            Self::silence_the_verdict,
+            Self::wake_the_replaced,
+        ] {
+            drill(self)?;
+            self.read_back(&self.slots[0])?;
+        }
+        Ok(())
+    }
+
+    fn start_saving(&self) -> Result<Run> {
+        self.start_errand(&self.slots[0], &Errand::once(false))
+    }
+
+    fn restart_servers(&self) -> Result<()> {
+        let servers = self.all(Role::Server);
+        self.kill(&servers)?;
+        self.revive(&servers)
+    }
+
+    fn note_drill(&self, what: &str, since: f64, run: Option<u64>, harm: Harm) -> Result<()> {
+        self.note(format!("drill, {what}"), String::new(), since, run, harm)
+    }
+
+    /// Promise 1. A server dies with parts that it has not synced. Once the save has succeeded
+    /// nonetheless, every process is killed, and another server's disk is lost.
+    fn lose_everything_after_a_success(&self) -> Result<()> {
+        let (since, servers) = (now(), self.all(Role::Server));
+        let trap = Trap::set(self, &[self.pid(servers[1])?], Step::ServerSealing, true)?;
+        self.start_saving()?.finish()?;
+        trap.lift()?;
+        self.kill(&self.cluster.processes())?;
+        fs::remove_dir_all(self.folder(servers[2]))?;
+        self.revive(&self.cluster.processes())?;
+        self.read_back(&self.slots[0])?;
+        self.note_drill("all killed and a disk lost after a success", since, None, Harm::Delay)?;
+        self.auditor.await_redundancy()
+    }
+
+    /// Promise 2. The coordinator dies when it alone knows that the save is committed.
+    fn silence_the_verdict(&self) -> Result<()> {
+        let mut run = self.start_saving()?;
+        let pids: Vec<_> = run.living().iter().map(|(_, pid)| *pid).collect();
+        // Loads are decided too, but only a save is confirmed.
+        let trap = Trap::set(self, &pids, Step::Confirmed, false)?;
+        eventually(Promise::Progress, "the save was confirmed", || {
+            trap.has_sprung() || run.has_ended()
+        })?;
+        let coordinator = trap.lift()?;
+        let (since, number) = (now(), run.number);
+        let trap = Trap::set(self, &coordinator, Step::Decided, true)?;
+        coordinator.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
+        run.doomed.extend(run.share.each_rank());
+        run.finish()?;
+        match trap.lift()?[..] {
+            [] => Ok(()),
+            _ => self.note_drill(
+                "coordinator killed after its commit",
+                since,
+                Some(number),
+                Harm::Death,
+            ),
+        }
+    }
+
+    /// Promise 5. Aggregators stop with full windows, and go on when the save is long over.
+    fn wake_the_replaced(&self) -> Result<()> {
+        let (since, aggregators) = (now(), self.all(Role::Aggregator));
+        let pids = aggregators[1..].iter().map(|one| self.pid(*one)).collect::<Result<Vec<_>>>()?;
+        let trap = Trap::set(self, &pids, Step::WindowFilled, false)?;
+        self.start_saving()?.finish()?;
+        let (sleepers, before) = (trap.lift()?, self.auditor.fenced_writes());
+        sleepers.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
+        aggregators.iter().try_for_each(|one| self.auditor.await_answer(*one))?;
+        self.auditor.await_redundancy()?;
+        let refused = self.auditor.fenced_writes() - before;
+        self.auditor.recorder.count("writes refused as fenced, in the drill", refused)?;
+        match sleepers[..] {
+            [] => Ok(()),
+            _ => self.note_drill(
+                "aggregators resumed after their replacement",
+                since,
+                None,
+                Harm::Delay,
+            ),
+        }
+    }
+}

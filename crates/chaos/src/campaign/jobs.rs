@@ -1,0 +1,189 @@
+//! The load: a few jobs, each started again under the same name as soon as it has ended.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, Stdio};
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use parking_lot::Mutex;
+use sheaf_core::Rank;
+use sheaf_core::codec::scramble;
+use sheaf_local::{Ranks, Share, Signal};
+
+use super::RECORDS;
+use super::stage::{Stage, sheaf};
+use crate::audit::eventually;
+use crate::record::{Harm, Promise, now};
+
+const NODES: u32 = 3;
+/// Each job's name, its file, and whether it only reads. The drills use the first.
+const JOBS: [(&str, &str, bool); 5] = [
+    ("model", "series", false),
+    ("viewer", "series", true),
+    ("hare", "race", false),
+    ("tortoise", "race", false),
+    ("judge", "race", true),
+];
+
+/// One job, through all its runs.
+pub struct Slot {
+    name: &'static str,
+    file: &'static str,
+    reads: bool,
+    /// Locked for as long as a fault lasts, so that it cannot spill over into the next run.
+    pub run: Mutex<Option<Run>>,
+}
+
+pub struct Run {
+    pub number: u64,
+    pub share: Share,
+    pub ranks: Ranks,
+    /// Ranks that a fault may have killed.
+    pub doomed: BTreeSet<Rank>,
+}
+
+/// What one run is to do.
+pub struct Errand {
+    pub reads: bool,
+    pub ranks: u32,
+    pub nodes: u32,
+    pub calls: u32,
+    /// Whether the last rank is never started.
+    pub lacks_a_rank: bool,
+}
+
+impl Errand {
+    /// To save or to read one whole checkpoint.
+    pub const fn once(reads: bool) -> Self {
+        Self { reads, ranks: if reads { 3 } else { 4 }, nodes: 2, calls: 2, lacks_a_rank: false }
+    }
+}
+
+pub fn slots() -> Vec<Slot> {
+    JOBS.map(|(name, file, reads)| Slot { name, file, reads, run: Mutex::default() }).into()
+}
+
+/// Jobs share no machine, so that one can be cut off without the others.
+pub fn machines() -> impl Iterator<Item = String> {
+    let nodes = || Share::numbered_nodes(0..NODES).into_iter();
+    JOBS.into_iter().flat_map(move |(job, ..)| nodes().map(move |node| machine(job, &node)))
+}
+
+/// Short enough for the name of an interface.
+fn machine(job: &str, node: &str) -> String {
+    format!("job-{job}-{node}")
+}
+
+impl Run {
+    pub fn machine(&self, rank: Rank) -> String {
+        machine(&self.share.job, self.share.node(rank))
+    }
+
+    pub fn has_ended(&mut self) -> bool {
+        self.ranks.children().values_mut().all(has_ended)
+    }
+
+    /// The ranks that have not ended, and their process ids.
+    pub fn living(&mut self) -> Vec<(Rank, u32)> {
+        let children = self.ranks.children().iter_mut();
+        children
+            .filter_map(|(rank, child)| (!has_ended(child)).then(|| (*rank, child.id())))
+            .collect()
+    }
+
+    /// Waits for its end. The library must never be the death of its host.
+    pub fn finish(mut self) -> Result<()> {
+        eventually(Promise::Progress, &format!("run {} ended", self.number), || self.has_ended())?;
+        for (rank, status) in self.ranks.wait()? {
+            let was_killed =
+                self.doomed.contains(&rank) && status.signal() == Some(Signal::SIGKILL as i32);
+            let how = format!("rank {rank} of run {} ended with {status}", self.number);
+            ensure!(status.success() || was_killed, Promise::Progress.broken(how));
+        }
+        Ok(())
+    }
+}
+
+fn has_ended(child: &mut Child) -> bool {
+    !matches!(child.try_wait(), Ok(None))
+}
+
+impl Stage {
+    /// Sees one run of a job through.
+    pub fn run_job(&self, slot: &Slot, random: &mut Rng) -> Result<()> {
+        let ranks = random.u32(1..=6);
+        let errand = Errand {
+            reads: slot.reads,
+            ranks,
+            nodes: random.u32(1..=ranks.min(NODES)),
+            calls: random.u32(8..40),
+            lacks_a_rank: ranks > 1 && random.u8(..30) == 0,
+        };
+        let run = {
+            let mut current = slot.run.lock();
+            current.insert(self.start_run(slot, &errand, random.u32(..).into())?).number
+        };
+        if errand.lacks_a_rank {
+            self.note(
+                "rank never arrives".into(),
+                slot.name.into(),
+                now(),
+                Some(run),
+                Harm::Silence,
+            )?;
+        }
+        while !self.is_over() && !slot.run.lock().as_mut().is_some_and(Run::has_ended) {
+            thread::sleep(Duration::from_millis(100));
+        }
+        // An outage must still find the ranks, so they stay in the slot until they have ended.
+        eventually(Promise::Progress, &format!("run {run} ended"), || {
+            slot.run.lock().as_mut().is_some_and(Run::has_ended)
+        })?;
+        slot.run.lock().take().map_or(Ok(()), Run::finish)
+    }
+
+    /// Runs an errand that is not part of the load. Its ranks die with the calling thread.
+    pub fn start_errand(&self, slot: &Slot, errand: &Errand) -> Result<Run> {
+        self.start_run(
+            slot,
+            errand,
+            scramble(self.plan.seed ^ self.runs.fetch_add(1, Relaxed)) >> 24,
+        )
+    }
+
+    /// Reads all of the newest checkpoint of a job's file.
+    pub fn read_back(&self, slot: &Slot) -> Result<()> {
+        self.start_errand(slot, &Errand::once(true))?.finish()
+    }
+
+    fn start_run(&self, slot: &Slot, errand: &Errand, number: u64) -> Result<Run> {
+        let whole = Share::whole(&self.cluster.site().path, errand.ranks, errand.nodes);
+        let ranks = 0..errand.ranks - u32::from(errand.lacks_a_rank);
+        let share = Share { job: slot.name.into(), ranks, ..whole };
+        let dir = self.cluster.dir();
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(dir.join(format!("log/{}.log", slot.name)))?;
+        let arguments = format!(
+            "chaos work --run {number} --file {} --calls {} --megabytes {}",
+            slot.file, errand.calls, self.plan.megabytes
+        );
+        let silence = self.silence().as_secs_f64();
+        let ranks = share.start(|rank| {
+            let mut command = sheaf(&self.plan, dir, &machine(slot.name, share.node(rank)));
+            command.args(arguments.split(' ')).args(errand.reads.then_some("--read"));
+            command.arg("--records").arg(dir.join(RECORDS));
+            command.env("SHEAF_SILENCE", silence.to_string());
+            command.env("SHEAF_LATENESS", (silence * 1.25).to_string());
+            command.stdin(Stdio::null()).stderr(log.try_clone().map_or(Stdio::null(), Stdio::from));
+            command
+        })?;
+        Ok(Run { number, share, ranks, doomed: BTreeSet::new() })
+    }
+}

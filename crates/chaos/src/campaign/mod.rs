@@ -1,0 +1,175 @@
+//! Clusters on this machine, under load and under attack.
+//!
+//! Each cluster is run by a child process, its [`stage`], in user, process, mount and network
+//! namespaces of its own. So no privilege is needed, the host's network is never touched, and when
+//! the stage ends the kernel ends all that it started. A stage ends when its stdin does, which is
+//! at the latest when this process does.
+//!
+//! The seed decides the faults and the jobs' calls. How they interleave is up to the machine.
+
+mod drills;
+mod faults;
+mod jobs;
+mod network;
+mod outages;
+mod stage;
+mod victim;
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{env, fs, io, process, thread};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use sheaf_core::codec::scramble;
+use sheaf_local::LocalCluster;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use tempfile::TempDir;
+
+use self::stage::Stage;
+use crate::check::{Allowances, Summary};
+
+const NAMESPACES: &str = "--map-root-user --net --pid --mount-proc --fork --kill-child";
+const RECORDS: &str = "records";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    plan: Plan,
+    /// How many clusters share the work, side by side
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    clusters: u64,
+    /// Where to make the folder for the clusters. It is kept only if a promise is broken
+    #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
+    scratch: PathBuf,
+}
+
+#[derive(clap::Args, Clone, Serialize, Deserialize)]
+struct Plan {
+    /// Decides the faults and the calls [default: random]
+    #[arg(long, value_name = "N", default_value_t = fastrand::u32(..).into(), hide_default_value = true)]
+    seed: u64,
+    /// Go on until this many faults have hit at random
+    #[arg(long, value_name = "N", default_value_t = 50)]
+    faults: u64,
+    /// Go on until this many checkpoints are committed
+    #[arg(long, value_name = "N", default_value_t = 50)]
+    checkpoints: u64,
+    /// One process, or three etcd members
+    #[arg(long, default_value = "embedded", value_parser = ["embedded", "etcd"])]
+    catalog: String,
+    /// Divide the default times for suspicion, repair and a rank's silence by this
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    haste: u32,
+    /// The size of the largest checkpoint
+    #[arg(long, value_name = "MB", default_value_t = 12, value_parser = clap::value_parser!(u64).range(1..))]
+    megabytes: u64,
+    /// Use no namespaces, and so cut nobody off
+    #[arg(long)]
+    no_partitions: bool,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let started = Instant::now();
+        if !self.plan.no_partitions {
+            require_namespaces()?;
+        }
+        let mut scratch =
+            TempDir::with_prefix_in("sheaf-chaos-", std::path::absolute(&self.scratch)?)?;
+        let dirs: Vec<_> = (0..self.clusters).map(|n| scratch.path().join(n.to_string())).collect();
+        println!("{}, on {} clusters", serde_json::to_string(&self.plan)?, self.clusters);
+        if !cfg!(debug_assertions) {
+            println!(
+                "This is a release build: no faults at named steps, no full or failing disks."
+            );
+        }
+        let finished = self.attend(&dirs);
+        dirs.iter()
+            .filter(|dir| dir.exists())
+            .try_for_each(|dir| LocalCluster::down(dir).map(drop))?;
+        let all_finished = finished?;
+
+        let conclude = || {
+            let mut summary = Summary::default();
+            dirs.iter()
+                .try_for_each(|dir| summary.add(&[dir.join(RECORDS)], &Allowances::default()))?;
+            println!("Ran and checked in {:.0} s.\n", started.elapsed().as_secs_f64());
+            summary.conclude()?;
+            ensure!(all_finished, "a cluster did not run to its end");
+            Ok(())
+        };
+        let concluded = conclude();
+        scratch.disable_cleanup(concluded.is_err());
+        concluded
+            .with_context(|| format!("see the records and logs in {}", scratch.path().display()))
+    }
+
+    /// Runs a stage in each of `dirs`, and says whether they all did their part.
+    fn attend(&self, dirs: &[PathBuf]) -> Result<bool> {
+        let interrupted = Arc::new(AtomicBool::new(false));
+        for signal in [SIGHUP, SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, interrupted.clone())?;
+        }
+        let stages = (0..).zip(dirs).map(|(number, dir)| self.start_stage(number, dir));
+        let mut stages = stages.collect::<Result<Vec<_>>>()?;
+        let is_running = |stage: &mut Child| matches!(stage.try_wait(), Ok(None));
+        while !interrupted.load(Relaxed) && stages.iter_mut().any(is_running) {
+            thread::sleep(Duration::from_millis(100));
+        }
+        // Waiting closes a child's stdin.
+        let statuses = stages.iter_mut().map(Child::wait).collect::<io::Result<Vec<_>>>()?;
+        ensure!(!interrupted.load(Relaxed), "interrupted");
+        Ok(statuses.iter().all(process::ExitStatus::success))
+    }
+
+    fn start_stage(&self, number: u64, dir: &Path) -> Result<Child> {
+        let plan = Plan {
+            seed: scramble(self.plan.seed) ^ number,
+            faults: self.plan.faults.div_ceil(self.clusters),
+            checkpoints: self.plan.checkpoints.div_ceil(self.clusters),
+            ..self.plan.clone()
+        };
+        fs::create_dir(dir)?;
+        let program = env::current_exe()?;
+        let mut command =
+            if plan.no_partitions { Command::new(program) } else { unshared(&program) };
+        command.args(["chaos", "stage", &serde_json::to_string(&plan)?]).arg(dir);
+        Ok(command.stdin(Stdio::piped()).spawn()?)
+    }
+}
+
+fn unshared(program: &Path) -> Command {
+    let mut command = Command::new("unshare");
+    let path = env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin";
+    command.args(NAMESPACES.split(' ')).arg(program).env("PATH", path);
+    command
+}
+
+fn require_namespaces() -> Result<()> {
+    let trial = "ip link add name near type veth peer name far && nft add table ip trial";
+    network::feed(&mut unshared("sh".as_ref()), trial).context(
+        "partitions need unshare, ip, nft, and a kernel that lets this user make namespaces. \
+         Run as root, or go without by --no-partitions",
+    )
+}
+
+/// Run one cluster of a campaign
+#[derive(clap::Args)]
+pub struct StageArgs {
+    plan: String,
+    dir: PathBuf,
+}
+
+impl StageArgs {
+    pub fn run(self) -> Result<()> {
+        thread::spawn(|| {
+            io::copy(&mut io::stdin(), &mut io::sink()).ok();
+            process::exit(1)
+        });
+        Stage::new(serde_json::from_str(&self.plan)?, &self.dir)?.perform()
+    }
+}

@@ -1,0 +1,254 @@
+//! One cluster's campaign: the drills, then jobs and faults at random, and then the audit.
+//!
+//! Faults come in *lanes* that run side by side, each with one fault at a time and victims of its
+//! own. Together they stay within what promise 7 covers: one server, one etcd member, and all
+//! aggregators but one. An outage goes beyond that, and has the stage to itself.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use parking_lot::RwLock;
+use sheaf_core::Cluster;
+use sheaf_core::cluster::CatalogKind;
+use sheaf_local::{LocalCluster, Process, Role, Shape, describe};
+
+use super::jobs::{self, Slot};
+use super::network::{self, Network};
+use super::{Plan, RECORDS};
+use crate::audit::Auditor;
+use crate::proc::peak_memory;
+use crate::record::{Event, Fault, Harm, Promise, Recorder, Time};
+use crate::work::STRIDE;
+
+const SERVERS: u16 = 7;
+const AGGREGATORS: u16 = 4;
+const TRAPS: &str = "traps";
+const SILENCE: Duration = Duration::from_secs(20);
+/// In a run that goes on for this long without a new checkpoint, waiting for more is pointless.
+const STALL: Duration = Duration::from_secs(300);
+
+pub struct Stage {
+    pub plan: Plan,
+    pub cluster: LocalCluster,
+    pub network: Option<Network>,
+    pub auditor: Auditor,
+    pub slots: Vec<Slot>,
+    /// Shared by the lanes' faults, and held alone by an outage.
+    pub floor: RwLock<()>,
+    pub runs: AtomicU64,
+    faults: AtomicU64,
+    is_over: AtomicBool,
+}
+
+impl Stage {
+    pub fn new(plan: Plan, dir: &Path) -> Result<Self> {
+        let catalog =
+            if plan.catalog == "etcd" { CatalogKind::Etcd } else { CatalogKind::Embedded };
+        let shape =
+            Shape { servers: SERVERS, aggregators: AGGREGATORS, catalog, ..Shape::default() };
+        let processes = Process::all(&describe(shape, dir, |_| String::new()));
+        let machines = processes.iter().map(Process::to_string).chain(jobs::machines());
+        let network =
+            (!plan.no_partitions).then(|| Network::new(machines.collect())).transpose()?;
+        let cluster = LocalCluster::open_or_make(dir, || {
+            describe_cluster(&plan, shape, dir, network.as_ref())
+        })?;
+
+        fs::create_dir(dir.join(TRAPS))?;
+        let (launch_plan, launch_dir) = (plan.clone(), dir.to_owned());
+        let launch = move |process: Process| sheaf(&launch_plan, &launch_dir, &process.to_string());
+        let cluster = cluster.launching_with(launch);
+        cluster.up()?;
+        let auditor =
+            Auditor::new(cluster.site().clone(), Recorder::create(&dir.join(RECORDS), "stage")?)?;
+        let (floor, runs, faults, is_over) = Default::default();
+        Ok(Self {
+            plan,
+            cluster,
+            network,
+            auditor,
+            slots: jobs::slots(),
+            floor,
+            runs,
+            faults,
+            is_over,
+        })
+    }
+
+    pub fn perform(&self) -> Result<()> {
+        let acts = || {
+            self.drill()?;
+            if self.plan.faults > 0 || self.plan.checkpoints > 0 {
+                self.rage()?;
+            }
+            self.cluster
+                .processes()
+                .into_iter()
+                .try_for_each(|process| self.require_alive(process))?;
+            self.auditor.close_the_books()?;
+            self.slots.iter().try_for_each(|slot| self.read_back(slot))
+        };
+        self.auditor.recorder.note_violation(acts())
+    }
+
+    /// Runs the jobs and the lanes until the plan is fulfilled, or one of them fails.
+    fn rage(&self) -> Result<()> {
+        type Lane<'a> = Box<dyn Fn(&mut Rng) -> Result<()> + Send + 'a>;
+        let mut lanes: Vec<Lane> = vec![Box::new(|random| self.cause_outage(random))];
+        let (aggregators, members) = (self.all(Role::Aggregator), self.all(Role::Catalog));
+        let mut flocks =
+            vec![self.all(Role::Server), aggregators[..2].into(), aggregators[2..].into()];
+        flocks.extend((members.len() > 1).then_some(members));
+        for flock in flocks {
+            lanes.push(Box::new(move |random| self.strike_process(&flock, random)));
+        }
+        lanes.push(Box::new(|random| self.strike_rank(random)));
+        for slot in &self.slots {
+            lanes.push(Box::new(|random| self.run_job(slot, random)));
+        }
+
+        let (mut seeds, fenced_before) =
+            (Rng::with_seed(self.plan.seed), self.auditor.fenced_writes());
+        thread::scope(|scope| {
+            let lanes = lanes.into_iter().map(|lane| (lane, seeds.fork()));
+            let threads: Vec<_> =
+                lanes.map(|(lane, random)| scope.spawn(|| self.repeat(lane, random))).collect();
+            let watched = self.watch();
+            self.is_over.store(true, Relaxed);
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().expect("no lane panics"))
+                .and(watched)
+        })?;
+        let fenced = self.auditor.fenced_writes() - fenced_before;
+        self.auditor.recorder.count("writes refused as fenced, under faults at random", fenced)
+    }
+
+    fn repeat(&self, lane: impl Fn(&mut Rng) -> Result<()>, mut random: Rng) -> Result<()> {
+        while !self.is_over() {
+            lane(&mut random).inspect_err(|error| {
+                tracing::error!("{error:#}");
+                self.is_over.store(true, Relaxed);
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Samples memory and counters, until there have been enough faults and checkpoints.
+    fn watch(&self) -> Result<()> {
+        let (drilled, mut checkpoints) = (self.faults.load(Relaxed), 0);
+        let mut advanced = Instant::now();
+        let wants_faults = || self.faults.load(Relaxed) - drilled < self.plan.faults;
+        while !self.is_over() && (wants_faults() || checkpoints < self.plan.checkpoints) {
+            thread::sleep(Duration::from_millis(500));
+            self.cluster.processes().into_iter().try_for_each(|process| self.weigh(process))?;
+            self.auditor.fenced_writes();
+            if let now = self.auditor.progress() / STRIDE
+                && now > checkpoints
+            {
+                (checkpoints, advanced) = (now, Instant::now());
+            }
+            ensure!(
+                advanced.elapsed() < STALL,
+                Promise::Progress.broken("nothing is committed any more")
+            );
+        }
+        Ok(())
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_over.load(Relaxed)
+    }
+
+    pub fn all(&self, role: Role) -> Vec<Process> {
+        self.cluster.processes().into_iter().filter(|process| process.role == role).collect()
+    }
+
+    pub fn suspicion(&self) -> Duration {
+        self.cluster.site().cluster.suspicion()
+    }
+
+    pub fn silence(&self) -> Duration {
+        SILENCE / self.plan.haste
+    }
+
+    pub fn traps(&self) -> PathBuf {
+        self.cluster.dir().join(TRAPS)
+    }
+
+    pub fn folder(&self, process: Process) -> PathBuf {
+        process.dir(self.cluster.site()).expect("only those with a disk have it attacked")
+    }
+
+    /// Records a fault that is now over.
+    pub fn note(
+        &self,
+        what: String,
+        victim: String,
+        since: Time,
+        run: Option<u64>,
+        harm: Harm,
+    ) -> Result<()> {
+        self.faults.fetch_add(1, Relaxed);
+        self.auditor.recorder.note(Event::Fault(Fault { what, victim, since, run, harm }))
+    }
+
+    pub fn weigh(&self, process: Process) -> Result<()> {
+        self.auditor
+            .weigh(process, self.cluster.life(process).map_or(0, |life| peak_memory(life.pid())))
+    }
+
+    pub fn require_alive(&self, process: Process) -> Result<()> {
+        let how = format!("{process} ended by itself");
+        ensure!(self.cluster.life(process).is_some(), Promise::Progress.broken(how));
+        Ok(())
+    }
+
+    /// Kills them all as nearly at once as can be.
+    pub fn kill(&self, processes: &[Process]) -> Result<()> {
+        processes.iter().try_for_each(|process| self.weigh(*process))?;
+        let mut lives = processes.iter().filter_map(|process| self.cluster.life(*process));
+        lives.try_for_each(|life| life.signal(sheaf_local::Signal::SIGKILL))?;
+        processes.iter().try_for_each(|process| self.cluster.kill(*process))
+    }
+
+    /// Starts processes that are dead, and waits until they answer.
+    pub fn revive(&self, processes: &[Process]) -> Result<()> {
+        processes.iter().try_for_each(|process| self.cluster.start(*process))?;
+        processes.iter().try_for_each(|process| self.auditor.await_answer(*process))
+    }
+}
+
+fn describe_cluster(
+    plan: &Plan,
+    shape: Shape,
+    dir: &Path,
+    network: Option<&Network>,
+) -> Result<Cluster> {
+    let mut port = 7000;
+    let mut cluster = match network {
+        None => shape.on_loopback(dir)?,
+        Some(network) => describe(shape, "data".as_ref(), |process| {
+            port += 1;
+            format!("{}:{port}", network.ip(&process.to_string()))
+        }),
+    };
+    cluster.suspect_after /= f64::from(plan.haste);
+    cluster.repair_after /= f64::from(plan.haste);
+    Ok(cluster)
+}
+
+/// This program, on one of the machines of the cluster in `dir`.
+pub fn sheaf(plan: &Plan, dir: &Path, machine: &str) -> Command {
+    // Unlike its path, this stays the same program if it is rebuilt meanwhile.
+    let program = PathBuf::from(format!("/proc/{}/exe", std::process::id()));
+    let mut command =
+        if plan.no_partitions { Command::new(program) } else { network::on(machine, &program) };
+    command.env("SHEAF_TRAPS", dir.join(TRAPS));
+    command
+}

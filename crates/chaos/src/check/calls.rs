@@ -1,0 +1,117 @@
+//! Each call by itself: did its ranks agree, and if it failed, was there cause?
+
+use sheaf_core::{Failure, Status};
+
+use super::history::{Call, History, Return};
+use super::{Allowances, Summary};
+use crate::record::{Ask, Fault, Harm, Promise, Time, Violation};
+
+/// How soon after a rank's death the others must have an outcome.
+const NOTICE: Time = 30.0;
+
+pub fn check(history: &History, call: &Call, allowances: &Allowances, summary: &mut Summary) {
+    let skew = allowances.skew();
+    let ended = call.returns.iter().map(|one| one.at).fold(call.began, Time::max);
+    let bears_on_it = |(fault, over): &&(Fault, Time)| {
+        let is_recent = *over + skew >= call.began;
+        let is_final = matches!(fault.harm, Harm::Silence | Harm::Death);
+        let is_its = fault.run == Some(call.who.run) && (is_final || is_recent);
+        fault.since <= ended + skew && (is_its || (fault.harm == Harm::Outage && is_recent))
+    };
+    let faults: Vec<_> =
+        history.faults.iter().filter(bears_on_it).map(|(fault, _)| fault).collect();
+    let case = Case { history, call, faults, allowances };
+
+    summary.violations.extend(case.disagreement());
+    summary.violations.extend(call.failure().and_then(|failure| case.unfounded(failure)));
+    if let Some(wait) = case.wait_after_death() {
+        summary.peak("seconds from a rank's death to the others' outcome", wait);
+        let late = || Promise::Progress.broken(format!("{call} ended {wait:.1} s after a death"));
+        summary.violations.extend((wait > NOTICE + skew).then(late));
+    }
+    case.tally(ended, summary);
+}
+
+struct Case<'a> {
+    history: &'a History,
+    call: &'a Call,
+    /// Those that hit its ranks, and outages.
+    faults: Vec<&'a Fault>,
+    allowances: &'a Allowances,
+}
+
+impl Case<'_> {
+    fn disagreement(&self) -> Option<Violation> {
+        let call = self.call;
+        // Ranks that have not found each other may fail for different reasons.
+        let status = |failure: &Failure| (call.ask != Ask::Join).then_some(failure.status);
+        let gist =
+            |one: &Return| one.answer.as_ref().map(|got| (got.number, got.size)).map_err(status);
+        let first = call.returns.first()?;
+        let how = match call.returns.iter().find(|other| gist(other) != gist(first)) {
+            Some(other) => format!(
+                "{call} gave rank {} {:?}, and rank {} {:?}",
+                first.rank, first.answer, other.rank, other.answer
+            ),
+            None if self.is_spoiled() && first.answer.is_ok() => format!("{call} took a bad piece"),
+            None => return None,
+        };
+        Some(Promise::SameOutcome.broken(how))
+    }
+
+    fn is_spoiled(&self) -> bool {
+        matches!(self.call.ask, Ask::Save { spoiler: Some(_), .. })
+    }
+
+    fn suffered(&self, harm: Harm) -> bool {
+        self.faults.iter().any(|fault| fault.harm == harm)
+    }
+
+    /// Statuses that depend on the state of the file are judged with the file.
+    fn unfounded(&self, Failure { status, message }: &Failure) -> Option<Violation> {
+        let (call, allowances) = (self.call, self.allowances);
+        let is_outage = self.suffered(Harm::Outage) || allowances.outages;
+        let is_silence = self.suffered(Harm::Silence) || allowances.silent_ranks;
+        // Where the faults are on record, a rank that is missing is no cause unless one hit it.
+        let is_death = self.suffered(Harm::Death)
+            || (self.history.faults.is_empty() && self.history.lacks_a_rank(call));
+        let has_cause = match (status, &call.ask) {
+            (Status::Invalid, _) => self.is_spoiled(),
+            (Status::PeerLost, _) => is_outage || is_silence || is_death,
+            (Status::Unavailable, Ask::Join) => is_outage || is_silence,
+            (Status::Unavailable | Status::NoSpace, _) => is_outage,
+            (Status::Conflict, Ask::Save { .. }) => true,
+            (Status::NotCommitted | Status::Expired, Ask::Load { .. }) => true,
+            _ => false,
+        };
+        let promise = if *status == Status::Corrupt { Promise::Durable } else { Promise::Progress };
+        (!has_cause).then(|| promise.broken(format!("{call} failed with {status:?}: {message}")))
+    }
+
+    /// The longest that a rank waited after another's death, if nothing else held it up.
+    fn wait_after_death(&self) -> Option<Time> {
+        let [Fault { harm: Harm::Death, since, .. }] = self.faults[..] else { return None };
+        self.call.returns.iter().map(|one| one.at - one.entered.max(*since)).reduce(Time::max)
+    }
+
+    fn tally(&self, ended: Time, summary: &mut Summary) {
+        let kind = match self.call.ask {
+            Ask::Join => "joins",
+            Ask::Save { .. } => "saves",
+            Ask::Load { .. } => "loads",
+        };
+        let outcome = match self.call.failure() {
+            Some(failure) => format!("{:?}", failure.status),
+            None if self.call.returns.is_empty() => "no rank left to tell".into(),
+            None => "succeeded".into(),
+        };
+        summary.count(format!("{kind}: {outcome}"), 1);
+        if self.faults.is_empty() {
+            summary.count(format!("{kind} that no fault could excuse"), 1);
+            summary.peak(
+                &format!("seconds for {kind} that no fault could excuse"),
+                ended - self.call.began,
+            );
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! One rank of a job that saves or reads one file, and writes down every call.
+//!
+//! The ranks of a run agree on each call without talking: it follows from the run's number and
+//! from the outcomes so far. A writer saves only the number after one that it has seen committed,
+//! and a load shows whose save it read. So the record tells what each checkpoint inherited from,
+//! even if all the ranks that saved that one died before they knew.
+
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{process, thread};
+
+use anyhow::Result;
+use fastrand::Rng;
+use sheaf::{Checkpoint, Failure, Job, Piece, Rank, Report, Settings, Status};
+use sheaf_core::codec::scramble;
+use sheaf_net::os::Site;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::layout::{Layout, Pattern};
+use crate::proc::peak_memory;
+use crate::record::{Answer, Ask, Event, Promise, Recorder, Who};
+
+/// Checkpoints are numbered in steps of this, so that some numbers are never committed.
+pub const STRIDE: u64 = 2;
+const POISON: u8 = 0xa5;
+
+/// Be one rank of a job, and record its calls. Start it with `sheaf run`, srun or mpiexec
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  sheaf run -n 8 --nodes 2 -- sheaf chaos work --records out --run 1 --file a")]
+pub struct Args {
+    /// The folder for this rank's record
+    #[arg(long, value_name = "DIR")]
+    records: PathBuf,
+    /// A number that all the ranks have, and no other run
+    #[arg(long, value_name = "N")]
+    run: u64,
+    /// The file, which only recorded runs may have saved
+    #[arg(long)]
+    file: String,
+    /// Read and never save. The first two calls read all of the newest checkpoint
+    #[arg(long)]
+    read: bool,
+    /// How many calls to make. A writer's first is a glance at the newest, its second a whole save
+    #[arg(long, value_name = "N", default_value_t = 20)]
+    calls: u32,
+    /// Checkpoints are between half this size and this size. The same for all runs on a file
+    #[arg(long, value_name = "MB", default_value_t = 12, value_parser = clap::value_parser!(u64).range(1..))]
+    megabytes: u64,
+    /// The longest rest between calls
+    #[arg(long, value_name = "MS", default_value_t = 600)]
+    rest: u64,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let settings = Settings::from_env()?;
+        let (rank, size, node) = (settings.rank, settings.size, settings.node.clone());
+        let keep = Site::load(&settings.cluster)?.cluster.keep;
+        let recorder = Recorder::create(&self.records, &format!("run-{}-rank-{rank}", self.run))?;
+        recorder.note(Event::Started(Who { run: self.run, rank, size, node, keep }))?;
+
+        let baseline = peak_memory(process::id());
+        recorder.note(Event::Entered(Ask::Join))?;
+        let joined = Job::join_with(&settings);
+        let answer = joined.as_ref().map(|_| Answer::default()).map_err(Failure::clone);
+        recorder.note(Event::Returned(answer))?;
+        if let Ok(job) = joined {
+            let buffers = Default::default();
+            let mut worker = Worker { job, recorder: &recorder, buffers, baseline, pieces: 0 };
+            worker.follow(Script::new(&self, size))?;
+            worker.job.leave();
+        }
+        recorder.note(Event::Left)
+    }
+}
+
+/// Chooses the calls.
+struct Script<'a> {
+    args: &'a Args,
+    ranks: u32,
+    random: Rng,
+    /// The number and size of the newest checkpoint that it has heard of, unless it has to look.
+    newest: Option<(u64, u64)>,
+    calls: u32,
+}
+
+impl<'a> Script<'a> {
+    fn new(args: &'a Args, ranks: u32) -> Self {
+        Self { args, ranks, random: Rng::with_seed(scramble(args.run)), newest: None, calls: 0 }
+    }
+
+    fn next(&mut self) -> Option<Ask> {
+        self.calls += 1;
+        let (is_opening, dice) = (self.calls == 2, self.random.u8(..12));
+        let (largest, least) = (self.args.megabytes * 1_000_000, self.args.megabytes * 500_000);
+        let any = self.random.choice(Pattern::ALL)?;
+        let ask = match (self.newest, self.args.read) {
+            (None, _) | (Some((0, _)), true) => self.load(None, Pattern::Glance, least),
+            (Some((number, size)), true) if is_opening || dice < 5 => {
+                self.load(Some(number), Pattern::Scattered, size)
+            }
+            (Some(_), true) if dice < 10 => self.load(None, any, least),
+            (Some((number, _)), true) => {
+                let near = self.random.u64(number.saturating_sub(2 * STRIDE)..=number + STRIDE);
+                self.load(Some(near.max(1)), any, least)
+            }
+            (Some((number, _)), false) if is_opening => {
+                self.save(number, Pattern::Scattered, largest, false)
+            }
+            (Some((number @ 1.., size)), false) if dice < 2 => {
+                self.load(Some(number), Pattern::Blocks, size)
+            }
+            (Some((number, size)), false) => {
+                let resized = self.random.u64(least..=largest);
+                self.save(number, any, if dice < 6 { resized } else { size.max(least) }, dice == 2)
+            }
+        };
+        (self.calls <= self.args.calls).then_some(ask)
+    }
+
+    fn save(&mut self, after: u64, pattern: Pattern, span: u64, spoil: bool) -> Ask {
+        Ask::Save {
+            file: self.args.file.clone(),
+            number: Checkpoint(after + STRIDE),
+            layout: Layout { pattern, span, seed: self.random.u64(..) },
+            spoiler: spoil.then(|| Rank(self.random.u32(..self.ranks))),
+        }
+    }
+
+    fn load(&mut self, number: Option<u64>, pattern: Pattern, span: u64) -> Ask {
+        let layout = Layout { pattern, span, seed: self.random.u64(..) };
+        Ask::Load { file: self.args.file.clone(), number: number.map(Checkpoint), layout }
+    }
+
+    fn learn(&mut self, ask: &Ask, answer: &Result<Answer, Failure>) {
+        self.newest = match (ask, answer.as_ref().map_err(|failure| failure.status)) {
+            (_, Ok(answer)) => self.newest.max(Some((answer.number.0, answer.size))),
+            (Ask::Load { number: None, .. }, Err(Status::NotCommitted)) => Some((0, 0)),
+            (_, Err(Status::Conflict | Status::Expired)) => None,
+            _ => self.newest,
+        };
+    }
+
+    fn rest(&mut self) -> Duration {
+        Duration::from_millis(self.random.u64(..=self.args.rest))
+    }
+}
+
+struct Worker<'a> {
+    job: Job,
+    recorder: &'a Recorder,
+    /// Used in turn, and full of poison otherwise. So each lies idle through the next call, and
+    /// a late write shows here, and a late read in some checkpoint.
+    buffers: [Vec<u8>; 2],
+    /// The resident size before joining.
+    baseline: u64,
+    /// The most that a call has had.
+    pieces: u64,
+}
+
+impl Worker<'_> {
+    fn follow(&mut self, mut script: Script) -> Result<()> {
+        while let Some(ask) = script.next() {
+            thread::sleep(script.rest());
+            self.recorder.note(Event::Entered(ask.clone()))?;
+            let answer = self.call(&ask);
+            self.recorder.note(Event::Returned(answer.clone()))?;
+            self.buffers.swap(0, 1);
+            self.inspect_memory()?;
+            if answer.as_ref().is_err_and(|failure| failure.status == Status::PeerLost) {
+                break;
+            }
+            script.learn(&ask, &answer);
+        }
+        Ok(())
+    }
+
+    fn call(&mut self, ask: &Ask) -> Result<Answer, Failure> {
+        let pieces = pieces(ask, self.job.rank(), self.job.size());
+        self.pieces = self.pieces.max(pieces.len() as u64);
+        let length = pieces.iter().map(|piece| piece.length as usize).sum();
+        let [buffer, _] = &mut self.buffers;
+        buffer.resize(buffer.len().max(length), POISON);
+        let buffer = &mut buffer[..length];
+        let outcome = match ask {
+            Ask::Join => unreachable!("a script is for a job that has joined"),
+            Ask::Load { file, number, .. } => self.job.read_all(file, *number, &pieces, buffer),
+            Ask::Save { file, number, layout, .. } => {
+                fill(*layout, &pieces, buffer);
+                self.job.write_all(file, *number, layout.span, &pieces, buffer)
+            }
+        };
+        let answer = outcome
+            .map(|Report { checkpoint, file_size, .. }| Answer::of(checkpoint, file_size, buffer));
+        buffer.fill(POISON);
+        answer
+    }
+
+    fn inspect_memory(&self) -> Result<()> {
+        let spoiled = |buffer: &Vec<u8>| buffer.iter().fold(0, |sum, byte| sum | byte ^ POISON);
+        if self.buffers.iter().any(|buffer| spoiled(buffer) != 0) {
+            let how = format!("rank {}'s buffer changed after its call", self.job.rank());
+            self.recorder.note(Event::Found(Promise::NoCollateralDamage.broken(how)))?;
+        }
+        let own = self.buffers.iter().map(|buffer| buffer.len() as u64).sum::<u64>();
+        let bytes = peak_memory(process::id()).saturating_sub(self.baseline + own);
+        self.recorder.note(Event::Library { bytes, pieces: self.pieces })
+    }
+}
+
+impl Answer {
+    /// The answer of a rank that is left with `buffer`.
+    pub fn of(number: Checkpoint, size: u64, buffer: &[u8]) -> Self {
+        let signature = buffer.first_chunk().copied().map_or(0, u64::from_le_bytes);
+        Self { number, size, signature, digest: xxh3_64(buffer) }
+    }
+}
+
+fn pieces(ask: &Ask, rank: Rank, size: u32) -> Vec<Piece> {
+    match ask {
+        Ask::Join => Vec::new(),
+        Ask::Load { layout, .. } => layout.to_load(rank, size),
+        Ask::Save { layout, spoiler, .. } => {
+            let mut pieces = layout.to_save(rank, size);
+            pieces.extend(
+                (*spoiler == Some(rank)).then_some(Piece { offset: layout.span, length: 1 }),
+            );
+            pieces
+        }
+    }
+}
+
+fn fill(layout: Layout, pieces: &[Piece], mut buffer: &mut [u8]) {
+    for piece in pieces {
+        let (own, rest) = buffer.split_at_mut(piece.length as usize);
+        layout.fill(piece.offset, own);
+        buffer = rest;
+    }
+}
