@@ -15,6 +15,8 @@ use crate::pages::{HUGE_PAGE, Pages};
 
 /// Buffers shorter than this come from the allocator.
 const SMALL: usize = 32 << 10;
+/// What those start out with. Not zero in tests, so that nothing comes to rely on it.
+const FRESH: u8 = if cfg!(debug_assertions) { 0xa5 } else { 0 };
 
 static SHELF: Mutex<Shelf> = Mutex::new(Shelf { idle: BTreeMap::new(), mapped: 0, limit: 0 });
 
@@ -87,7 +89,7 @@ impl Buffer {
     /// A buffer that no budget knows of. The caller should hold a permit that covers it.
     pub fn new(length: usize) -> Self {
         let memory = match length {
-            ..SMALL => Memory::Small(vec![0; length]),
+            ..SMALL => Memory::Small(vec![FRESH; length]),
             _ => Memory::Large(Shelf::take(Self::footprint(length))),
         };
         Self { memory, length, permit: None }
