@@ -231,7 +231,7 @@ impl Nemesis {
             }
             (Fault::Slow, ..) => {
                 let slow = Condition::Slow(site, world.dice.time(3 * SECOND).min(length));
-                self.impair(site, &[slow], length).await;
+                self.suffer(site, Effect::Slowed, &[slow], length).await;
             }
             (Fault::Isolation, ..) => self.impair(site, &[outward, inward], length).await,
             (Fault::OneWayIsolation, ..) => {

@@ -17,6 +17,10 @@ const AFTERMATH: Duration = Duration::from_secs(5);
 const ELECTION: Duration = Duration::from_secs(2);
 /// Ranks, or the catalog, that are out of action for less than this in all must not lose a run.
 const HICCUP: Duration = Duration::from_secs(10);
+/// Ample for working around all tolerable faults at once, and far less than a fault can last.
+const LONGEST_CALL: Duration = Duration::from_secs(30);
+/// The contract's limit, which is all that holds while a server crawls: its syncs are waited for.
+const CEILING: Duration = Duration::from_secs(240);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Effect {
@@ -24,6 +28,7 @@ pub enum Effect {
     Paused,
     /// It is out of reach or out of order for a while.
     Impaired,
+    Slowed,
     Full,
     /// A rank has died.
     Fatal,
@@ -127,9 +132,12 @@ impl Harms {
         }
     }
 
-    /// Whether a call in `span` must succeed without waiting for anything to heal.
-    pub fn is_tolerable(&self, span: Span) -> bool {
-        !self.may_lose_run(span) && !self.may_refuse(span)
+    /// How long a call in `span` may take, if it must succeed without waiting for anything to heal.
+    pub fn time_allowed(&self, span: Span) -> Option<Duration> {
+        let is_crawling =
+            |harm: &Harm| harm.effect == Effect::Slowed && harm.is_felt(span.call_began);
+        let allowed = if self.domains(is_crawling).is_empty() { LONGEST_CALL } else { CEILING };
+        (!self.may_lose_run(span) && !self.may_refuse(span)).then_some(allowed)
     }
 
     fn may_lose_run(&self, span: Span) -> bool {
@@ -141,12 +149,14 @@ impl Harms {
     fn may_refuse(&self, span: Span) -> bool {
         let (since, parity) = (span.call_began, usize::from(self.cluster.parity));
         let domains: BTreeSet<_> = self.cluster.servers.iter().map(|s| &s.failure_domain).collect();
+        let is_out_of_reach =
+            |harm: &Harm| matches!(harm.effect, Effect::Impaired | Effect::Slowed);
         let is_harmed = |site| self.any(|harm| harm.site == site && harm.is_felt(since));
         self.domains(|harm| harm.is_felt(since)).len() > parity.min(domains.len() - parity - 1)
             || self.cluster.aggregators.iter().all(|one| is_harmed(Site::Aggregator(one.id)))
             || self.total(since, |site| site == Site::Catalog) > ELECTION
             || self.total(since, |site| span.has(site)) > HICCUP
-            || self.any(|h| span.has(h.site) && h.effect == Effect::Impaired && h.is_felt(since))
+            || self.any(|harm| span.has(harm.site) && is_out_of_reach(harm) && harm.is_felt(since))
     }
 
     /// Whether nothing but deaths has come between the job's ranks and the catalog.

@@ -19,8 +19,6 @@ use crate::world::{Cue, Process, Site, World};
 /// The contract's.
 const SILENCE: Duration = Duration::from_secs(20);
 const VERDICT_ON_DEATH: Duration = Duration::from_secs(30);
-/// Ample for working around all faults at once, and far less than a fault can last.
-const LONGEST_CALL: Duration = Duration::from_secs(30);
 /// Shorter than the contract's, which would only make more virtual time pass.
 const LATENESS: Duration = Duration::from_secs(60);
 
@@ -229,7 +227,7 @@ impl Job {
             }
         }
         let took = now - *call.last_entry.lock();
-        if took > LONGEST_CALL && world.harms.is_tolerable(span) {
+        if world.harms.time_allowed(span).is_some_and(|allowed| took > allowed) {
             world.violate(
                 Promise::Progress,
                 format!("a call took {took:?}, waiting for what it can do without"),

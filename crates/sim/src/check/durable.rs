@@ -87,8 +87,9 @@ async fn read_back(
     let all: Extents = ranges.filter(|range| !range.is_empty()).collect();
     let (mut bytes, memory) = (vec![0; image.bytes.len()], Budget::new(usize::MAX));
     sheaf_store::Image::new(reader, manifest).paint(&all, &all, &mut bytes, &memory).await?;
-    match bytes.iter().zip(&image.bytes).position(|(found, expected)| found != expected) {
-        Some(offset) => Err(format!("the byte at {offset} is wrong").into()),
-        None => Ok(()),
+    if let Some(offset) = bytes.iter().zip(&image.bytes).position(|(found, due)| found != due) {
+        let (promise, story) = image.wrong_byte(offset, Promise::Durable);
+        world.violate(promise, story);
     }
+    Ok(())
 }

@@ -48,6 +48,13 @@ impl Image {
         self.bytes.len() as u64
     }
 
+    /// What a wrong byte breaks: `promise`, unless no rank declared it.
+    pub fn wrong_byte(&self, offset: usize, promise: Promise) -> (Promise, String) {
+        let is_declared = self.declared.get(offset) == Some(&true);
+        let promise = if is_declared { promise } else { Promise::NoCollateralDamage };
+        (promise, format!("the byte at {offset} is wrong"))
+    }
+
     /// The first offset at which a rank's `buffer` differs from this.
     fn mismatch(&self, plan: &Plan, rank: usize, buffer: &[u8]) -> Option<usize> {
         let offsets = plan.layout[rank].iter().flat_map(|range| range.indices());
@@ -249,9 +256,7 @@ impl Model {
                 continue;
             };
             ruled_out.insert(image.attempt);
-            let is_declared = image.declared.get(offset) == Some(&true);
-            let promise = if is_declared { Promise::NoMixing } else { Promise::NoCollateralDamage };
-            verdict = verdict.map_err(|_| (promise, format!("the byte at {offset} is wrong")));
+            verdict = verdict.map_err(|_| image.wrong_byte(offset, Promise::NoMixing));
         }
         verdict
     }
