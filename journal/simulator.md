@@ -1,0 +1,79 @@
+# The simulator
+
+Real processes show a few hundred interleavings an hour, and cannot show a missing sync at all. The
+promises are about the rare ones. `crates/sim` runs the shipped ranks, leaders, coordinator,
+aggregators, servers, keepers and ledger on a made-up `Machine`, with virtual time and one seed.
+
+```
+cargo test -p sheaf-sim                         # 10,000 seeds, every flaw, and exact replay
+cargo run -p sheaf-sim -- --seeds 1000000       # any range, with --from; never --release
+cargo run -p sheaf-sim -- --replay 330          # its story; --log debug or trace for more
+```
+
+A seed belongs to a commit: any change to what is sent, or when, makes it another story.
+
+## Choices
+
+- **An executor of its own.** The role code already reaches time, tasks and sockets only through
+  `Machine`, so 200 lines give what no paused tokio runtime does: a process that can be frozen or
+  dropped where it stands, and a random order among runnable tasks. No other was tried. Outside a
+  runtime tokio's locks are plain queues, and no nondeterminism turned up: 200 seeds give the same
+  digest of every turn and message when run in the opposite order on another thread.
+- **Stripes of 64 to 1,024 bytes, and the shipped timeouts.** A file of a few kilobytes then has many
+  windows and cells. A gap of up to 2^59 bytes is opened in a quarter of the files.
+- **Faults wait for cues, not for the clock.** A call takes milliseconds and a recovery seconds, so a
+  random time would nearly always miss the call. A fault waits for the nth frame, step or success,
+  and is often followed by others within eight seconds.
+- **The budget is a record, not a limit.** Faults strike freely, `harm.rs` notes them, and a failure
+  must be explained by what overlapped its call. Harm excuses a status, never a byte. Three seeds
+  in eight stay within what promise 7 covers, and one may destroy more than parity does.
+- **Durability is checked at every success, in a copy.** A blackout in the story would end it, and a
+  later one would find the disks synced by something else. So the disks are copied at the first
+  rank's return, lose power, lose as many domains as there is parity, and are read by real servers.
+
+## What it found in Sheaf
+
+| seeds | what happened | fix |
+| --- | --- | --- |
+| 0, and 57 more of the first 741 | A job's name was used again, and a leader got the port of the last run's root. It read that address in the catalog, asked *itself* for a seat, and waited for its own answer until the job was too late. | Only a root answers a request for a seat. |
+| 198, 513; 47 of 10,000 | Both copies of a folder's stamp rotted under a running server. It went on confirming, `verify` found nothing, and after a power cut it could not start: a second loss that nobody could have known of. | Scrubbing reads the stamp too, and writes it afresh. |
+| 330, 6856 | A node lost power while one of three servers was dark. 22.5 s to notice, 4 s for the root's roll call of the servers, 4 s more for its children's: 30.5 s, against a promise of 30. | Giving up waits a third as long for silent servers. |
+
+Seed 16048 showed a weakness that remains. A server whose every frame and disk call takes up to
+3 s is written around, but what it already holds is synced and confirmed there: the call took 35 s.
+
+## What it found in itself
+
+- Frames in flight shared the sender's buffers, so a dead receiver held an aggregator's memory for
+  ever, and three seeds hung. A kernel copies. Now frames are copied, and a sender waits for room.
+- After healing, rot was forgiven on servers that held nothing and so had not been scrubbed.
+- A death in one job was timed against the next job, which began at the same instant.
+- Once aggregators sealed their own work early, a server's trailer counted as a fenced write.
+- Every tolerable call was given 30 s, which nothing promises. It still is, except while a server
+  crawls; then it has the contract's 240 s.
+- Small buffers started out as zeros, unlike large ones, which would have hidden a missing fill.
+  In tests they now start out as rubbish.
+
+## Whether the checks can fail
+
+The six built-in flaws are caught in every test run, each by the promise that it breaks. These were
+put in by hand, once:
+
+| bug | a seed that caught it | as |
+| --- | --- | --- |
+| a read does not zero its holes | 0 | no collateral damage |
+| a commit ignores that another came first | 116 | no collateral damage |
+| "the newest" reads the oldest | 4 | a status without a reason |
+| reclaiming ignores what readers hold | 85 | a status without a reason |
+| reclaiming ignores open attempts | 1 | a status without a reason |
+| no reclaiming | 0 | healing |
+| no repair | 1 | healing |
+| a rolled-back catalog is accepted | 4 | a success that the model never saw committed |
+| work is granted again before servers hear of the fence | 142 | fenced |
+| a buffer stays on loan after its call | 2565 | buffers left alone |
+
+## What it does not cover
+
+Memory (promise 6), TLS and framing, etcd and redb, `OsDisk`, the C interface and retired servers.
+One call to the disk's thread is atomic here, so crashes within it, and races between such threads,
+are left to the server's own tests. The catalog is rolled back only while the cluster is quiet.
