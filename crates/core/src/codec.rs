@@ -21,6 +21,29 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     }
 }
 
+/// Gives a type, which derives its encoding with `#[serde(remote = "Self")]`, a rule. A value that
+/// breaks the rule does not decode, so code that is handed one from outside can rely on it.
+macro_rules! checked {
+    ($(#[$doc:meta])* $value:ident: $name:ty => $rule:expr) => {
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                Self::serialize(self, serializer)
+            }
+        }
+
+        $(#[$doc])*
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                let $value = Self::deserialize(deserializer)?;
+                let malformed = $crate::codec::Malformed(stringify!($name));
+                if $rule { Ok($value) } else { Err(serde::de::Error::custom(malformed)) }
+            }
+        }
+    };
+}
+
+pub(crate) use checked;
+
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)

@@ -5,6 +5,8 @@ use std::fmt;
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
+use crate::codec::checked;
+
 /// The size of the largest file.
 pub const MAX_FILE_SIZE: u64 = 1 << 60;
 
@@ -26,11 +28,17 @@ impl fmt::Display for Piece {
 
 /// The bytes from `start` up to, but without, `end`. Empty unless `start < end`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ByteRange {
     /// The first byte.
     pub start: u64,
     /// The first byte after it.
     pub end: u64,
+}
+
+checked! {
+    /// One that is decoded lies within the largest file, and does not end before it starts.
+    range: ByteRange => range.start <= range.end && range.end <= MAX_FILE_SIZE
 }
 
 impl ByteRange {
