@@ -14,8 +14,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::checked;
 use crate::extents::Extents;
-use crate::{AttemptId, Boot, ByteRange, ObjectId, ServerId};
+use crate::{AttemptId, Boot, ByteRange, Cluster, ObjectId, ServerId};
+
+/// The most bytes that a stripe has, and so a window, in any cluster.
+const MAX_STRIPE: u32 = 1 << 20;
+const MAX_WINDOW: u64 = MAX_STRIPE as u64 * Cluster::MAX_WIDTH as u64;
+/// Several times the longest index, and hundreds of times the largest segment, that are written.
+const MAX_INDEX: u64 = 8 << 20;
+const MAX_SEGMENT: u64 = 1 << 40;
 
 /// Where one stripe is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +40,7 @@ pub struct Stripe {
 
 /// Data stripes of equal length and their parity, each in a different failure domain.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Group {
     /// Bytes of data.
     pub length: u32,
@@ -40,6 +49,14 @@ pub struct Group {
     pub stripe_length: u32,
     /// The data stripes in order, and then the parity.
     pub stripes: Vec<Stripe>,
+}
+
+checked! {
+    /// It has a shape that can be read and rebuilt.
+    group: Group => (2..=MAX_STRIPE).contains(&group.stripe_length)
+        && group.stripe_length.is_multiple_of(2)
+        && (1..=Cluster::MAX_WIDTH).contains(&group.width())
+        && (group.width() + 1..=group.width() + 2).contains(&group.stripes.len())
 }
 
 impl Group {
@@ -60,9 +77,18 @@ impl Group {
 
 /// A string of bytes, stored with redundancy.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Blob {
     /// Its groups, in order.
     pub groups: Vec<Group>,
+}
+
+checked! {
+    /// No stripe is in it twice, so reading it takes no more memory than storing it took disk.
+    blob: Blob => {
+        let mut seen = BTreeSet::new();
+        blob.stripes().all(|stripe| seen.insert((stripe.server, stripe.object, stripe.slot)))
+    }
 }
 
 impl Blob {
@@ -100,11 +126,18 @@ pub fn any_lost(parts: &[Part], lost: &Lost) -> bool {
 
 /// What one window became.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Entry {
     /// The bytes of the file that it holds.
     pub extents: Extents,
     /// Those bytes, back to back.
     pub data: Blob,
+}
+
+checked! {
+    /// It has at most a window's worth of data, and exactly as much as its extents need.
+    entry: Entry => (1..=MAX_WINDOW).contains(&entry.extents.bytes())
+        && entry.extents.bytes() == entry.data.length()
 }
 
 /// Where a segment's entries, in file order, are encoded.
@@ -118,6 +151,7 @@ pub enum Index {
 
 /// Consecutive windows, written together: the unit of inheriting and mending.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Segment {
     /// The object that was made for it, which serves as its name.
     pub id: ObjectId,
@@ -129,6 +163,12 @@ pub struct Segment {
     pub index: Index,
     /// Every part that its data or its index is in.
     pub parts: Vec<Part>,
+}
+
+checked! {
+    /// Its bytes fit in its hull, and its index in memory.
+    segment: Segment => segment.bytes <= segment.hull.len().min(MAX_SEGMENT)
+        && !matches!(&segment.index, Index::Stored(blob) if blob.length() > MAX_INDEX)
 }
 
 /// What a checkpoint uses of a segment.
@@ -160,12 +200,27 @@ impl Slice {
 
 /// Layers of slices, the newest first. The slices of a layer are sorted and disjoint.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Manifest {
     /// A byte has the value given by the first layer that holds it.
     pub layers: Vec<Vec<Slice>>,
 }
 
+checked! {
+    /// See [`Manifest::is_sound`].
+    manifest: Manifest => manifest.is_sound()
+}
+
 impl Manifest {
+    /// Whether the slices of each layer are sorted, disjoint, and within their segments.
+    pub fn is_sound(&self) -> bool {
+        let is_within =
+            |slice: &Slice| slice.range.intersect(slice.segment.hull) == Some(slice.range);
+        let is_sorted =
+            |layer: &Vec<Slice>| layer.is_sorted_by(|a, b| a.range.end <= b.range.start);
+        self.layers.iter().all(is_sorted) && self.slices().all(is_within)
+    }
+
     /// Every slice of every layer.
     pub fn slices(&self) -> impl Iterator<Item = &Slice> {
         self.layers.iter().flatten()

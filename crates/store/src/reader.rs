@@ -82,10 +82,13 @@ impl Reader {
             Index::Inline(encoded) => decode::<Vec<Entry>>(encoded),
             Index::Stored(blob) => decode(&self.whole(blob).await?),
         };
-        let is_whole = |entry: &Entry| entry.extents.bytes() == entry.data.length();
-        entries.ok().filter(|entries| entries.iter().all(is_whole)).ok_or_else(|| {
-            Status::Corrupt.because(format!("the index of segment {} is malformed", segment.id))
-        })
+        let precedes = |a: &Entry, b: &Entry| a.extents.hull().end <= b.extents.hull().start;
+        entries
+            .ok()
+            .filter(|entries| !entries.is_empty() && entries.is_sorted_by(precedes))
+            .ok_or_else(|| {
+                Status::Corrupt.because(format!("the index of segment {} is malformed", segment.id))
+            })
     }
 
     /// Checks that each server has, for its stripe of `blob`, the checksum that the index has.

@@ -261,8 +261,11 @@ impl Writer {
         }))
     }
 
-    /// Stores a manifest.
+    /// Stores a manifest, unless it is one that no reader would accept.
     pub async fn root(&self, manifest: &Manifest) -> Result<Root, Failure> {
+        if !manifest.is_sound() {
+            return Err(Status::Corrupt.because("the new manifest's slices are out of order"));
+        }
         let blob = self.put(encode(manifest).into()).await?;
         let parts = self.parts_of(blob.stripes(), &[]);
         let named = manifest.slices().flat_map(|slice| &slice.segment.parts);
