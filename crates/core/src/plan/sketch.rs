@@ -43,10 +43,12 @@ impl Sketch {
     pub fn merge(&mut self, other: Self) {
         self.points.extend(other.points);
         if self.points.len() > MAX_POINTS {
-            let total = self.work();
+            // Were the sum cut short, the steps would be too, and there would be no end of points.
+            let total: u128 = self.points.iter().map(|(_, work)| u128::from(*work)).sum();
+            let step = total.div_ceil(MAX_POINTS as u128 / 2).try_into().unwrap_or(u64::MAX);
             let weighed =
                 std::mem::take(self).points().map(|(at, work)| (ByteRange::at(at, 0), work));
-            *self = Self::sample(weighed, total.div_ceil(MAX_POINTS as u64 / 2), total);
+            *self = Self::sample(weighed, step, total as u64);
         }
     }
 
