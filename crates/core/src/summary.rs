@@ -4,12 +4,14 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::checked;
 use crate::plan::Sketch;
 use crate::table::Table;
-use crate::{ByteRange, Checkpoint, Failure, FileName, Rank, Status};
+use crate::{ByteRange, Checkpoint, Failure, FileName, MAX_FILE_SIZE, Rank, Status};
 
 /// The arguments of a call on which all ranks must agree.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Intent {
     /// Save a checkpoint.
     Save {
@@ -29,6 +31,11 @@ pub enum Intent {
         /// This one, or the newest.
         number: Option<Checkpoint>,
     },
+}
+
+checked! {
+    /// The file is no larger than any can be.
+    intent: Intent => !matches!(intent, Self::Save { size, .. } if size > MAX_FILE_SIZE)
 }
 
 impl fmt::Display for Intent {

@@ -5,14 +5,23 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::checked;
 use crate::{ByteRange, NodeId};
 
 /// How many of a cell's largest holders are remembered by name.
 const TOP_HOLDERS: usize = 3;
+/// 72 PB: more than any job has in memory, and little enough that sums of it do not overflow.
+const MAX_WORK: u128 = 1 << 56;
 
 /// A set of nodes, at about a bit each where they are dense and ten bytes where they are not.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct NodeSet(Vec<(u16, u64)>);
+
+checked! {
+    /// Its words are in order, which merging relies on.
+    set: NodeSet => set.0.is_sorted_by(|a, b| a.0 < b.0)
+}
 
 impl NodeSet {
     /// The set of one node.
@@ -41,6 +50,7 @@ impl NodeSet {
 
 /// What the ranks hold of one cell.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Tally {
     /// Bytes, counted once for each rank that has them.
     pub bytes: u64,
@@ -50,6 +60,12 @@ pub struct Tally {
     pub nodes: NodeSet,
     /// The nodes that have most, and their bytes.
     pub top: Vec<(NodeId, u64)>,
+}
+
+checked! {
+    /// Its largest holders are few, and hold no more than there is.
+    tally: Tally => tally.top.len() <= TOP_HOLDERS
+        && tally.top.iter().all(|(_, bytes)| *bytes <= tally.bytes)
 }
 
 impl Tally {
@@ -76,7 +92,13 @@ impl Tally {
 
 /// The tallies of the cells that are not empty, by the cell's number.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Census(pub BTreeMap<u32, Tally>);
+
+checked! {
+    /// Its work can be added up.
+    census: Census => census.0.values().map(|tally| u128::from(tally.work())).sum::<u128>() <= MAX_WORK
+}
 
 impl Census {
     /// Counts one node, given the sorted ranges of each of its ranks.
