@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::checked;
 use crate::image::Root;
 use crate::{
     AttemptId, Call, Checkpoint, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status,
@@ -127,10 +128,20 @@ pub struct Kept {
 
 /// A file's checkpoints. The default is a file that does not exist.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct File {
     /// Oldest first.
     pub kept: Vec<Kept>,
     expired: Vec<Series>,
+}
+
+checked! {
+    /// Its numbers rise, from those that have expired to the newest.
+    file: File => {
+        let expired = file.expired.iter().map(|series| (series.first, series.last));
+        let spans = expired.chain(file.kept.iter().map(|kept| (kept.number.0, kept.number.0)));
+        spans.clone().all(|(first, last)| first <= last) && spans.is_sorted_by(|a, b| a.1 < b.0)
+    }
 }
 
 /// Evenly spaced numbers, which is how models number their checkpoints.

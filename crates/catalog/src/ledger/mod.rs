@@ -137,7 +137,7 @@ impl Ledger {
             let open = transaction.get(&Key::open(id.run))?.filter(|open| open.id == id);
             let Some(mut open) = open else { return Ok(false) };
             open.fenced.extend(epochs);
-            open.renewals += 1;
+            open.renewals = open.renewals.wrapping_add(1);
             transaction.put(&Key::open(id.run), &open);
             Ok(true)
         })
@@ -257,7 +257,9 @@ impl Ledger {
         self.try_change(&[Key::duty().into()], |transaction| {
             let duty = match transaction.get(&Key::duty())? {
                 Some(duty) if duty.keeper != keeper && Some(duty) != lapsed => duty,
-                duty => Duty { keeper, renewals: duty.map_or(0, |duty| duty.renewals + 1) },
+                duty => {
+                    Duty { keeper, renewals: duty.map_or(0, |duty| duty.renewals.wrapping_add(1)) }
+                }
             };
             transaction.put(&Key::duty(), &duty);
             Ok(duty)

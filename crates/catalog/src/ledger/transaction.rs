@@ -130,7 +130,7 @@ impl Transaction {
             true => self.remove(&Key::file(name)),
             false => self.put(&Key::file(name), file),
         }
-        self.put(&Key::commits(), &Commits(self.commits()?.0 + 1));
+        self.put(&Key::commits(), &Commits(self.commits()?.0.saturating_add(1)));
         Ok(())
     }
 
