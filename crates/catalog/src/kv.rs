@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
+use sheaf_core::codec::at_most;
 use sheaf_core::{Failure, Status};
 use sheaf_net::{Host, LinkError};
 
 /// The longest that a call to a catalog takes.
 const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The most keys that a swap, and the most selectors that a read, may have. The ledger needs four.
+pub(crate) const MAX_KEYS: usize = 64;
 
 /// Changes whenever a key is written. A key that exists never has the same version twice.
 #[derive(
@@ -61,8 +65,10 @@ impl Selector {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Swap {
     /// Nothing is written unless all these keys have these versions.
+    #[serde(deserialize_with = "at_most::<MAX_KEYS, _, _>")]
     pub expect: Vec<(String, Version)>,
     /// New values for distinct keys. `None` removes a key.
+    #[serde(deserialize_with = "at_most::<MAX_KEYS, _, _>")]
     pub write: Vec<(String, Option<Vec<u8>>)>,
 }
 

@@ -1,7 +1,5 @@
 //! A coordinator's links to the aggregators.
 
-use std::sync::Arc;
-
 use sheaf_core::NodeId;
 use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble};
 use sheaf_core::message::job::Node;
@@ -44,7 +42,7 @@ impl Crew {
             introduced_on: Mutex::default(),
         };
         let workers = context.cluster.aggregators.iter().map(worker).collect();
-        Self { workers, introduction: Introduce(Arc::new(nodes)) }
+        Self { workers, introduction: Introduce(nodes) }
     }
 
     /// Starts to dial those that have no link, so that it is known who is up when work is dealt.

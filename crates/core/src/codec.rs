@@ -1,7 +1,10 @@
 //! The one encoding of everything that Sheaf sends or stores, and the one checksum.
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use std::fmt;
+use std::marker::PhantomData;
+
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Bytes that are not an encoding of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -43,6 +46,34 @@ macro_rules! checked {
 }
 
 pub(crate) use checked;
+
+/// Decodes a list of at most `LIMIT` items, for `#[serde(deserialize_with)]`. It is for lists whose
+/// items take many times more room in memory than on the wire.
+pub fn at_most<'de, const LIMIT: usize, T: Deserialize<'de>, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    struct Items<T>(usize, PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Items<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            write!(formatter, "a list of at most {} items", self.0)
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<T>, A::Error> {
+            let items = std::iter::from_fn(|| list.next_element().transpose());
+            let items: Vec<T> = items.take(self.0 + 1).collect::<Result<_, _>>()?;
+            if items.len() > self.0 {
+                Err(Error::invalid_length(items.len(), &self))
+            } else {
+                Ok(items)
+            }
+        }
+    }
+
+    deserializer.deserialize_seq(Items(LIMIT, PhantomData))
+}
 
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::checked;
+use crate::codec::{at_most, checked};
 use crate::extents::Extents;
 use crate::{AttemptId, Boot, ByteRange, Cluster, ObjectId, ServerId};
 
@@ -24,6 +24,8 @@ const MAX_WINDOW: u64 = MAX_STRIPE as u64 * Cluster::MAX_WIDTH as u64;
 /// Several times the longest index, and hundreds of times the largest segment, that are written.
 const MAX_INDEX: u64 = 8 << 20;
 const MAX_SEGMENT: u64 = 1 << 40;
+/// A save adds one layer at most, and folds those that lie where it writes.
+const MAX_LAYERS: usize = 1 << 20;
 
 /// Where one stripe is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,6 +205,7 @@ impl Slice {
 #[serde(remote = "Self")]
 pub struct Manifest {
     /// A byte has the value given by the first layer that holds it.
+    #[serde(deserialize_with = "at_most::<MAX_LAYERS, _, _>")]
     pub layers: Vec<Vec<Slice>>,
 }
 
@@ -212,13 +215,15 @@ checked! {
 }
 
 impl Manifest {
-    /// Whether the slices of each layer are sorted, disjoint, and within their segments.
+    /// Whether its layers are not too many, and their slices sorted, disjoint and within segments.
     pub fn is_sound(&self) -> bool {
         let is_within =
             |slice: &Slice| slice.range.intersect(slice.segment.hull) == Some(slice.range);
         let is_sorted =
             |layer: &Vec<Slice>| layer.is_sorted_by(|a, b| a.range.end <= b.range.start);
-        self.layers.iter().all(is_sorted) && self.slices().all(is_within)
+        self.layers.len() <= MAX_LAYERS
+            && self.layers.iter().all(is_sorted)
+            && self.slices().all(is_within)
     }
 
     /// Every slice of every layer.

@@ -264,7 +264,7 @@ impl Writer {
     /// Stores a manifest, unless it is one that no reader would accept.
     pub async fn root(&self, manifest: &Manifest) -> Result<Root, Failure> {
         if !manifest.is_sound() {
-            return Err(Status::Corrupt.because("the new manifest's slices are out of order"));
+            return Err(Status::Corrupt.because("the new manifest would not be readable"));
         }
         let blob = self.put(encode(manifest).into()).await?;
         let parts = self.parts_of(blob.stripes(), &[]);

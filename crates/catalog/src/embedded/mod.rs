@@ -16,12 +16,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use sheaf_core::codec::{decode, encode};
+use sheaf_core::codec::{at_most, decode, encode};
 use sheaf_core::requests;
 use sheaf_net::{Address, Answer, Host, Incoming, LinkError, MAX_BULK, Peer, Router};
 
 pub(crate) use self::disk::Disk;
-use crate::kv::in_time;
+use crate::kv::{MAX_KEYS, in_time};
 use crate::{Catalog, Item, Selector, Swap, Unknown};
 
 /// Longer than a call may take, so that a connection which is slow to open, because thousands
@@ -30,7 +30,7 @@ const SILENCE: Duration = Duration::from_secs(8);
 
 /// Asks for items. The bulk data of the reply is the first page of their encoding.
 #[derive(Serialize, Deserialize)]
-struct Read(Vec<Selector>);
+struct Read(#[serde(deserialize_with = "at_most::<MAX_KEYS, _, _>")] Vec<Selector>);
 
 /// Asks for the next page of an answer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

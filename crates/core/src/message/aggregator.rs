@@ -6,13 +6,17 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::job::Node;
+use crate::codec::at_most;
 use crate::image::{Lost, Manifest, Segment};
 use crate::plan::NodeSet;
 use crate::{AttemptId, ByteRange, Epoch, Failure, ServerId, Status, Traffic, requests};
 
+/// The most nodes that a run may have.
+pub const MAX_NODES: usize = 1 << 17;
+
 /// The nodes of a run, by number. The aggregator remembers them for as long as the link lasts.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Introduce(pub Arc<Vec<Node>>);
+pub struct Introduce(#[serde(deserialize_with = "at_most::<MAX_NODES, _, _>")] pub Vec<Node>);
 
 /// A grant of work. Withdrawing the request stops it.
 #[derive(Debug, Clone, Serialize, Deserialize)]

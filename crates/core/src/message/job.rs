@@ -5,11 +5,16 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::at_most;
+use crate::codec::checked;
 use crate::extents::Extents;
 use crate::plan::Census;
 use crate::records::Fate;
 use crate::summary::Summary;
 use crate::{AttemptId, ByteRange, Call, Failure, NodeId, Outcome, Rank, RunId, requests};
+
+/// The most ranks that one node may have.
+pub const MAX_NODE_RANKS: usize = 1 << 14;
 
 /// A rank greets its node's leader, and learns which run it would be part of.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -113,6 +118,7 @@ pub struct Listing {
     /// That offset, which is past the start of the range.
     pub until: u64,
     /// The ranks that hold anything there.
+    #[serde(deserialize_with = "at_most::<MAX_NODE_RANKS, _, _>")]
     pub ranks: Vec<(Rank, Extents)>,
 }
 
@@ -129,11 +135,18 @@ pub struct Share {
 
 /// Asks a node, and then each of its ranks, for bytes. They come as bulk, share after share.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Pull {
     /// The call that they are for.
     pub attempt: AttemptId,
-    /// Which bytes.
+    /// Which bytes: one share for each rank that has any, in the order of the ranks.
+    #[serde(deserialize_with = "at_most::<MAX_NODE_RANKS, _, _>")]
     pub shares: Vec<Share>,
+}
+
+checked! {
+    /// No rank is named twice, so one request to a leader cannot become a flood on a rank's link.
+    pull: Pull => pull.shares.is_sorted_by(|a, b| a.rank < b.rank)
 }
 
 impl Pull {
