@@ -29,6 +29,11 @@ impl Nodes {
         Self { leaders: nodes.iter().map(leader).collect() }
     }
 
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.leaders.len()
+    }
+
     /// Whether bytes to and from `node` cross the network.
     pub fn is_remote(&self, node: NodeId) -> bool {
         self.leaders.get(node.0 as usize).is_some_and(|leader| leader.is_remote)

@@ -51,12 +51,14 @@ impl Aggregator {
         cell: &Cell,
         nodes: Arc<Nodes>,
     ) -> Arc<Walker> {
+        // Among more holders than the run has nodes, one is unknown, and that will fail the task.
+        let holders = cell.nodes.iter().take(nodes.count() + 1).collect();
         Arc::new(Walker {
             aggregator: self.clone(),
             attempt: task.attempt,
             image: Image::new(Reader::new(&self.servers, task.avoid.clone()), cell.image.clone()),
             nodes,
-            holders: cell.nodes.iter().collect(),
+            holders,
             range: cell.range,
             done: Mutex::default(),
         })
@@ -115,8 +117,8 @@ impl Walker {
         };
         let request = List { attempt: self.attempt, range, limit: limit as u32 };
         let (listing, _): (Listing, Bytes) = self.nodes.ask(node, request, Vec::new()).await?;
-        if listing.until <= range.start {
-            return Err(Trouble::Node(format!("node {node} listed nothing")));
+        if !listing.answers(range, limit) {
+            return Err(Trouble::Node(format!("node {node} listed nothing, or too much")));
         }
         self.count(node, 0, listing.ranks.iter().map(|(_, extents)| extents.encoded_len()).sum());
         Ok((source, Listed::Node(listing)))

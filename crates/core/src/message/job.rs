@@ -122,6 +122,14 @@ pub struct Listing {
     pub ranks: Vec<(Rank, Extents)>,
 }
 
+impl Listing {
+    /// Whether it gets anywhere in `range`, and has at most one piece a rank beyond `limit`.
+    pub fn answers(&self, range: ByteRange, limit: usize) -> bool {
+        let pieces: usize = self.ranks.iter().map(|(_, extents)| extents.count()).sum();
+        self.until > range.start && pieces <= limit + self.ranks.len()
+    }
+}
+
 /// All that one rank holds in a range.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
