@@ -186,7 +186,11 @@ impl Link {
             None,
         );
         match receiver.await {
-            Ok((head, bulk)) => Ok((decode(&head)?, bulk)),
+            // Callers take any error to mean that the link is closed, and may wait for what follows.
+            Ok((head, bulk)) => {
+                let reply = decode(&head).map_err(LinkError::from);
+                Ok((reply.inspect_err(|error| self.fail(error.clone()))?, bulk))
+            }
             Err(_) => Err(self.closed().await),
         }
     }
