@@ -114,11 +114,14 @@ impl Conduct<'_> {
             Chore { work: Arc::new(Work::Save(cell)), tally }
         };
         let chores: Vec<_> = cells.into_iter().zip(&folds).map(chore).collect();
-        let written = self.transfer(&chores).await?.into_iter().flat_map(|done| done.segments);
+        let mut written =
+            self.transfer(&chores).await?.into_iter().flat_map(|done| done.segments).peekable();
         self.attempt.context.host.step(Step::Written).await;
 
+        // If nothing was written, the top layer is an old one, and no chore can make it again.
+        let redoable = if written.peek().is_some() { &chores[..] } else { &[] };
         let manifest = stack(&old, &folds, written);
-        let mut roots = self.attempt.secure(vec![manifest], Fallback::Redo(&chores)).await?;
+        let mut roots = self.attempt.secure(vec![manifest], Fallback::Redo(redoable)).await?;
         self.attempt.report.phases.sync = self.end_phase();
         self.attempt.context.host.step(Step::Confirmed).await;
         Ok(roots.remove(0))
