@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::job::Node;
 use crate::codec::at_most;
+use crate::codec::checked;
 use crate::image::{Lost, Manifest, Segment};
 use crate::plan::NodeSet;
+use crate::table::MAX_BUFFER;
 use crate::{AttemptId, ByteRange, Epoch, Failure, ServerId, Status, Traffic, requests};
 
 /// The most nodes that a run may have.
@@ -55,6 +57,7 @@ pub struct Cell {
 
 /// What a task came to. Nothing that it wrote is durable yet.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Done {
     /// What it wrote, in file order.
     pub segments: Vec<Arc<Segment>>,
@@ -62,6 +65,11 @@ pub struct Done {
     pub bytes: u64,
     /// What crossed the network.
     pub traffic: Traffic,
+}
+
+checked! {
+    /// Its counts can be added up.
+    done: Done => done.bytes.max(done.traffic.exchange).max(done.traffic.storage) <= MAX_BUFFER
 }
 
 /// Why a task failed.
