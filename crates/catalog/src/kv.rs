@@ -11,8 +11,8 @@ use sheaf_net::{Host, LinkError};
 /// The longest that a call to a catalog takes.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// The most keys that a swap, and the most selectors that a read, may have. The ledger needs four.
-pub(crate) const MAX_KEYS: usize = 64;
+/// The most keys that a swap, and the most selectors that a read, may have.
+pub(crate) const MAX_KEYS: usize = 1 << 16;
 
 /// Changes whenever a key is written. A key that exists never has the same version twice.
 #[derive(

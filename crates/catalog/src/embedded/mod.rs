@@ -6,7 +6,7 @@
 
 mod disk;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -31,6 +31,19 @@ const SILENCE: Duration = Duration::from_secs(8);
 /// Asks for items. The bulk data of the reply is the first page of their encoding.
 #[derive(Serialize, Deserialize)]
 struct Read(#[serde(deserialize_with = "at_most::<MAX_KEYS, _, _>")] Vec<Selector>);
+
+impl Read {
+    /// Whether the answer can be no more than a few times as long as all that the catalog holds.
+    fn is_modest(&self) -> bool {
+        const MAX_REPEATS: usize = 8;
+        let mut keys = BTreeSet::new();
+        let may_repeat = |selector: &&Selector| match selector {
+            Selector::Key(key) => !keys.insert(key.clone()),
+            Selector::Prefix(_) => true,
+        };
+        self.0.iter().filter(may_repeat).count() <= MAX_REPEATS
+    }
+}
 
 /// Asks for the next page of an answer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,6 +79,10 @@ struct Server {
 
 impl Server {
     async fn read(self: Arc<Self>, incoming: Incoming<Read>) -> Answer<Paged> {
+        if !incoming.request.is_modest() {
+            return Err(Unknown::Unreachable("the read asks for the same keys many times".into()))
+                .into();
+        }
         match self.catalog.read(&incoming.request.0).await {
             Ok(items) => self.first_page(encode(&items).into()),
             Err(unknown) => Err(unknown).into(),
