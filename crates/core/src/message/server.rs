@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::at_most;
 use crate::image::Part;
 use crate::{AttemptId, Boot, Commits, Epoch, ObjectId, requests};
 
@@ -42,17 +43,17 @@ pub struct Read {
 /// Seals the objects that are open and have had no other boot, and names those that are not then
 /// sealed. Asking twice is harmless.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Seal(pub Vec<Part>);
+pub struct Seal(#[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<Part>);
 
 /// Looks at the disk afresh, and names the parts that are not there, sealed and undamaged.
 ///
 /// An object that another boot wrote, or that took fewer bytes than the part says, is missing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Confirm(pub Vec<Part>);
+pub struct Confirm(#[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<Part>);
 
 /// Reads these objects against their checksums now, and names those that are missing or damaged.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Scrub(pub Vec<ObjectId>);
+pub struct Scrub(#[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<ObjectId>);
 
 /// Refuses all further writes of these epochs, which the catalog has already recorded as fenced.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -81,7 +82,7 @@ pub struct Inventory {
 
 /// Removes objects, and answers once their space is free.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Delete(pub Vec<ObjectId>);
+pub struct Delete(#[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<ObjectId>);
 
 /// Asks how the server is. Answered at once, however busy the disk.
 #[derive(Debug, Clone, Serialize, Deserialize)]
