@@ -11,11 +11,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::checked;
+use crate::codec::{at_most, checked};
 use crate::image::Root;
 use crate::{
     AttemptId, Call, Checkpoint, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status,
 };
+
+/// More checkpoints, and more series of expired ones, than fit in a record of the catalog.
+const MAX_KEPT: usize = 1 << 16;
+const MAX_SERIES: usize = 1 << 20;
 
 /// Where the ranks of a job find their coordinator while they join.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +84,7 @@ pub struct OpenAttempt {
     /// The file that it works on.
     pub file: FileName,
     /// The checkpoints that it reads, inherits from or repairs, as they were when it began.
+    #[serde(deserialize_with = "at_most::<MAX_KEPT, _, _>")]
     pub holds: Vec<Kept>,
     /// The epochs whose writes servers must refuse.
     pub fenced: BTreeSet<Epoch>,
@@ -131,7 +136,9 @@ pub struct Kept {
 #[serde(remote = "Self")]
 pub struct File {
     /// Oldest first.
+    #[serde(deserialize_with = "at_most::<MAX_KEPT, _, _>")]
     pub kept: Vec<Kept>,
+    #[serde(deserialize_with = "at_most::<MAX_SERIES, _, _>")]
     expired: Vec<Series>,
 }
 

@@ -158,7 +158,7 @@ impl Client {
     async fn seal(&self, epoch: Epoch, shape: Shape) -> Result<()> {
         let part = |object| Part { server: self.id, object, boot: self.boot, bytes: 1 };
         let refused = self.link.call(&Seal(shape.objects(epoch).map(part).collect())).await?;
-        refused.into_iter().next().map_or(Ok(()), |(_, why)| Err(why.into()))
+        refused.0.into_iter().next().map_or(Ok(()), |(_, why)| Err(why.into()))
     }
 
     async fn read(&self, epoch: Epoch, shape: Shape) -> Result<()> {

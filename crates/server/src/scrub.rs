@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use sheaf_core::ObjectId;
-use sheaf_core::message::server::Refusal;
+use sheaf_core::message::server::{Refusal, Refused};
 
 use crate::folder::mend_stamp;
 use crate::format::{Kind, Stamp};
@@ -22,12 +22,12 @@ use crate::server::{Server, refusal};
 const LONGEST_REST: Duration = Duration::from_millis(250);
 
 impl Server {
-    pub(crate) async fn scrub(self: Arc<Self>, objects: Vec<ObjectId>) -> Vec<(ObjectId, Refusal)> {
+    pub(crate) async fn scrub(self: Arc<Self>, objects: Vec<ObjectId>) -> Refused {
         self.scrub_stamp().await;
         let verdicts = self.each(objects, |server, id| async move {
             server.verify(id, Duration::ZERO).await.err().map(|why| (id, why))
         });
-        verdicts.await.into_iter().flatten().collect()
+        Refused(verdicts.await.into_iter().flatten().collect())
     }
 
     /// Checks every sealed object: first those that the server started with, and then all once in

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use sheaf_core::ObjectId;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::Refusal;
+use sheaf_core::message::server::{Refusal, Refused};
 use sheaf_net::{Flaw, Step};
 use tokio::sync::oneshot;
 
@@ -24,7 +24,7 @@ use crate::read::damage;
 use crate::server::Server;
 
 impl Server {
-    pub(crate) async fn seal(self: Arc<Self>, parts: Vec<Part>) -> Vec<(ObjectId, Refusal)> {
+    pub(crate) async fn seal(self: Arc<Self>, parts: Vec<Part>) -> Refused {
         self.host.step(Step::ServerSealing).await;
         let ours = parts.iter().filter(|part| part.boot == self.boot);
         let batch = self.shut_gates(ours.map(|part| part.object).collect()).await;
@@ -129,12 +129,12 @@ impl Server {
         }
     }
 
-    pub(crate) async fn confirm(self: Arc<Self>, parts: Vec<Part>) -> Vec<(ObjectId, Refusal)> {
+    pub(crate) async fn confirm(self: Arc<Self>, parts: Vec<Part>) -> Refused {
         self.costs.pay(Load::default()).await;
         let verdicts = self.each(parts, |server, part| async move {
             server.confirm_part(part).await.err().map(|why| (part.object, why))
         });
-        verdicts.await.into_iter().flatten().collect()
+        Refused(verdicts.await.into_iter().flatten().collect())
     }
 
     async fn confirm_part(self: &Arc<Self>, part: Part) -> Result<(), Refusal> {

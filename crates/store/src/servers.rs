@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
-    Confirm, Fence, Health, MAX_BATCH, Probe, Refusal, Scrub, Seal, Witness,
+    Confirm, Fence, Health, MAX_BATCH, Probe, Refusal, Refused, Scrub, Seal, Witness,
 };
 use sheaf_core::placement::Placement;
 use sheaf_core::{AttemptId, Cluster, Commits, Epoch, ObjectId, ServerId};
@@ -154,7 +154,7 @@ impl Servers {
         self.vouch(parts, scrub, HUNG * 100).await
     }
 
-    async fn vouch<R: Request<Reply = Vec<(ObjectId, Refusal)>>>(
+    async fn vouch<R: Request<Reply = Refused>>(
         &self,
         parts: impl Iterator<Item = Part>,
         request: impl Fn(Vec<Part>) -> R,
@@ -171,7 +171,7 @@ impl Servers {
                         .host
                         .timeout(self.cluster.suspicion() * patience, self.ask(server, request));
                     match reply.await.flatten() {
-                        Some(refused) => {
+                        Some(Refused(refused)) => {
                             refused.into_iter().map(|(id, why)| ((server, id), Some(why))).collect()
                         }
                         None => batch

@@ -143,12 +143,18 @@ pub enum Refusal {
     Failed(String),
 }
 
+/// Those of a batch of objects that a server does not vouch for, and why.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Refused(
+    #[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<(ObjectId, Refusal)>,
+);
+
 requests! {
     16: Write => Result<Boot, Refusal>;
     17: Read => Result<(), Refusal>;
-    18: Seal => Vec<(ObjectId, Refusal)>;
-    19: Confirm => Vec<(ObjectId, Refusal)>;
-    20: Scrub => Vec<(ObjectId, Refusal)>;
+    18: Seal => Refused;
+    19: Confirm => Refused;
+    20: Scrub => Refused;
     21: Fence => ();
     22: Witness => Result<(), Refusal>;
     23: Inventory => Result<Vec<ObjectId>, Refusal>;

@@ -24,7 +24,7 @@ impl Promises {
             serials.map(|serial| STRIPES.map(|(slot, length)| life.put(serial, slot, length)));
         if join_all(writes.into_iter().flatten()).await.iter().all(Result::is_ok) {
             let parts = serials.map(|serial| life.part(serial, STRIPE + 47));
-            let refused = life.ask(Seal(parts.to_vec())).await;
+            let refused = life.ask(Seal(parts.to_vec())).await.0;
             let is_sealed = |part: &Part| refused.iter().all(|(id, _)| *id != part.object);
             self.sealed.extend(parts.into_iter().filter(is_sealed));
         }
@@ -47,11 +47,11 @@ impl Promises {
             STRIPES.map(|(slot, length)| life.get(part.object.serial, slot, length))
         });
         join_all(stripes).await.iter().all(Result::is_ok)
-            && life.ask(Confirm(self.sealed.clone())).await.is_empty()
+            && life.ask(Confirm(self.sealed.clone())).await.0.is_empty()
             && self.deleted.iter().all(|part| !listed.contains(&part.object))
             && life.health().await.commits >= self.commits
             // Nor may a crash leave anything that passes for sealed and is not whole.
-            && life.ask(Scrub(listed)).await.is_empty()
+            && life.ask(Scrub(listed)).await.0.is_empty()
     }
 }
 

@@ -19,9 +19,9 @@ async fn a_scrub_finds_a_flipped_bit_anywhere() {
             if start + at == end.unwrap_or(rig.files.stat(&sealed(0)).unwrap().length) {
                 break;
             }
-            assert_eq!(rig.ask(Scrub(vec![object(0)])).await, []);
+            assert_eq!(rig.ask(Scrub(vec![object(0)])).await.0, []);
             rig.flip(&sealed(0), start, at);
-            assert_eq!(rig.ask(Scrub(vec![object(0)])).await, [(object(0), Refusal::Damaged)]);
+            assert_eq!(rig.ask(Scrub(vec![object(0)])).await.0, [(object(0), Refusal::Damaged)]);
         }
     }
 }
@@ -36,11 +36,11 @@ async fn damage_is_counted_once_and_remembered_and_spares_good_stripes() {
         assert_eq!(rig.read_at(0, 33, 1).await, Err(Refusal::Damaged));
         assert_eq!(rig.health().await.damage_found, 1);
     }
-    assert_eq!(rig.ask(Seal(vec![part])).await, damaged);
+    assert_eq!(rig.ask(Seal(vec![part])).await.0, damaged);
 
     rig.site.disk.crash(0);
     let rig = rig.restart().await;
-    assert_eq!(rig.ask(Confirm(vec![part])).await, damaged);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.0, damaged);
     assert_eq!(rig.get(0, 1, STRIPE).await, Ok(()));
     rig.ask(Delete(vec![object(0)])).await.unwrap();
     assert_eq!(rig.site.disk.names(), ["stamp", "witness"]);
@@ -81,7 +81,7 @@ async fn confirming_looks_at_the_disk_afresh() {
     let expected = [Refusal::Missing, Refusal::Damaged, Refusal::Damaged, Refusal::Damaged];
     let expected: Vec<_> = (0..).map(object).zip(expected).collect();
     for _ in 0..2 {
-        assert_eq!(rig.ask(Confirm(parts.clone())).await, expected);
+        assert_eq!(rig.ask(Confirm(parts.clone())).await.0, expected);
         assert_eq!(rig.health().await.damage_found, 4);
     }
 }
@@ -108,7 +108,7 @@ async fn an_open_object_that_was_tampered_with_is_not_sealed() {
     rig.flip(&Kind::Open.name(object(2)), 0, 9);
     let patch = Write { object: object(2), offset: 1, client: 1 };
     assert_eq!(rig.write(patch, content(2, 0, 1)).await, Err(Refusal::Damaged));
-    assert_eq!(rig.ask(Seal((0..3).map(|serial| rig.part(serial, 1)).collect())).await.len(), 3);
+    assert_eq!(rig.ask(Seal((0..3).map(|serial| rig.part(serial, 1)).collect())).await.0.len(), 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -129,7 +129,7 @@ async fn the_patrol_finds_rot_soon_after_a_start_and_then_in_every_period() {
         copy.rot(*seed) == Some(sealed(1))
     };
     rig.site.disk.rot((0..).find(rots_it).unwrap());
-    assert_eq!(rig.ask(Confirm(vec![part])).await, []);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.0, []);
     rig.site.host.sleep(seconds(610.0)).await;
-    assert_eq!(rig.ask(Confirm(vec![part])).await, [(object(1), Refusal::Damaged)]);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.0, [(object(1), Refusal::Damaged)]);
 }

@@ -45,9 +45,9 @@ async fn a_life_ends_with_its_disk_and_the_next_claims_only_what_it_has() {
     let (old, snapshot) = (life.store(0, &[STRIPE]).await, site.disk.snapshot());
     let new = life.store(1, &[STRIPE]).await;
     site.disk.restore(&snapshot);
-    assert_eq!(life.ask(Confirm(vec![old, new])).await.len(), 2);
+    assert_eq!(life.ask(Confirm(vec![old, new])).await.0.len(), 2);
     assert_eq!(life.serving.await.status, Status::Unavailable);
-    let confirmed = site.start().await.ask(Confirm(vec![old, new])).await;
+    let confirmed = site.start().await.ask(Confirm(vec![old, new])).await.0;
     assert_eq!(confirmed, [(object(1), Refusal::Missing)]);
 }
 

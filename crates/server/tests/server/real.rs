@@ -67,7 +67,7 @@ fn saves_and_restarts(machine: &Machine) {
         let written = join_all(stripes.map(|(slot, length)| life.put(0, slot, length))).await;
         assert!(written.iter().all(Result::is_ok));
         let part = life.part(0, stripes.iter().map(|(_, length)| length).sum());
-        assert_eq!(life.ask(Seal(vec![part])).await, []);
+        assert_eq!(life.ask(Seal(vec![part])).await.0, []);
         life.put(1, 0, 5).await.unwrap();
         life.ask(Witness { commits: Commits(4), decided: None }).await.unwrap();
         assert_eq!(life.ask(Identify).await.pid, std::process::id());
@@ -79,7 +79,7 @@ fn saves_and_restarts(machine: &Machine) {
             (life.inventory().await, life.health().await.commits),
             (vec![object(0)], Commits(4))
         );
-        assert_eq!(life.ask(Confirm(vec![part])).await, []);
+        assert_eq!(life.ask(Confirm(vec![part])).await.0, []);
         for (slot, length) in stripes {
             assert_eq!(life.get(0, slot, length).await, Ok(()));
         }
@@ -109,7 +109,7 @@ fn unaligned_writes_are_merged() {
             life.write(write, whole.slice_ref(bytes))
         });
         assert!(join_all(writes).await.iter().all(Result::is_ok));
-        assert_eq!(life.ask(Seal(vec![life.part(0, 2 * STRIPE)])).await, []);
+        assert_eq!(life.ask(Seal(vec![life.part(0, 2 * STRIPE)])).await.0, []);
         assert_eq!(life.read_at(0, 0, STRIPE).await.unwrap(), whole[..1 << 20]);
         assert_eq!(life.read_at(0, STRIPE, STRIPE).await.unwrap(), whole[1 << 20..]);
     });
@@ -126,9 +126,9 @@ fn files_that_were_changed_cut_or_removed_are_noticed() {
         file(2).set_len(1000).unwrap();
         fs::remove_file(machine.sealed(3)).unwrap();
         assert_eq!(life.get(0, 0, STRIPE).await, Err(Refusal::Damaged));
-        assert_eq!(life.ask(Scrub(vec![object(1)])).await.len(), 1);
+        assert_eq!(life.ask(Scrub(vec![object(1)])).await.0.len(), 1);
         assert_eq!(life.get(2, 0, STRIPE).await, Err(Refusal::Damaged));
-        assert_eq!(life.ask(Confirm(parts)).await.len(), 4);
+        assert_eq!(life.ask(Confirm(parts)).await.0.len(), 4);
         assert_eq!(life.health().await.damage_found, 4);
     });
 }
@@ -144,7 +144,7 @@ fn a_copy_of_the_folder_is_not_the_same_disk() {
             fs::copy(file.path(), machine.dir.join(file.file_name())).unwrap();
         }
         // The server may have left already, which confirms nothing either.
-        assert_ne!(life.link.call(&Confirm(vec![part])).await, Ok(vec![]));
+        assert_ne!(life.link.call(&Confirm(vec![part])).await.map(|refused| refused.0), Ok(vec![]));
         assert!(life.serving.await.message.contains("removed or replaced"));
     });
 }
@@ -173,6 +173,6 @@ fn markers_make_the_disk_fail() {
         fs::remove_file(machine.dir.join("fault.full")).unwrap();
         mark("fault.fsync");
         life.put(2, 0, 9).await.unwrap();
-        assert_eq!(life.ask(Seal(vec![life.part(2, 9)])).await.len(), 1);
+        assert_eq!(life.ask(Seal(vec![life.part(2, 9)])).await.0.len(), 1);
     });
 }

@@ -157,7 +157,7 @@ impl Life {
             self.put(serial, slot, *length).await.unwrap();
         }
         let part = self.part(serial, lengths.iter().sum());
-        assert_eq!(self.ask(Seal(vec![part])).await, []);
+        assert_eq!(self.ask(Seal(vec![part])).await.0, []);
         part
     }
 }

@@ -14,15 +14,15 @@ async fn sealing_twice_is_harmless_and_a_late_write_is_refused() {
     let rig = Rig::new().await;
     rig.put(0, 0, 9).await.unwrap();
     let part = rig.part(0, 9);
-    assert_eq!(rig.ask(Confirm(vec![part])).await, [(object(0), Refusal::Missing)]);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.0, [(object(0), Refusal::Missing)]);
     let twice = tokio::join!(rig.ask(Seal(vec![part, part])), rig.ask(Seal(vec![part])));
-    assert_eq!(twice, (vec![], vec![]));
+    assert_eq!((twice.0.0, twice.1.0), (vec![], vec![]));
     assert!(rig.put(0, 1, 9).await.is_err());
     assert_eq!(rig.health().await.counters.syncs, 1);
 
     let rig = rig.restart().await;
     assert!(rig.put(0, 1, 9).await.is_err());
-    assert_eq!(rig.ask(Seal(vec![part])).await, []);
+    assert_eq!(rig.ask(Seal(vec![part])).await.0, []);
 }
 
 #[tokio::test(start_paused = true)]
@@ -34,10 +34,13 @@ async fn a_life_vouches_only_for_the_writes_that_it_took() {
     let rig = rig.restart().await;
     assert_eq!(rig.inventory().await, []);
     rig.put(0, 1, STRIPE).await.unwrap();
-    assert_eq!(rig.ask(Seal(vec![earlier])).await, missing);
-    assert_eq!(rig.ask(Seal(vec![rig.part(0, STRIPE)])).await, []);
-    assert_eq!(rig.ask(Confirm(vec![earlier])).await, missing);
-    assert_eq!(rig.ask(Confirm(vec![Part { bytes: 2 * STRIPE, ..rig.part(0, 0) }])).await, missing);
+    assert_eq!(rig.ask(Seal(vec![earlier])).await.0, missing);
+    assert_eq!(rig.ask(Seal(vec![rig.part(0, STRIPE)])).await.0, []);
+    assert_eq!(rig.ask(Confirm(vec![earlier])).await.0, missing);
+    assert_eq!(
+        rig.ask(Confirm(vec![Part { bytes: 2 * STRIPE, ..rig.part(0, 0) }])).await.0,
+        missing
+    );
 }
 
 /// Steps exist only in debug builds.
@@ -48,7 +51,7 @@ async fn a_seal_waits_for_a_write_in_progress() {
     rig.site.bench.held.update(|held| *held = Some(sheaf_net::Step::ServerWriting));
     let seal = async {
         rig.site.host.sleep(seconds(0.1)).await;
-        rig.ask(Seal(vec![rig.part(0, 9)])).await
+        rig.ask(Seal(vec![rig.part(0, 9)])).await.0
     };
     let release = async {
         rig.site.host.sleep(seconds(0.2)).await;
@@ -66,10 +69,10 @@ async fn whatever_is_confirmed_during_a_withdrawn_seal_is_durable() {
         rig.put(0, 0, 9).await.unwrap();
         let part = rig.part(0, 9);
         rig.site.host.timeout(Duration::from_millis(seed % 10), rig.ask(Seal(vec![part]))).await;
-        if rig.ask(Confirm(vec![part])).await.is_empty() {
+        if rig.ask(Confirm(vec![part])).await.0.is_empty() {
             confirmed += 1;
         } else {
-            assert_eq!(rig.ask(Seal(vec![part])).await, []);
+            assert_eq!(rig.ask(Seal(vec![part])).await.0, []);
         }
         rig.site.disk.crash(seed);
         assert_eq!(rig.restart().await.get(0, 0, 9).await, Ok(()));
@@ -110,7 +113,7 @@ async fn a_failed_sync_is_never_retried() {
     rig.put(0, 0, STRIPE).await.unwrap();
     rig.site.disk.fail_syncs(1);
     for _ in 0..2 {
-        let refused = rig.ask(Seal(vec![rig.part(0, STRIPE)])).await;
+        let refused = rig.ask(Seal(vec![rig.part(0, STRIPE)])).await.0;
         assert!(matches!(refused[..], [(_, Refusal::Failed(_))]));
         assert!(rig.put(0, 0, STRIPE).await.is_err());
     }
@@ -134,8 +137,8 @@ async fn whichever_sync_fails_no_seal_claims_too_much() {
         rig.site.disk.crash(seed);
         let rig = rig.restart().await;
         for (serial, answer) in (0..).zip(answers) {
-            refused += answer.len();
-            assert!(rig.get(serial, 0, STRIPE).await.is_ok() || !answer.is_empty());
+            refused += answer.0.len();
+            assert!(rig.get(serial, 0, STRIPE).await.is_ok() || !answer.0.is_empty());
         }
     }
     assert!(refused > 0);
@@ -150,7 +153,7 @@ async fn a_failed_write_drops_its_object_for_good() {
     assert!(matches!(rig.put(0, 1, STRIPE).await, Err(Refusal::Failed(_))));
     assert_eq!(rig.site.disk.used(), empty);
     assert!(rig.put(0, 1, STRIPE).await.is_err());
-    assert_eq!(rig.ask(Seal(vec![rig.part(0, STRIPE)])).await.len(), 1);
+    assert_eq!(rig.ask(Seal(vec![rig.part(0, STRIPE)])).await.0.len(), 1);
     assert_eq!(rig.inventory().await, [object(0)]);
     rig.ask(Delete(vec![object(0)])).await.unwrap();
     assert!(rig.put(0, 1, STRIPE).await.is_err());
@@ -163,7 +166,7 @@ async fn a_full_disk_can_start_witness_and_delete() {
     rig.put(1, 0, 1).await.unwrap();
     rig.site.disk.limit(Some(rig.site.disk.used()));
     assert_eq!(rig.put(2, 0, 1).await, Err(Refusal::NoSpace));
-    assert_eq!(rig.ask(Seal(vec![rig.part(1, 1)])).await, [(object(1), Refusal::NoSpace)]);
+    assert_eq!(rig.ask(Seal(vec![rig.part(1, 1)])).await.0, [(object(1), Refusal::NoSpace)]);
 
     rig.site.disk.limit(Some(rig.site.disk.used()));
     let rig = rig.restart().await;

@@ -20,7 +20,7 @@ async fn stripes_come_in_any_order_and_length_and_cost_nothing_extra() {
         assert_eq!(boot, Ok(rig.boot));
     }
     assert_eq!(rig.get(0, 3, 17).await, Ok(()));
-    assert_eq!(rig.ask(Seal(vec![rig.part(0, 130)])).await, []);
+    assert_eq!(rig.ask(Seal(vec![rig.part(0, 130)])).await.0, []);
     let counted = Counters {
         requests: 5,
         bytes_written: 130,
@@ -59,7 +59,7 @@ async fn random_writes_match_a_flat_file() {
         flat[offset as usize..][..bytes.len()].copy_from_slice(&bytes);
         rig.write(write(offset, turn % 3), bytes).await.unwrap();
     }
-    assert_eq!(rig.ask(Seal(vec![rig.part(0, 500)])).await, []);
+    assert_eq!(rig.ask(Seal(vec![rig.part(0, 500)])).await.0, []);
     for (slot, expected) in (0..4).zip(flat.chunks(STRIPE as usize)) {
         assert_eq!(rig.read_at(0, slot * STRIPE, STRIPE).await.unwrap(), expected);
     }
@@ -76,7 +76,7 @@ async fn clients_that_share_stripes_lose_none_of_each_others_bytes() {
     for (slot, expected) in (0..).zip(whole.chunks(STRIPE as usize)) {
         assert_eq!(rig.read_at(0, slot * STRIPE, STRIPE).await.unwrap(), expected);
     }
-    assert_eq!(rig.ask(Scrub(vec![object(0)])).await, []);
+    assert_eq!(rig.ask(Scrub(vec![object(0)])).await.0, []);
 }
 
 #[tokio::test(start_paused = true)]
