@@ -2,7 +2,7 @@ CARGO ?= cargo
 # The fault tests run ip and nft, which are not on every user's path.
 export PATH := $(PATH):/usr/sbin:/sbin
 
-.PHONY: build test lint tools clean
+.PHONY: build fuzz test lint tools clean
 
 # Leaves target/release/sheaf and target/release/libsheaf.so.
 build:
@@ -21,3 +21,13 @@ tools:
 
 clean:
 	$(CARGO) clean
+
+# Runs each fuzz target for FUZZ_SECONDS, with overflow checks. Needs nightly Rust and cargo-fuzz.
+FUZZ_SECONDS ?= 60
+FUZZ_TARGETS ?= $(shell sed -n '/^\[\[bin/{n;s/name = "\(.*\)"/\1/p}' fuzz/Cargo.toml)
+FUZZ_SANITIZER ?= none
+fuzz: $(FUZZ_TARGETS:%=fuzz-%)
+
+fuzz-%:
+	$(CARGO) +nightly fuzz run --sanitizer $(FUZZ_SANITIZER) --debug-assertions $* -- \
+		-max_total_time=$(FUZZ_SECONDS) -max_len=1024 -len_control=0 -timeout=20

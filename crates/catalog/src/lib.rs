@@ -12,6 +12,7 @@ mod ledger;
 mod member;
 mod memory;
 
+pub use etcd::decode_as_etcd;
 pub use kv::{Catalog, Item, Selector, Swap, Unknown, Version};
 pub use ledger::{Ledger, Snapshot, refuse_rollback};
 pub use member::{connect, format, probe_member, run_member};

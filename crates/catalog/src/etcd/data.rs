@@ -29,6 +29,13 @@ pub enum Position {
     Logged { term: u64, index: u64 },
 }
 
+impl Position {
+    /// How far the log goes with one more `segment`.
+    pub fn after(self, segment: &[u8]) -> Self {
+        records(segment).fold(self, Record::advance)
+    }
+}
+
 pub struct Data<'a> {
     folder: &'a Folder,
     pub path: PathBuf,
@@ -53,7 +60,7 @@ impl<'a> Data<'a> {
         let mut position = if founder { Position::Founder } else { Position::Blank };
         // The newest segment may have no entries yet, but then the one before it is full.
         for segment in self.segments()?.iter().rev().take(2).rev() {
-            position = records(&fs::read(segment)?).fold(position, Record::advance);
+            position = position.after(&fs::read(segment)?);
         }
         Ok(position)
     }

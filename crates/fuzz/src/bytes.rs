@@ -1,0 +1,150 @@
+//! Decoders, on bytes that nothing has looked at.
+
+use std::collections::VecDeque;
+use std::io::{self, Read as _};
+
+use futures::FutureExt;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use sheaf_catalog::{Item, Selector, Swap};
+use sheaf_core::codec::{checksum, decode, encode};
+use sheaf_core::extents::Extents;
+use sheaf_core::image::{Entry, Manifest};
+use sheaf_core::message::{Identify, Request, aggregator, job, server};
+use sheaf_core::placement::Placement;
+use sheaf_core::{Cluster, records};
+use sheaf_net::os::{FrameReader, Protection, Unseal};
+use sheaf_net::{MAX_BULK, MAX_HEAD, Receiver};
+use sheaf_server::format::{Kind, Stamp, Trailer};
+
+use crate::dice::Dice;
+use crate::machine::small_cluster;
+
+/// TLS without the cipher.
+#[derive(Default)]
+struct Plain(VecDeque<u8>);
+
+impl Unseal for Plain {
+    fn open(&mut self, record: &[u8]) -> io::Result<()> {
+        self.0.extend(&record[5..]);
+        Ok(())
+    }
+
+    fn take(&mut self, into: &mut [u8]) -> usize {
+        self.0.make_contiguous();
+        self.0.read(into).unwrap_or(0)
+    }
+}
+
+/// A connection's bytes: a few frames as a writer might cut them into records, and then anything.
+pub fn frames(dice: &mut Dice) {
+    let protection = [Protection::Bare, Protection::Checksummed, Protection::Sealed][dice.below(3)];
+    let mut wire = Vec::new();
+    for _ in 0..dice.below(4) {
+        let (head, bulk) = (vec![1; dice.below(20_000)], vec![2; dice.below(3000)]);
+        let words = [head.len() as u32, bulk.len() as u32, checksum(&bulk)];
+        let words = words.map(|word| if dice.below(16) == 1 { dice.edge() as u32 } else { word });
+        let (sealed, clear) =
+            bulk.split_at(if protection == Protection::Sealed { bulk.len() } else { 0 });
+        let text = [words.map(u32::to_le_bytes).as_flattened(), &head, sealed].concat();
+        for record in text.chunks(1 + dice.below(17_000)) {
+            wire.extend(
+                [23, 3, 3].iter().chain(&(record.len() as u16).to_be_bytes()).chain(record),
+            );
+        }
+        wire.extend((!clear.is_empty()).then_some(0).iter().chain(clear));
+    }
+    wire.extend(dice.take(usize::MAX));
+    let mut reader = FrameReader::new(&wire[..], Plain::default(), protection);
+    let read_all = async {
+        while let Ok((head, length)) = reader.head().await {
+            assert!(head.len() <= MAX_HEAD && length <= MAX_BULK);
+            if reader.bulk(&mut vec![0; length]).await.is_err() {
+                break;
+            }
+        }
+    };
+    read_all.now_or_never().expect("a slice never waits");
+}
+
+/// What decodes must encode to something that decodes to the same.
+fn round_trip<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
+    if let Ok(once) = decode::<T>(bytes).map(|value| encode(&value)) {
+        assert!(decode::<T>(&once).is_ok_and(|value| encode(&value) == once));
+    }
+}
+
+macro_rules! decoders {
+    (requests: $($request:ty),*; values: $($value:ty),*) => {
+        &[$(round_trip::<$request>, round_trip::<<$request as Request>::Reply>,)* $(round_trip::<$value>),*]
+    };
+}
+
+const DECODERS: &[fn(&[u8])] = decoders! {
+    requests: Identify, aggregator::Introduce, aggregator::Task,
+        job::Greet, job::Enlist, job::Attach, job::Arrive, job::Describe, job::Enter, job::Stir,
+        job::Survey, job::Mourn, job::Leave, job::List, job::Pull, job::Deliver,
+        server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
+        server::Witness, server::Inventory, server::Delete, server::Probe, Swap;
+    values: Extents, Manifest, Vec<Entry>, Item, Selector, Stamp, Trailer,
+        records::Rendezvous, records::Run, records::OpenAttempt, records::Duty, records::File
+};
+
+/// Every message, reply and record, and the names of a server's files.
+pub fn messages(dice: &mut Dice) {
+    let bytes = dice.take(usize::MAX);
+    DECODERS.iter().for_each(|decode| decode(&bytes));
+    // This comes in pages and not in a head, and is as long as the catalog is large.
+    round_trip::<Vec<Item>>(&bytes);
+    Stamp::decode(&bytes).ok();
+    let name = String::from_utf8_lossy(&bytes);
+    assert!(Kind::parse(&name).is_none_or(|(object, kind)| kind.name(object) == name));
+}
+
+/// The longest head that there can be, filled with one list of the shortest items. These take more
+/// room once they are decoded, and that must stay within bounds.
+pub fn floods(dice: &mut Dice) {
+    let decode = DECODERS[dice.below(DECODERS.len())];
+    let mut bits = |longest| {
+        let (length, bits) = (dice.below(longest), dice.byte() & dice.byte());
+        (0..length).map(|at| bits >> (at % 8) & 1).collect::<Vec<_>>()
+    };
+    let (before, item) = (bits(10), [bits(4), vec![0]].concat());
+    let count = (MAX_HEAD - 32) / item.len();
+    decode(&[before, encode(&count), item.repeat(count)].concat());
+}
+
+/// etcd's replies, and its write-ahead log.
+pub fn etcd(dice: &mut Dice) {
+    let mut log = Vec::new();
+    for _ in 0..dice.below(4) {
+        let record = [8, dice.byte() % 8, 26, 4, 16, dice.byte(), 24, dice.byte()];
+        let length = if dice.below(8) == 1 { dice.edge() } else { 8 };
+        log.extend(length.to_le_bytes().into_iter().chain(dice.mangle(&record)));
+    }
+    log.extend(dice.take(usize::MAX));
+    sheaf_catalog::decode_as_etcd(&log);
+}
+
+/// A cluster file, and what is worked out from one that is accepted.
+pub fn cluster_file(dice: &mut Dice) {
+    let honest = Cluster { node_ports: Some(1..=2), ..small_cluster(1) }.to_toml();
+    let mut lines: Vec<_> = honest.lines().map(str::to_owned).collect();
+    for _ in 0..dice.below(4) {
+        let at = dice.below(lines.len());
+        let key = lines[at].split('=').next().unwrap_or_default();
+        lines[at] = match dice.below(4) {
+            0 => String::new(),
+            1 => format!("{key}= {}", dice.edge()),
+            2 => format!(
+                "{key}= {}",
+                ["nan", "inf", "-1", "1e-9", "9e8", "\"\"", "[]"][dice.below(7)]
+            ),
+            _ => String::from_utf8_lossy(&dice.split(32).take(usize::MAX)).into(),
+        };
+    }
+    let Ok(cluster) = Cluster::parse(&lines.join("\n")) else { return };
+    assert_eq!(Cluster::parse(&cluster.to_toml()).as_ref(), Ok(&cluster));
+    let placement = Placement::new(&cluster, 0, cluster.aggregators.len());
+    placement.choose(cluster.width(), &[], |_| true, cluster.fence_lease());
+}

@@ -1,0 +1,131 @@
+//! The pure consumers of what other processes say.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_core::codec::{decode, encode};
+use sheaf_core::image::{Index, Manifest, Segment, Slice};
+use sheaf_core::layers::{plan_folds, stack};
+use sheaf_core::listing::{NodeLists, RankList};
+use sheaf_core::plan::{Census, Domains, Schedule, Sketch, cut, deal};
+use sheaf_core::summary::{Demand, Intent};
+use sheaf_core::table::Overlaps;
+use sheaf_core::window::{Limits, Next, Walk, Window};
+use sheaf_core::{ByteRange, Checkpoint, Epoch, FileName, NodeId, Rank};
+
+use crate::dice::Dice;
+use crate::machine::{object, small_cluster};
+
+fn node(dice: &mut Dice) -> NodeLists {
+    let rank = |rank| {
+        let mut list = RankList::default();
+        for _ in 0..=dice.below(2) {
+            let honest = dice.extents(6, 200);
+            _ = list.push(dice.corrupt(&honest));
+        }
+        (Rank(rank), Arc::new(list))
+    };
+    NodeLists((0..2).map(rank).collect())
+}
+
+fn segment(serial: u32, hull: ByteRange) -> Arc<Segment> {
+    let index = Index::Inline(Default::default());
+    Arc::new(Segment {
+        id: object(serial),
+        hull,
+        bytes: hull.len().min(4096),
+        index,
+        parts: Vec::new(),
+    })
+}
+
+fn manifest(dice: &mut Dice) -> Manifest {
+    let mut layer = |_| {
+        dice.extents(3, 2000)
+            .iter()
+            .map(|hull| Slice::whole(segment(hull.end as u32, hull)))
+            .collect()
+    };
+    let honest = Manifest { layers: (0..3).map(&mut layer).collect() };
+    let mut hostile = dice.corrupt(&honest);
+    // Sums overflow only where there are many of something.
+    hostile.layers = vec![hostile.layers; 1 + dice.below(24)].concat();
+    hostile
+}
+
+fn demand(dice: &mut Dice) -> Option<Demand> {
+    let file = FileName::new("f").ok()?;
+    let intent = Intent::Save { file, number: Checkpoint(1), size: 8000, inherit: true };
+    // A long sketch is what makes a merge thin it out.
+    let point = (dice.edge(), dice.edge());
+    let points = vec![point; if dice.below(64) == 1 { 40_000 } else { 1 }];
+    let mut sketch = Sketch::of(dice.extents(8, 900).iter().collect::<Vec<_>>().into_iter(), 64, 0);
+    sketch.merge(decode(&encode(&points)).ok()?);
+    let honest = Demand { rank: Rank(0), intent, furthest: None, bytes: 1, pieces: 1, sketch };
+    let hostile = dice.corrupt(&honest);
+    hostile.clone().merge(hostile).ok()
+}
+
+/// A coordinator's planning: from demands, a manifest and censuses to a schedule and a new manifest.
+pub fn plans(dice: &mut Dice) {
+    let Some(Demand { intent: Intent::Save { size, .. }, sketch, .. }) = demand(dice) else {
+        return;
+    };
+    let old = manifest(dice);
+    let cells = cut(&small_cluster(1), sketch, &old, size);
+    let mut census = Census::default();
+    for id in 0..3 {
+        let (asked, lists) = (dice.corrupt(&cells), node(dice));
+        census.merge(dice.corrupt(&lists.census(NodeId(id), &asked)));
+    }
+    let tallies: Vec<_> =
+        (0..cells.len() as u32).map(|at| census.0.remove(&at).unwrap_or_default()).collect();
+    let declared: Vec<_> =
+        cells.iter().zip(&tallies).map(|(cell, tally)| (*cell, tally.bytes)).collect();
+    let folds = plan_folds(&old, &declared);
+    let new = stack(&old, &folds, cells.iter().map(|cell| segment(0, *cell)));
+    assert!(decode::<Manifest>(&encode(&new)).is_ok(), "a save would commit {new:?}");
+
+    let domains = if dice.flip() { Domains::Local } else { Domains::Contiguous };
+    let queues = deal(domains, &tallies.iter().collect::<Vec<_>>(), &[Some(NodeId(0)), None]);
+    let work: Vec<_> = tallies.iter().map(|tally| tally.work()).collect();
+    let (mut schedule, mut now) = (Schedule::new(&work, queues, 2, Epoch(0)), Duration::ZERO);
+    while let Some(grant) = schedule.grant(now) {
+        schedule.next_wake(now);
+        now += Duration::from_secs(dice.byte().into());
+        schedule.finished(grant.epoch, now);
+    }
+    assert!(schedule.is_done());
+}
+
+/// An aggregator's walk through a cell, on listings that need not be what it asked for.
+pub fn walks(dice: &mut Dice) {
+    let limits = Limits { bytes: 300, pieces: 1 + dice.below(8), lookahead: 1 + dice.below(8) };
+    let overlaps = if dice.flip() { Overlaps::Refuse } else { Overlaps::Echo };
+    let (cell, nodes) = (dice.corrupt(&ByteRange::new(10, 3000)), [node(dice), node(dice)]);
+    let mut walk = Walk::new(cell, nodes.len(), overlaps, limits);
+    for _ in 0..200 {
+        match walk.step() {
+            Ok(Next::List { sources, limit }) => {
+                assert!(!sources.is_empty(), "the walk would spin");
+                for (source, range) in sources {
+                    let honest = nodes[source].list(range, limit);
+                    assert!(honest.answers(range, limit));
+                    walk.listed(source, &dice.corrupt(&honest));
+                }
+            }
+            Ok(Next::Window(window)) => move_parcels(&window, limits),
+            Ok(Next::Done) | Err(_) => return,
+        }
+    }
+}
+
+fn move_parcels(window: &Window, limits: Limits) {
+    assert!((1..=limits.bytes).contains(&window.extents.bytes()));
+    let mut buffer = vec![0; window.extents.bytes() as usize];
+    for parcel in window.parcels(100, 0) {
+        let mut bytes = vec![0; parcel.bytes];
+        parcel.gather(&buffer, &mut bytes);
+        parcel.scatter(&bytes, &mut buffer);
+    }
+}

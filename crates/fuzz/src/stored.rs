@@ -1,0 +1,184 @@
+//! What comes back from a disk: images, a server's folder, and the catalog's records.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_catalog::{Catalog, Ledger, Memory, Selector, Swap};
+use sheaf_coordinator::Context;
+use sheaf_core::codec::{checksum, encode};
+use sheaf_core::extents::Extents;
+use sheaf_core::image::{Entry, Index, Lost, Manifest, Root, Segment, Slice};
+use sheaf_core::records::{File, Kept, Purpose};
+use sheaf_core::{
+    AttemptId, ByteRange, Call, Checkpoint, Commits, Failure, FileName, Report, ServerId,
+};
+use sheaf_net::{Budget, Host, Task};
+use sheaf_server::format::record::{self, FOOTER, FORMAT_VERSION};
+use sheaf_server::{Disk, MemoryDisk};
+use sheaf_store::{Image, Reader, Writer, mend};
+
+use crate::dice::Dice;
+use crate::live::{settle, start_servers};
+use crate::machine::{object, simulate, small_cluster};
+
+const LEASE: Duration = Duration::from_secs(60);
+
+/// Servers on which an attempt is open.
+struct Store {
+    context: Context,
+    disks: [MemoryDisk; 5],
+    servers: Vec<Task<()>>,
+}
+
+impl Store {
+    async fn start(host: &Host, dice: &mut Dice) -> Result<Self, Failure> {
+        let (ledger, id) = (Ledger::new(host, Arc::new(Memory::default())), object(0).attempt);
+        ledger.start_run("job", id.run, None).await?;
+        ledger
+            .open(id, &FileName::new("f")?, Purpose::Save(Checkpoint(1)), LEASE, Commits(0))
+            .await?;
+        let context = Context::new(host, Arc::new(small_cluster(1 + dice.byte() % 2)), ledger);
+        let disks: [MemoryDisk; 5] = Default::default();
+        let servers = start_servers(&context, &disks);
+        settle(host).await;
+        Ok(Self { context, disks, servers })
+    }
+
+    fn writer(&self, serial: u32) -> Writer {
+        Writer::new(&self.context.servers, object(serial), [].into())
+    }
+
+    fn reader(&self) -> Reader {
+        Reader::new(&self.context.servers, [].into())
+    }
+
+    /// An honest segment of two entries.
+    async fn write(
+        &self,
+        serial: u32,
+        dice: &mut Dice,
+    ) -> Result<(Arc<Segment>, Vec<Entry>), Failure> {
+        let (writer, all, mut entries) = (self.writer(serial), dice.extents(6, 250), Vec::new());
+        for half in [ByteRange::new(0, 400), ByteRange::new(400, 4000)] {
+            let extents: Extents = all.within(half).collect();
+            let data = writer.put(vec![7; extents.bytes() as usize].into()).await?;
+            entries.extend((extents.count() > 0).then_some(Entry { extents, data }));
+        }
+        Ok((writer.finish(&entries, &[]).await?, entries))
+    }
+
+    /// Does all that an aggregator or the keeper does with an image. Any of it may fail.
+    async fn consume(&self, manifest: Manifest, lost: &Lost) {
+        let (memory, image) = (Budget::new(1 << 14), Image::new(self.reader(), manifest.clone()));
+        for layer in 0..image.depth() {
+            image.list(layer, ByteRange::ALL, 8).await.ok();
+        }
+        let wanted: Extents =
+            [ByteRange::new(3, 333), ByteRange::new(340, 3000)].into_iter().collect();
+        image.paint(&wanted, &wanted, &mut vec![0; wanted.bytes() as usize], &memory).await.ok();
+        for (serial, segment) in (100..).zip(manifest.segments().values()) {
+            for entry in image.reader.entries(segment).await.unwrap_or_default() {
+                image.reader.mismatches(&entry.data).await;
+            }
+            mend(segment, lost, &image.reader, &self.writer(serial), &memory).await.ok();
+        }
+    }
+}
+
+/// Runs a story in which only honest steps may give an error.
+fn tell(story: impl AsyncFnOnce(&Host) -> Result<(), Failure>) {
+    simulate(Vec::new(), story).transpose().expect("what is honest succeeds");
+}
+
+/// Hostile manifests, indexes and groups, over stripes that are really there.
+pub fn images(dice: &mut Dice) {
+    tell(async |host| {
+        let mut store = Store::start(host, dice).await?;
+        let (mut layers, mut lost) = (Vec::new(), Lost::new());
+        for serial in 0..2 {
+            let (segment, entries) = store.write(serial, dice).await?;
+            let mut segment = Arc::unwrap_or_clone(segment);
+            if dice.flip() {
+                segment.index = Index::Inline(dice.mangle(&encode(&entries)).into());
+            }
+            lost.insert((ServerId(dice.below(5) as u16), segment.id));
+            layers.push(vec![Slice::whole(segment.into())]);
+        }
+        let manifest = Manifest { layers };
+        let root = store.writer(2).root(&manifest).await?;
+        store.servers.truncate(5 - dice.below(3));
+        store.reader().manifest(&dice.corrupt(&root)).await.ok();
+        store.consume(dice.corrupt(&manifest), &lost).await;
+        Ok(())
+    });
+}
+
+/// A server that starts on a folder whose stamp, witness or trailer has been changed.
+pub fn folders(dice: &mut Dice) {
+    tell(async |host| {
+        let mut store = Store::start(host, dice).await?;
+        let (segment, _) = store.write(0, dice).await?;
+        let (servers, parts) = (store.context.servers.clone(), segment.parts.clone());
+        assert!(servers.seal(parts.iter().copied()).await.is_empty());
+        store.servers.clear();
+        settle(host).await;
+        for disk in &store.disks {
+            let names = disk.names();
+            forge(&*disk.mount(), &names[dice.below(names.len())], dice).expect("the disk works");
+        }
+        store.servers = start_servers(&store.context, &store.disks);
+        settle(host).await;
+        servers.confirm(parts.iter().copied()).await;
+        servers.witness(Commits(1), None).await;
+        store.consume(Manifest { layers: vec![vec![Slice::whole(segment)]] }, &Lost::new()).await;
+        servers.scrub(parts.into_iter()).await;
+        Ok(())
+    });
+}
+
+/// Mangles a file, or else the record at its end and gives that a checksum that fits.
+fn forge(disk: &dyn Disk, name: &str, dice: &mut Dice) -> std::io::Result<()> {
+    let file = disk.read(name, 0, disk.stat(name)?.length)?;
+    let (before, last) = file.split_at(file.len() - record::length(&file, 1)? as usize);
+    let mut record = dice.mangle(&last[..last.len() - FOOTER as usize]);
+    record.extend([record.len() as u32, FORMAT_VERSION].map(u32::to_le_bytes).as_flattened());
+    record.extend(checksum(&record).to_le_bytes());
+    let before = if name == "stamp" { &record } else { before };
+    let forged = if dice.below(4) == 1 { dice.mangle(&file) } else { [before, &record].concat() };
+    disk.create(name)?;
+    disk.write(name, 0, &forged)
+}
+
+/// The ledger's rules, on records that have been changed between one call and the next.
+pub fn records(dice: &mut Dice) {
+    tell(async |host| {
+        let catalog = Arc::new(Memory::default());
+        let (ledger, name, run) =
+            (Ledger::new(host, catalog.clone()), FileName::new("f")?, object(0).attempt.run);
+        ledger.start_run("job", run, Some("node:1")).await?;
+        for call in 1..=5 {
+            let (id, number) = (AttemptId { run, call: Call(call) }, Checkpoint(call * 2));
+            ledger.claim_duty(ServerId(0), None).await.ok();
+            let holds = ledger.open(id, &name, Purpose::Save(number), LEASE, Commits(0)).await;
+            let items = catalog.read(&[Selector::Prefix(String::new())]).await?;
+            let item = &items[dice.below(items.len())];
+            let write = vec![(item.key.clone(), Some(dice.mangle(&item.value)))];
+            catalog.swap(&Swap { expect: Vec::new(), write }).await?;
+
+            let Ok(snapshot) = ledger.snapshot().await else { break };
+            for file in snapshot.files.values() {
+                file.begin(&name, Purpose::Load(Some(Checkpoint(dice.below(12) as u64)))).ok();
+            }
+            ledger.renew(id, &[].into()).await;
+            let base = holds.unwrap_or_default().pop().map(|base| base.attempt);
+            let new =
+                Kept { number, attempt: id, size: 1, declared: 1, time: 0, root: Root::default() };
+            let apply = |file: &mut File| {
+                file.commit(&name, base, new.clone(), 1).map(|()| Report::default())
+            };
+            _ = ledger.commit(id, &name, Commits(0), apply).await;
+        }
+        _ = (ledger.rendezvous("job").await, ledger.runs().await, ledger.remove(&name).await);
+        Ok(())
+    });
+}
