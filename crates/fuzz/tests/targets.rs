@@ -2,7 +2,10 @@
 
 use std::panic::catch_unwind;
 
+/// `SHEAF_FUZZ_TIMES=100` makes the runs that many times as long.
 fn survives(target: &str, runs: u64) {
+    let times = std::env::var("SHEAF_FUZZ_TIMES").ok().and_then(|times| times.parse().ok());
+    let runs = runs * times.unwrap_or(1);
     let fails = |seed: &u64| {
         let mut random = fastrand::Rng::with_seed(*seed);
         // Small numbers are the likeliest to decode.
