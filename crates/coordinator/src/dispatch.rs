@@ -35,6 +35,16 @@ impl Chore {
 /// The result of a chore. Only a mend can fail without failing the round.
 pub type ChoreResult = Result<Done, Failure>;
 
+/// A time in which there have been only failures.
+#[derive(Clone, Copy, Default)]
+struct Drought {
+    length: Duration,
+    last_failure: Duration,
+    /// A silent node is for the job's own tree to judge, which takes longer. Meanwhile no work
+    /// can succeed, so an aggregator that fails is no sign that they all do.
+    blames_a_node: bool,
+}
+
 /// One round of chores in progress.
 struct Round<'r, 'a> {
     attempt: &'r mut Attempt<'a>,
@@ -43,8 +53,7 @@ struct Round<'r, 'a> {
     results: Vec<Option<ChoreResult>>,
     withdrawals: BTreeMap<Epoch, AbortHandle>,
     fences: FuturesUnordered<sheaf_net::Task<Vec<Grant>>>,
-    /// For how long there have been only failures, and when the last was.
-    drought: Option<(Duration, Duration)>,
+    drought: Option<Drought>,
     /// For each worker, its bytes and when it last finished some.
     output: BTreeMap<usize, (u64, Duration)>,
     started: Duration,
@@ -194,10 +203,9 @@ impl Round<'_, '_> {
             tracing::warn!("handing on the work of epoch {}: {trouble}", grant.epoch);
         }
         self.revoke(revoked);
-        // A silent node is for the job's own tree to judge, which takes longer.
-        let extra =
-            if matches!(trouble, Trouble::Node(_)) { self.attempt.silence } else { Duration::ZERO };
-        match self.lengthen_drought(now) > self.attempt.patience() + extra {
+        let Drought { length, blames_a_node, .. } = self.lengthen_drought(now, &trouble);
+        let extra = if blames_a_node { self.attempt.silence } else { Duration::ZERO };
+        match length > self.attempt.patience() + extra {
             true => Err(trouble.into_failure()),
             false => Ok(()),
         }
@@ -205,15 +213,16 @@ impl Round<'_, '_> {
 
     /// For how long nothing has worked. A grant that has run for a good while without failing is
     /// taken to be working, and time spent waiting for the catalog, or paused, does not count.
-    fn lengthen_drought(&mut self, now: Duration) -> Duration {
+    fn lengthen_drought(&mut self, now: Duration, trouble: &Trouble) -> Drought {
         let suspicion = self.attempt.context.cluster.suspicion();
         let is_hopeful = self.schedule.running().any(|grant| now > grant.since + 2 * suspicion);
-        let length = match self.drought {
-            Some((length, last)) if !is_hopeful => length + (now - last).min(suspicion),
-            _ => Duration::ZERO,
-        };
-        self.drought = Some((length, now));
-        length
+        let fresh = Drought { last_failure: now, ..Drought::default() };
+        let so_far = self.drought.filter(|_| !is_hopeful).unwrap_or(fresh);
+        *self.drought.insert(Drought {
+            length: so_far.length + (now - so_far.last_failure).min(suspicion),
+            last_failure: now,
+            blames_a_node: so_far.blames_a_node || matches!(trouble, Trouble::Node(_)),
+        })
     }
 
     /// Withdraws grants, and fences them: first in the catalog, and then at the servers.
