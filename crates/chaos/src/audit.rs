@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
-use sheaf_coordinator::{Context, Keeper};
+use sheaf_coordinator::{Context, Keeper, Verdict};
 use sheaf_core::message::server::{Inventory, Refusal, Scrub, Write};
 use sheaf_core::records::Purpose;
 use sheaf_core::{
@@ -207,18 +207,22 @@ impl Auditor {
             self.weigh(process, self.identify(process).unwrap_or(0))?;
         }
         self.await_redundancy()?;
-        for file in self.runtime.block_on(self.keeper.files())?.keys() {
-            for verdict in self.runtime.block_on(self.keeper.verify(file, |_, _| {}))? {
-                ensure!(
-                    verdict.is_intact(),
-                    Promise::Durable.broken(format!("{file}: {verdict:?}"))
-                );
-                self.recorder.count("checkpoints verified at the end", 1)?;
-            }
-        }
+        self.recorder.count("checkpoints verified at the end", self.verify(Verdict::is_intact)?)?;
         eventually(Promise::Progress, "all leftovers were reclaimed", || {
             self.leftovers() == Some(0)
         })
+    }
+
+    /// Verifies every kept checkpoint, each of which must be `good`, and says how many there are.
+    pub fn verify(&self, good: fn(&Verdict) -> bool) -> Result<u64> {
+        let mut count = 0;
+        for file in self.runtime.block_on(self.keeper.files())?.keys() {
+            for verdict in self.runtime.block_on(self.keeper.verify(file, |_, _| {}))? {
+                ensure!(good(&verdict), Promise::Durable.broken(format!("{file}: {verdict:?}")));
+                count += 1;
+            }
+        }
+        Ok(count)
     }
 
     /// How many stored objects no kept checkpoint names.

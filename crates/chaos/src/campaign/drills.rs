@@ -14,7 +14,6 @@ use crate::record::{Harm, Promise, now};
 
 impl Stage {
     pub fn drill(&self) -> Result<()> {
-        self.auditor.try_fences(|| self.restart_servers())?;
         for drill in [
             Self::lose_everything_after_a_success,
             Self::silence_the_verdict,
@@ -23,7 +22,7 @@ impl Stage {
             drill(self)?;
             self.read_back(&self.slots[0])?;
         }
-        Ok(())
+        self.auditor.try_fences(|| self.restart_servers())
     }
 
     fn start_saving(&self) -> Result<Run> {
@@ -52,6 +51,7 @@ impl Stage {
         self.revive(&self.cluster.processes())?;
         self.read_back(&self.slots[0])?;
         self.note_drill("all killed and a disk lost after a success", since, None, Harm::Delay)?;
+        self.auditor.verify(|verdict| verdict.unreadable.is_none())?;
         self.auditor.await_redundancy()
     }
 

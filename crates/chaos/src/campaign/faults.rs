@@ -99,12 +99,12 @@ impl Stage {
         machine: &str,
         length: Duration,
     ) -> Result<(Vec<u32>, f64)> {
+        let since = now();
         let hit = match blow {
             Blow::KillAt(step) => Trap::set(self, pids, step, true)?.watch()?,
             Blow::PauseAt(step) => Trap::set(self, pids, step, false)?.watch()?,
             _ => vec![pids[0]],
         };
-        let since = now();
         match (blow, &self.network) {
             (Blow::Kill, _) => signal(pids[0], Signal::SIGKILL),
             (Blow::Pause, _) => pause(pids[0], length),
@@ -236,7 +236,8 @@ impl Stage {
             Step::ALL.into_iter().filter(|step| !elsewhere.contains(step)).collect();
         // A few steps to a draw, or there would be little but traps.
         let some_steps = [pick(random, &steps), pick(random, &steps), pick(random, &steps)];
-        let (blow, length) = (self.draw(&some_steps, random), around(self.silence(), random));
+        let blow = self.draw(&some_steps, random);
+        let length = self.silence().mul_f64(1.6 * random.f64());
         run.as_mut().map_or(Ok(()), |run| self.strike_run(run, blow, length, random.fork()))
     }
 
@@ -264,7 +265,10 @@ impl Stage {
             _ if victims.is_empty() => return Ok(()),
             Blow::Kill | Blow::KillAt(_) => Harm::Death,
             Blow::Crawl => Harm::Delay,
-            _ if length <= self.silence() / 4 => Harm::Delay,
+            // After a cut, TCP may take as long again to resend.
+            Blow::Cut(..) if length <= self.silence() / 4 => Harm::Delay,
+            Blow::Cut(..) => Harm::Isolation,
+            _ if length <= self.silence() * 3 / 5 => Harm::Delay,
             _ => Harm::Silence,
         };
         run.doomed.extend(victims.iter().filter(|_| harm == Harm::Death));

@@ -166,6 +166,8 @@ pub struct StageArgs {
 
 impl StageArgs {
     pub fn run(self) -> Result<()> {
+        // The kernel hangs up on a process group that loses its shell while a member is stopped.
+        nix::unistd::setsid()?;
         thread::spawn(|| {
             io::copy(&mut io::stdin(), &mut io::sink()).ok();
             process::exit(1)

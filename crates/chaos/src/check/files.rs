@@ -41,9 +41,10 @@ pub fn check<'a>(calls: &[&'a Call], skew: Time) -> Vec<Violation> {
     };
     let saves = calls.iter().filter_map(save).collect();
     let mut file = File { saves, commits: BTreeMap::new(), skew };
-    let mut found: Vec<_> = calls.iter().filter_map(|call| file.learn_from(call).err()).collect();
+    let (mut found, mut calls) = (Vec::new(), calls.to_vec());
+    calls.retain(|call| file.learn_from(call).map_err(|violation| found.push(violation)).is_ok());
     found.extend(calls.iter().filter_map(|call| file.check_status(call)));
-    found.extend(file.check_bytes(calls));
+    found.extend(file.check_bytes(&calls));
     found
 }
 

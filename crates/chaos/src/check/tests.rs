@@ -217,6 +217,13 @@ fn a_call_must_succeed_unless_there_is_cause() {
 }
 
 #[test]
+fn a_rank_that_is_cut_off_may_be_refused_but_not_one_that_is_paused() {
+    for (harm, broken) in [(Harm::Isolation, &[][..]), (Harm::Silence, &[Promise::Progress])] {
+        Story::honest().fail(load(None), Status::Unavailable).fault(harm).breaks(broken);
+    }
+}
+
+#[test]
 fn survivors_must_learn_in_time() {
     for (wait, broken) in [(29.0, &[][..]), (31.0, &[Promise::Progress])] {
         let mut story = Story::honest();
