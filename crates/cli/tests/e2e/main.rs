@@ -5,6 +5,7 @@
 mod bad_input;
 mod bench;
 mod c_program;
+mod chaos;
 mod checkpoints;
 mod cluster;
 mod commands;
@@ -15,3 +16,5 @@ mod image;
 mod launcher;
 mod patterns;
 mod rig;
+mod rollback;
+mod strangers;

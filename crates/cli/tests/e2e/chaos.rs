@@ -1,0 +1,94 @@
+//! `sheaf chaos` finds no promise broken, unless the build is told to break one.
+//!
+//! The drills and the deliberate flaws exist only in debug builds.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tempfile::TempDir;
+
+use crate::rig::{Rig, SCRATCH, SHEAF, eventually, mentions, sheaf, succeeds};
+
+fn chaos(arguments: &str) -> (Command, TempDir) {
+    let scratch = tempfile::tempdir_in(SCRATCH).unwrap();
+    (sheaf(scratch.path(), &format!("chaos --scratch . --seed 1 {arguments}")), scratch)
+}
+
+fn is_empty(folder: &Path) -> bool {
+    fs::read_dir(folder).unwrap().next().is_none()
+}
+
+fn keeps_every_promise(arguments: &str) {
+    let (mut command, scratch) = chaos(&format!("--faults 20 --checkpoints 20 {arguments}"));
+    let summary = command.output().unwrap();
+    let text = String::from_utf8_lossy(&summary.stdout) + String::from_utf8_lossy(&summary.stderr);
+    assert!(summary.status.success(), "{text}\nThe evidence is in {:?}", scratch.keep());
+    mentions(
+        &text,
+        &["saves: succeeded", "loads: succeeded", "verified at the end", "Violations: 0"],
+    );
+    assert!(is_empty(scratch.path()));
+}
+
+#[test]
+fn every_promise_is_kept_with_the_embedded_catalog() {
+    keeps_every_promise("--catalog embedded");
+}
+
+#[test]
+fn every_promise_is_kept_with_etcd() {
+    keeps_every_promise("--catalog etcd");
+}
+
+/// A missing sync of data or of a folder is not here: only a loss of power shows it.
+#[cfg(debug_assertions)]
+#[test]
+fn the_drills_catch_each_flaw_that_a_process_can_show() {
+    let drill = |flaw, finding| {
+        let (mut command, _scratch) = chaos("--faults 0 --checkpoints 0 --no-partitions");
+        let output = command.env("SHEAF_FLAW", flaw).output().unwrap();
+        mentions(&String::from_utf8_lossy(&output.stdout), &[finding]);
+        assert_eq!(output.status.success(), flaw == "none", "{flaw}: {output:?}");
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| drill("none", "coordinator killed after its commit"));
+        scope.spawn(|| drill("NoRewrite", "promise 1"));
+        scope.spawn(|| drill("CommitBeforeSync", "promise 1"));
+        scope.spawn(|| drill("RankGuesses", "promise 2"));
+        scope.spawn(|| drill("NoFence", "promise 5"));
+    });
+}
+
+#[test]
+fn an_interrupted_run_leaves_nothing() {
+    let (mut command, scratch) = chaos("--faults 1000000");
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut output = BufReader::new(child.stdout.take().unwrap()).lines();
+    output.next().unwrap().unwrap();
+    let folder = fs::read_dir(scratch.path()).unwrap().next().unwrap().unwrap().path();
+    let works_there = |process: fs::DirEntry| {
+        fs::read_link(process.path().join("cwd")).is_ok_and(|dir| dir.starts_with(&folder))
+    };
+    let any_is_left = || fs::read_dir("/proc").unwrap().flatten().any(works_there);
+    eventually("the cluster ran", || folder.join("0/records").exists() && any_is_left());
+
+    kill(Pid::from_raw(child.id().cast_signed()), Signal::SIGINT).unwrap();
+    assert!(!child.wait().unwrap().success());
+    assert!(is_empty(scratch.path()) && !any_is_left());
+}
+
+#[test]
+fn the_parts_work_against_any_cluster() {
+    let rig = Rig::new();
+    for (ranks, options) in [(4, "--run 1"), (3, "--run 2 --read")] {
+        let work = format!("chaos work --records out --file a --calls 8 --rest 0 {options}");
+        let mut launch = rig.sheaf(&format!("run -n {ranks} --nodes 2 --"));
+        succeeds(launch.arg(SHEAF).args(work.split(' ')));
+    }
+    succeeds(&mut rig.sheaf("chaos audit --records out"));
+    mentions(&succeeds(&mut rig.sheaf("chaos check out")), &["saves: succeeded", "fenced writes"]);
+}

@@ -1,0 +1,49 @@
+//! A catalog that has forgotten a commit is not believed.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Command;
+
+use sheaf_core::Status;
+use sheaf_local::Role;
+
+use crate::image::whole;
+use crate::rig::{MIB, Rig, eventually, fails, mentions, refused, succeeds};
+
+#[test]
+fn a_rolled_back_catalog_is_refused_loudly_and_nothing_is_reclaimed() {
+    let (rig, catalog) = (Rig::new(), Role::Catalog.number(0));
+    let (folder, old, newest) =
+        (rig.folder(catalog), rig.dir().join("old"), rig.dir().join("newest"));
+    let servers = || rig.processes().into_iter().filter(|process| process.role == Role::Server);
+    let stored = || servers().flat_map(|server| rig.files_of(server)).collect::<BTreeSet<_>>();
+    let swap = |out, into| {
+        rig.kill(catalog).unwrap();
+        fs::rename(&folder, out).and_then(|()| fs::rename(into, &folder)).unwrap();
+        rig.up().unwrap();
+    };
+    let first = rig.save_whole("f", 1, 9 * MIB);
+    rig.kill(catalog).unwrap();
+    succeeds(Command::new("cp").arg("-a").args([&folder, &old]));
+    rig.up().unwrap();
+    let second = rig.save_whole("f", 2, 9 * MIB);
+
+    // The servers must remember on their disks.
+    servers().for_each(|server| rig.kill(server).unwrap());
+    swap(&newest, &old);
+    let (before, layout) = (stored(), whole(9 * MIB, 2));
+    for outcome in [rig.load("f", None, &layout, &first), rig.save("f", 2, 9 * MIB, &layout)] {
+        mentions(&refused(outcome, Status::Unavailable), &["ROLLED BACK"]);
+    }
+    for command in ["ls", "rm f", "verify f"] {
+        mentions(&fails(&mut rig.sheaf(command)), &["ROLLED BACK"]);
+    }
+    let log = |server| fs::read_to_string(rig.log_file(server)).unwrap();
+    eventually("the keeper declined to reclaim", || {
+        servers().any(|server| log(server).contains("reclaiming must wait: THE CATALOG HAS BEEN"))
+    });
+    assert_eq!(stored(), before);
+
+    swap(&old, &newest);
+    rig.expect("f", &second);
+}

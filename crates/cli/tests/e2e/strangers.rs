@@ -1,0 +1,139 @@
+//! Nobody without the key gets a byte from any socket that any process listens on.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixStream};
+use std::process::Command;
+use std::sync::Arc;
+use std::{fs, iter};
+
+use rustls::client::ResolvesClientCert;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use sheaf_core::cluster::CatalogKind;
+use sheaf_core::message::PROTOCOL_VERSION;
+use sheaf_local::{Shape, Share};
+use sheaf_net::os::Keys;
+
+use crate::rig::{Rig, SHEAF, eventually, succeeds};
+
+trait Stream: Read + Write {}
+impl<T: Read + Write> Stream for T {}
+
+#[derive(Debug)]
+enum Door {
+    Port(u16),
+    Local(String),
+}
+
+impl Door {
+    /// Where the kernel says that a process listens.
+    fn all_of(pid: u32) -> Vec<Self> {
+        let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+        let open: Vec<_> = descriptors.filter_map(|one| fs::read_link(one.path()).ok()).collect();
+        let is_its = |inode| open.contains(&format!("socket:[{inode}]").into());
+        let tables =
+            ["tcp", "tcp6", "unix"].map(|kind| fs::read_to_string(format!("/proc/net/{kind}")));
+        let tables: String = tables.into_iter().flatten().collect();
+        let door = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [_, address, _, "0A", _, _, _, _, _, inode, ..] if is_its(inode.to_owned()) => {
+                u16::from_str_radix(address.split_once(':')?.1, 16).ok().map(Self::Port)
+            }
+            [_, _, _, "00010000", _, _, inode, name] if is_its(inode.to_owned()) => {
+                Some(Self::Local(name.trim_start_matches('@').into()))
+            }
+            _ => None,
+        };
+        tables.lines().filter_map(door).collect()
+    }
+
+    fn connect(&self) -> Box<dyn Stream> {
+        match self {
+            Self::Port(port) => Box::new(TcpStream::connect(("127.0.0.1", *port)).unwrap()),
+            Self::Local(name) => Box::new(
+                UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap(),
+            ),
+        }
+    }
+
+    /// Whether it says anything, in any protocol, to a client that trusts it and shows `key`.
+    fn answers(&self, rig: &Rig, key: &Arc<dyn ResolvesClientCert>) -> bool {
+        let openings: [(String, &[u8]); 3] = [
+            (format!("sheaf/{PROTOCOL_VERSION}"), b""),
+            ("h2".into(), b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0"),
+            ("http/1.1".into(), b"GET /version HTTP/1.0\r\n\r\n"),
+        ];
+        openings.into_iter().any(|(protocol, opening)| {
+            let mut config = ClientConfig::clone(&rig.site().keys.client_config());
+            (config.alpn_protocols, config.client_auth_cert_resolver) =
+                (vec![protocol.into()], key.clone());
+            let client = ClientConnection::new(config.into(), Keys::NAME.try_into().unwrap());
+            let mut tls = StreamOwned::new(client.unwrap(), self.connect());
+            // An old etcd agrees to no protocol rather than refusing, and then waits to be asked.
+            let is_ignored = tls.flush().is_ok() && tls.conn.alpn_protocol().is_none();
+            !(is_ignored && opening.is_empty())
+                && tls.write_all(opening).and_then(|()| tls.read_exact(&mut [0])).is_ok()
+        })
+    }
+
+    fn throw_garbage(&self) {
+        let starts = [&b""[..], b"GET / HTTP/1.1\r\n", &[22, 3, 1, 255, 255], &[22, 3, 1, 1, 0, 1]];
+        for (seed, start) in (0..40).zip(starts.iter().cycle()) {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let noise = iter::repeat_with(|| random.u8(..)).take(1 << (seed % 20));
+            self.connect().write_all(&start.iter().copied().chain(noise).collect::<Vec<_>>()).ok();
+        }
+    }
+}
+
+fn only_the_key_opens_any_door(catalog: CatalogKind, catalog_doors: usize) {
+    let rig = Rig::shaped(Shape { servers: 3, aggregators: 2, catalog, ..Shape::default() });
+    let work = |_| {
+        let mut command = Command::new(SHEAF);
+        command.args("chaos work --records out --run 1 --file a --calls 3".split(' '));
+        command.current_dir(rig.dir());
+        command
+    };
+    // A leader listens at all three of its doors for as long as a rank has yet to join.
+    let job = rig.share(2);
+    let mut first = Share { ranks: 0..1, ..job.clone() }.start(work).unwrap();
+    let leader = first.children().values().next().unwrap().id();
+    eventually("the leader listened", || Door::all_of(leader).len() == 3);
+    let lives =
+        || rig.processes().into_iter().map(|one| rig.life(one).unwrap()).collect::<Vec<_>>();
+    let before = lives();
+    let pids = before.iter().map(|life| life.pid()).chain([leader]);
+    let doors: Vec<_> = pids.flat_map(Door::all_of).collect();
+    assert_eq!(doors.len(), catalog_doors + 3 + 2 + 3, "{doors:?}");
+
+    Keys::generate(&rig.dir().join("other")).unwrap();
+    let key_of = |keys: &Keys| keys.client_config().client_auth_cert_resolver.clone();
+    let foreign = key_of(&Keys::load(&rig.dir().join("other")).unwrap());
+    let provider = rig.site().keys.client_config().crypto_provider().clone();
+    let keyless =
+        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let keyless = keyless.unwrap().with_root_certificates(RootCertStore::empty());
+    let none = keyless.with_no_client_auth().client_auth_cert_resolver;
+    for door in &doors {
+        door.throw_garbage();
+        assert!(!door.answers(&rig, &none), "{door:?} needs no key");
+        assert!(!door.answers(&rig, &foreign), "{door:?} takes another cluster's key");
+        assert!(door.answers(&rig, &key_of(&rig.site().keys)), "{door:?} answers nobody");
+    }
+
+    let mut second = Share { ranks: 1..2, nodes: vec!["n0".into()], ..job }.start(work).unwrap();
+    let statuses = [first.wait().unwrap(), second.wait().unwrap()];
+    assert!(statuses.iter().flat_map(|share| share.values()).all(|status| status.success()));
+    assert!(succeeds(&mut rig.sheaf("chaos check out")).contains("saves: succeeded"));
+    assert_eq!(lives(), before);
+}
+
+#[test]
+fn with_the_embedded_catalog() {
+    only_the_key_opens_any_door(CatalogKind::Embedded, 1);
+}
+
+#[test]
+fn with_etcd() {
+    only_the_key_opens_any_door(CatalogKind::Etcd, 6);
+}
