@@ -62,6 +62,10 @@ pub struct Args {
     /// After one full save, rewrite only this much, a different scattered part each time
     #[arg(long, value_name = "PERCENT", conflicts_with = "remove_between", help_heading = WHAT)]
     update: Option<f64>,
+    /// Keep each update within one stretch that is this much of the file, a different one each time
+    #[arg(long, default_value_t = 100.0, value_name = "PERCENT", requires = "update")]
+    #[arg(help_heading = WHAT)]
+    within: f64,
     /// Write the pattern as a workload folder, and do nothing else
     #[arg(long, value_name = "DIR", help_heading = WHAT)]
     pub(crate) emit: Option<PathBuf>,
@@ -139,10 +143,11 @@ impl Args {
         let ranks = self.size.or(self.ranks).unwrap_or(usual_ranks);
         let fits = self.workload.is_none() || self.read_only || ranks == usual_ranks;
         ensure!(fits, "the workload has {usual_ranks} ranks, and cannot be saved by {ranks}");
-        let is_percentage = self.update.is_none_or(|percent| (0.0..=100.0).contains(&percent));
-        ensure!(is_percentage, "--update must be between 0 and 100");
+        let is_percentage = [0.0, self.update.unwrap_or(0.0), self.within, 100.0].is_sorted();
+        ensure!(is_percentage, "--update must be between 0 and --within, which is at most 100");
         ensure!((0.0..=1.0).contains(&self.fault_after), "--fault-after must be between 0 and 1");
-        Ok(Load { source, ranks, placement: self.placement, seed: self.seed, update: self.update })
+        let Self { placement, seed, update, within, .. } = *self;
+        Ok(Load { source, ranks, placement, seed, update, within })
     }
 
     pub(crate) fn shape(&self) -> Shape {

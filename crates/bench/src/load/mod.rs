@@ -11,6 +11,7 @@ mod pattern;
 mod tests;
 mod workload;
 
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::Result;
@@ -51,6 +52,8 @@ pub struct Load {
     pub seed: u64,
     /// The percentage that each checkpoint after the first rewrites, if not all.
     pub update: Option<f64>,
+    /// The percentage of the file, in one stretch, that such an update keeps to.
+    pub within: f64,
 }
 
 /// What one rank asks for in a restart.
@@ -153,7 +156,18 @@ impl Load {
         };
         let update = self.update.filter(|_| checkpoint.0 > 1);
         !(self.has_holes() && is_among(HOLES as f64, 1))
-            && update.is_none_or(|percent| is_among(percent, checkpoint.0))
+            && update.is_none_or(|percent| {
+                is_among(percent * 100.0 / self.within, checkpoint.0)
+                    && self.updated_cells(checkpoint).contains(&cell)
+            })
+    }
+
+    /// The numbers of the cells among which `checkpoint` chooses those that it rewrites.
+    fn updated_cells(&self, checkpoint: Checkpoint) -> Range<u64> {
+        let all = self.file_size().div_ceil(CELLS.mean);
+        let count = ((all as f64 * self.within / 100.0) as u64).min(all);
+        let first = draw(!self.seed, checkpoint.0, all - count + 1);
+        first..first + count
     }
 
     fn cells(&self) -> Cuts {
