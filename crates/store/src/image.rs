@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Entry, Manifest, Segment, slices_within};
+use sheaf_core::image::{Entry, Manifest, Segment, Slice, slices_within};
 use sheaf_core::{ByteRange, Failure, ObjectId};
 use sheaf_net::{Budget, Permit};
 use tokio::sync::OnceCell;
@@ -94,6 +95,7 @@ impl Image {
         window: &mut [u8],
         memory: &Budget,
     ) -> Result<(), Failure> {
+        self.open_indexes(wanted).await?;
         let mut fetching = FuturesOrdered::new();
         let mut apply = |(stroke, mut chunks): (Stroke, Chunks)| {
             for (length, from, to) in stroke.copies(wanted, layout) {
@@ -101,10 +103,7 @@ impl Image {
             }
         };
         for layer in self.manifest.layers.iter().rev() {
-            for slice in slices_within(layer, wanted.hull()) {
-                if wanted.within(slice.range).next().is_none() {
-                    continue;
-                }
+            for slice in slices_meeting(layer, wanted) {
                 // Fetches hold memory, so they are kept moving through every wait.
                 let entries =
                     meanwhile(self.entries(&slice.segment), &mut fetching, &mut apply).await??;
@@ -125,6 +124,14 @@ impl Image {
             apply(fetched?);
         }
         Ok(())
+    }
+
+    /// Gets the first index that each layer needs, all in one round trip.
+    async fn open_indexes(&self, wanted: &Extents) -> Result<(), Failure> {
+        let layers = self.manifest.layers.iter();
+        let firsts = layers.filter_map(|layer| slices_meeting(layer, wanted).next());
+        let open = |slice: Slice| async move { self.entries(&slice.segment).await.map(drop) };
+        try_join_all(firsts.map(open)).await.map(drop)
     }
 
     async fn fetch(
@@ -152,6 +159,11 @@ async fn meanwhile<T, U, F: Future<Output = Result<U, Failure>>>(
             output = &mut future => return Ok(output),
         }
     }
+}
+
+/// The slices of `layer` in whose range some of the `wanted` bytes are.
+fn slices_meeting(layer: &[Slice], wanted: &Extents) -> impl Iterator<Item = Slice> {
+    slices_within(layer, wanted.hull()).filter(|slice| wanted.within(slice.range).next().is_some())
 }
 
 /// The numbers of the entries that meet `range`.
