@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use sheaf_core::image::{Manifest, Root};
-use sheaf_core::layers::{plan_folds, sparsely_used, stack};
+use sheaf_core::layers::{Fold, plan_folds, stack};
 use sheaf_core::message::aggregator::{Cell, Done, Work};
 use sheaf_core::message::job::Node;
 use sheaf_core::plan::{self, Census, Domains, Tally};
@@ -97,23 +97,14 @@ impl Conduct<'_> {
             Some(base) => self.attempt.manifest(&base.root).await?.cut_to(ByteRange::new(0, size)),
             None => Manifest::default(),
         };
-        let mut cells = self.survey(demand, &old, size).await;
-        let pinning = sparsely_used(&old);
-        let pins =
-            |range| old.cut_to(range).slices().any(|slice| pinning.contains(&slice.segment.id));
-        cells.retain(|(range, tally)| tally.bytes > 0 || (!pinning.is_empty() && pins(*range)));
-        let declared: Vec<_> = cells.iter().map(|(range, tally)| (*range, tally.bytes)).collect();
-        let folds = plan_folds(&old, &declared);
-        let chore = |((range, mut tally), fold): ((_, Tally), &sheaf_core::layers::Fold)| {
-            let cell = Cell {
-                range,
-                nodes: std::mem::take(&mut tally.nodes),
-                image: fold.absorbed.clone(),
-            };
-            tally.bytes = tally.bytes.max(cell.image.estimated_bytes());
+        let cells = self.survey(demand, &old, size).await;
+        let folds = plan_folds(&self.attempt.context.cluster, &old, &cells);
+        let chore = |Fold { range, mut tally, absorbed: image, .. }| {
+            tally.bytes = tally.bytes.max(image.estimated_bytes());
+            let cell = Cell { range, nodes: std::mem::take(&mut tally.nodes), image };
             Chore { work: Arc::new(Work::Save(cell)), tally }
         };
-        let chores: Vec<_> = cells.into_iter().zip(&folds).map(chore).collect();
+        let chores: Vec<_> = folds.iter().cloned().map(chore).collect();
         let mut written =
             self.transfer(&chores).await?.into_iter().flat_map(|done| done.segments).peekable();
         self.attempt.context.host.step(Step::Written).await;

@@ -1,120 +1,218 @@
 //! What a save inherits, and how the layers that pile up are kept few and thin.
 //!
 //! A save adds one layer, holding only what it declared. It may also *fold* the top layers of a
-//! cell: their bytes that still show are copied into the new segment, and they leave the image.
+//! range: their bytes that still show are copied into the new segment, and they leave the image.
 //! Bytes that the save overwrites are never read, so folding what is wholly replaced is free.
+//!
+//! Every save pays as it goes, in proportion to what it declares. Stale bytes are then removed as
+//! fast as they are made, and no one save is left with the bill. What to fold is decided by the
+//! image's own [`backbone`], so it does not matter where the cells were cut.
+
+mod backbone;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::backbone::Backbone;
+use crate::codec::scramble;
 use crate::image::{Manifest, Segment, Slice, slices_within};
-use crate::{ByteRange, ObjectId};
+use crate::plan::Tally;
+use crate::{ByteRange, Cluster, ObjectId};
 
-/// The most layers that a cell has after a save.
-const MAX_DEPTH: usize = 12;
-/// A save spends up to this many times its own bytes on cells that could still wait.
+/// A save reads this many old bytes for each that it declares. A plot's turn then comes when it
+/// has one stale byte for every `EFFORT - 1` that show.
 const EFFORT: u64 = 3;
-/// Percentages of extra bytes over a cell's largest layer: folding may start, and must.
-const MAY_FOLD: u64 = 10;
-const MUST_FOLD: u64 = 45;
+/// Percentages of stale bytes in a plot: worth the effort, and worth more than a save has.
+const WORTHWHILE: u64 = 10;
+const URGENT: u64 = 45;
+/// A plot's top layers are merged at a depth of its own in this range, so that plots which grew
+/// together are not all due together.
+const DEPTHS: std::ops::Range<usize> = 12..17;
 
-/// What a save does with the old layers of one cell.
+/// A range that a save writes, and what it does with the old layers there.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Fold {
-    /// The cell.
+    /// The range.
     pub range: ByteRange,
-    /// The layers that the new segment takes in, cut to the cell.
+    /// Every node that has pieces in it, and about how much they hold.
+    pub tally: Tally,
+    /// The layers that the new segment takes in, cut to the range.
     pub absorbed: Manifest,
-    /// Which layers of the old image leave the cell.
+    /// Which layers of the old image leave the range.
     dropped: Vec<usize>,
 }
 
-/// The old layers of one cell.
+/// The old layers of one range.
 struct Stack {
     range: ByteRange,
-    declared: u64,
     /// The layer's number in the old image, and its slices. The newest is first.
     layers: Vec<(usize, Vec<Slice>)>,
-    bytes: Vec<u64>,
     /// How many layers to fold.
     depth: usize,
 }
 
 impl Stack {
-    fn new(old: &Manifest, range: ByteRange, declared: u64) -> Self {
+    fn new(old: &Manifest, range: ByteRange) -> Self {
         let layers = old.layers.iter().map(|layer| slices_within(layer, range).collect::<Vec<_>>());
-        let layers: Vec<_> = layers.enumerate().filter(|(_, slices)| !slices.is_empty()).collect();
-        let bytes =
-            layers.iter().map(|(_, slices)| slices.iter().map(Slice::estimated_bytes).sum());
-        Self { range, declared, bytes: bytes.collect(), layers, depth: 0 }
+        let layers = layers.enumerate().filter(|(_, slices)| !slices.is_empty()).collect();
+        Self { range, layers, depth: 0 }
     }
 
-    fn total(&self) -> u64 {
-        self.bytes.iter().sum()
-    }
-
-    /// How much more than its largest layer a reader would fetch if nothing were folded.
-    fn overhead(&self) -> u64 {
-        let largest = self.bytes.iter().copied().max().unwrap_or(0).max(self.declared).max(1);
-        (self.total() + self.declared).saturating_sub(largest).saturating_mul(100) / largest
-    }
-
-    /// How many layers must go, whatever it costs, or can go at little cost.
-    fn least_depth(&self, sparsely_used: &BTreeSet<ObjectId>) -> usize {
-        if self.declared == self.range.len() || self.overhead() >= MUST_FOLD {
-            return self.layers.len();
-        }
-        let sums = self.bytes.iter().scan(0, |sum, bytes| {
-            *sum += bytes;
+    /// For each layer, about how many bytes it and those above it hold.
+    fn sums(&self) -> impl Iterator<Item = u64> {
+        self.layers.iter().scan(0, |sum, (_, slices)| {
+            *sum += slices.iter().map(Slice::estimated_bytes).sum::<u64>();
             Some(*sum)
-        });
-        let cheap = sums.take_while(|sum| *sum <= self.declared + self.declared / 2).count();
-        let too_deep =
-            if self.layers.len() - cheap >= MAX_DEPTH { self.layers.len() - 1 } else { 0 };
-        let pins = |slice: &Slice| sparsely_used.contains(&slice.segment.id);
-        let pinning = self.layers.iter().rposition(|(_, slices)| slices.iter().any(pins));
-        cheap.max(too_deep).max(pinning.map_or(0, |layer| layer + 1))
+        })
     }
 
-    fn into_fold(mut self) -> Fold {
+    fn bytes(&self) -> u64 {
+        self.sums().last().unwrap_or(0)
+    }
+
+    /// Folds the top layers that together hold no more than `bytes`.
+    fn fold_up_to(mut self, bytes: u64) -> Self {
+        self.depth = self.sums().take_while(|sum| *sum <= bytes).count();
+        self
+    }
+
+    /// If there are too many layers, folds those above the first that outweighs them.
+    fn fold_if_deep(&mut self) {
+        let limit = DEPTHS.start + scramble(self.range.start) as usize % DEPTHS.len();
+        if let Some(excess) = self.layers.len().checked_sub(limit) {
+            let sums: Vec<_> = self.sums().skip(excess + 1).collect();
+            let lighter = sums.windows(2).take_while(|pair| pair[1] - pair[0] <= pair[0]).count();
+            self.depth = self.depth.max(excess + 2 + lighter);
+        }
+    }
+
+    fn into_fold(mut self, cells: &[(ByteRange, Tally)]) -> Fold {
         self.layers.truncate(self.depth);
         let (dropped, mut layers): (_, Vec<_>) = self.layers.into_iter().unzip();
-        if self.declared == self.range.len() {
+        let is_whole = |(cell, tally): &(ByteRange, Tally)| {
+            *cell == self.range && tally.bytes == self.range.len()
+        };
+        if meeting(cells, self.range).iter().any(is_whole) {
             layers.clear();
         }
-        Fold { range: self.range, absorbed: Manifest { layers }, dropped }
+        let tally = tally_of(cells, self.range);
+        Fold { range: self.range, tally, absorbed: Manifest { layers }, dropped }
     }
 }
 
-/// Decides for each of `cells`, given with the bytes declared in it, what to fold.
-pub fn plan_folds(old: &Manifest, cells: &[(ByteRange, u64)]) -> Vec<Fold> {
-    let sparsely_used = sparsely_used(old);
-    let mut stacks: Vec<_> =
-        cells.iter().map(|&(range, bytes)| Stack::new(old, range, bytes)).collect();
-    stacks.iter_mut().for_each(|stack| stack.depth = stack.least_depth(&sparsely_used));
+/// Decides what a save writes, given its `cells` and what the ranks hold of each. The folds are in
+/// file order, are disjoint, and cover every cell that has pieces.
+pub fn plan_folds(cluster: &Cluster, old: &Manifest, cells: &[(ByteRange, Tally)]) -> Vec<Fold> {
+    let touched = cells.iter().filter(|(_, tally)| tally.bytes > 0);
+    let (heavy, light): (Vec<_>, Vec<_>) = touched
+        .map(|(range, tally)| (Stack::new(old, *range), tally.bytes))
+        .partition(|(stack, declared)| stack.bytes() <= declared.saturating_mul(EFFORT));
 
-    // The thickest cells go first, a few in each save, so that no one save pays for them all.
-    let mut effort = EFFORT.saturating_mul(cells.iter().map(|(_, declared)| declared).sum());
-    let mut thickest: Vec<_> = stacks.iter_mut().filter(|s| s.overhead() >= MAY_FOLD).collect();
-    thickest.sort_by_key(|stack| Reverse(stack.overhead()));
-    for stack in thickest {
-        if effort > 0 {
-            stack.depth = stack.layers.len();
-            effort = effort.saturating_sub(stack.total());
+    // A cell that is written heavily pays for all its own layers. The rest pool their effort.
+    let mut stacks: Vec<_> = heavy.into_iter().map(|(all, _)| all.fold_up_to(u64::MAX)).collect();
+    let effort = EFFORT.saturating_mul(light.iter().map(|(_, declared)| declared).sum());
+    stacks.extend(due_plots(cluster, old, &ranges_of(&stacks), effort));
+
+    // What is left of those takes in top layers of about its own size, and any crumbs.
+    let taken = ranges_of(&stacks);
+    for range in light.iter().flat_map(|(cell, _)| without(cell.range, &taken)) {
+        let cheap = tally_of(cells, range).bytes * 3 / 2 + cluster.stripe / 8;
+        stacks.push(Stack::new(old, range).fold_up_to(cheap));
+    }
+    stacks.sort_by_key(|stack| stack.range);
+    stacks.into_iter().map(|stack| stack.into_fold(cells)).collect()
+}
+
+/// The plots outside `taken` that are too deep, and the stalest that `effort` pays for.
+fn due_plots(
+    cluster: &Cluster,
+    old: &Manifest,
+    taken: &[ByteRange],
+    mut effort: u64,
+) -> Vec<Stack> {
+    let (backbone, usage) = (Backbone::of(old), Usage::of(old));
+    let with_staleness = |range| {
+        let (stack, live) = (Stack::new(old, range), backbone.bytes_within(range));
+        let slices = stack.layers.iter().flat_map(|(_, slices)| slices);
+        let stale = slices.map(|slice| usage.pinned_by(slice)).sum::<u64>().saturating_sub(live);
+        (stale.saturating_mul(100) / live.max(1), stack)
+    };
+    let plots = backbone.plots(cluster).into_iter().flat_map(|plot| without(plot, taken));
+    let mut plots: Vec<_> = plots.map(with_staleness).collect();
+    plots.sort_by_key(|(staleness, _)| Reverse(*staleness));
+    for (place, (staleness, plot)) in plots.iter_mut().enumerate() {
+        let is_affordable = *staleness >= WORTHWHILE && plot.bytes() / 2 < effort;
+        if is_affordable || (place == 0 && *staleness >= URGENT) {
+            plot.depth = plot.layers.len();
+            effort = effort.saturating_sub(plot.bytes());
         }
+        plot.fold_if_deep();
     }
-    stacks.into_iter().map(Stack::into_fold).collect()
+    plots.into_iter().map(|(_, plot)| plot).filter(|plot| plot.depth > 0).collect()
 }
 
-/// Segments of which the image uses less than half, and whose space it thereby keeps in use.
-pub fn sparsely_used(image: &Manifest) -> BTreeSet<ObjectId> {
-    let mut unused = BTreeMap::new();
-    for Slice { range, segment } in image.slices() {
-        *unused.entry(segment.id).or_insert(i128::from(segment.hull.len())) -=
-            2 * i128::from(range.len());
+/// How much of each segment's hull an image uses.
+struct Usage(BTreeMap<ObjectId, u64>);
+
+impl Usage {
+    fn of(image: &Manifest) -> Self {
+        let mut used = BTreeMap::new();
+        for Slice { range, segment } in image.slices() {
+            *used.entry(segment.id).or_default() += range.len();
+        }
+        Self(used)
     }
-    unused.into_iter().filter_map(|(id, excess)| (excess > 0).then_some(id)).collect()
+
+    /// A segment is freed only as a whole, so its slices answer for all its bytes.
+    fn pinned_by(&self, Slice { range, segment }: &Slice) -> u64 {
+        share(segment.bytes, range.len(), self.0[&segment.id])
+    }
+}
+
+/// The nodes of all the `cells` that meet `range`, and its share of their bytes.
+fn tally_of(cells: &[(ByteRange, Tally)], range: ByteRange) -> Tally {
+    let mut sum = Tally::default();
+    for (cell, tally) in meeting(cells, range) {
+        let part = |all| share(all, cell.intersect(range).map_or(0, ByteRange::len), cell.len());
+        sum.merge(Tally {
+            bytes: part(tally.bytes),
+            pieces: part(tally.pieces),
+            nodes: tally.nodes.clone(),
+            top: tally.top.iter().map(|&(node, bytes)| (node, part(bytes))).collect(),
+        });
+    }
+    sum
+}
+
+fn meeting(cells: &[(ByteRange, Tally)], range: ByteRange) -> &[(ByteRange, Tally)] {
+    let first = cells.partition_point(|(cell, _)| cell.end <= range.start);
+    &cells[first..cells.partition_point(|(cell, _)| cell.start < range.end)]
+}
+
+/// `amount` times `part` over `whole`, rounded up.
+fn share(amount: u64, part: u64, whole: u64) -> u64 {
+    (u128::from(amount) * u128::from(part)).div_ceil(u128::from(whole.max(1))) as u64
+}
+
+fn ranges_of(stacks: &[Stack]) -> Vec<ByteRange> {
+    let mut ranges: Vec<_> = stacks.iter().map(|stack| stack.range).collect();
+    ranges.sort_unstable();
+    ranges
+}
+
+/// What is left of `range` without the `holes`, which are sorted and disjoint.
+fn without(range: ByteRange, holes: &[ByteRange]) -> impl Iterator<Item = ByteRange> {
+    let first = holes.partition_point(|hole| hole.end <= range.start);
+    let holes = holes[first..].iter().take_while(move |hole| hole.start < range.end);
+    let starts = [range.start].into_iter().chain(holes.clone().map(|hole| hole.end));
+    let ends = holes.map(|hole| hole.start).chain([range.end]);
+    starts
+        .zip(ends)
+        .filter(|(start, end)| start < end)
+        .map(|(start, end)| ByteRange::new(start, end))
 }
 
 /// The image after a save. `folds` and `written` are both in file order.
@@ -128,59 +226,8 @@ pub fn stack(
         fold.dropped.iter().for_each(|layer| removed[*layer].push(fold.range));
     }
     let inherited = old.layers.iter().zip(removed).map(|(layer, removed)| {
-        let starts = [0].into_iter().chain(removed.iter().map(|range| range.end));
-        let ends = removed.iter().map(|range| range.start).chain([u64::MAX]);
-        let kept = starts.zip(ends).map(|(start, end)| ByteRange::new(start, end));
-        kept.flat_map(|range| slices_within(layer, range)).collect()
+        without(ByteRange::ALL, &removed).flat_map(|kept| slices_within(layer, kept)).collect()
     });
     let layers = [written.map(Slice::whole).collect::<Vec<_>>()].into_iter().chain(inherited);
     Manifest { layers: layers.filter(|layer| !layer.is_empty()).collect() }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::segment;
-
-    const CELL: u64 = 1000;
-
-    /// Saves `declared` scattered bytes in each of 50 cells. Gives the bytes written.
-    fn save(image: &mut Manifest, round: u32, declared: u64) -> u64 {
-        let cells: Vec<_> =
-            (0..50).map(|cell| (ByteRange::at(cell * CELL, CELL), declared)).collect();
-        let folds = plan_folds(image, &cells);
-        let bytes = |fold: &Fold| (fold.absorbed.estimated_bytes() + declared).min(CELL);
-        let written =
-            (0..).zip(&folds).map(|(cell, f)| segment(round * 50 + cell, f.range, bytes(f)));
-        *image = stack(image, &folds, written);
-        folds.iter().map(bytes).sum()
-    }
-
-    #[test]
-    fn a_full_save_inherits_nothing() {
-        let mut image = Manifest::default();
-        save(&mut image, 0, 20);
-        save(&mut image, 1, CELL);
-        assert_eq!((image.layers.len(), image.estimated_bytes()), (1, 50 * CELL));
-    }
-
-    #[test]
-    fn small_updates_stay_cheap_and_the_image_thin() {
-        let mut image = Manifest::default();
-        let full = save(&mut image, 0, CELL);
-        for round in 1..300 {
-            assert!(save(&mut image, round, 20) <= full / 5, "round {round}");
-            assert!(image.estimated_bytes() <= full * 13 / 10, "round {round}");
-            assert!(image.cut_to(ByteRange::at(0, CELL)).layers.len() <= MAX_DEPTH);
-        }
-    }
-
-    #[test]
-    fn a_sliver_does_not_pin_a_segment() {
-        let mut sliver = Slice::whole(segment(0, ByteRange::at(0, CELL), CELL));
-        sliver.range.end = 100;
-        let folds =
-            plan_folds(&Manifest { layers: vec![vec![sliver]] }, &[(ByteRange::at(0, CELL), 0)]);
-        assert_eq!(folds[0].absorbed.estimated_bytes(), 100);
-    }
 }

@@ -75,7 +75,7 @@ impl Tally {
     }
 
     /// Adds other nodes' bytes, or other bytes of the same nodes.
-    pub(super) fn merge(&mut self, other: Self) {
+    pub(crate) fn merge(&mut self, other: Self) {
         self.bytes = self.bytes.saturating_add(other.bytes);
         self.pieces = self.pieces.saturating_add(other.pieces);
         self.nodes.merge(&other.nodes);
