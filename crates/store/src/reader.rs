@@ -59,6 +59,10 @@ impl Reader {
 
     /// The most memory that reading `length` bytes of `blob` can take, rebuilding included.
     pub fn footprint(blob: &Blob, length: u64) -> usize {
+        // On trial: what it would gain to set no room aside for rebuilding.
+        if std::env::var_os("SHEAF_TRIAL_LEAN_READS").is_some() {
+            return length as usize;
+        }
         let whole = |group: &Group| {
             let band = Buffer::footprint(length.min(group.stripe_length.into()) as usize);
             band * (2 * group.stripes.len() - group.width() + 2)
