@@ -12,6 +12,9 @@ cargo run -p sheaf-sim -- --replay 330          # its story; --log debug or trac
 
 A seed belongs to a commit: any change to what is sent, or when, makes it another story.
 
+Seeds 0 to 199,999 keep every promise at 7b1f6c9; [results/simulator.txt](results/simulator.txt) has
+what most of them reached. A seed takes about 30 ms of one core.
+
 ## Choices
 
 - **An executor of its own.** The role code already reaches time, tasks and sockets only through
