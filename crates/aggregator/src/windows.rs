@@ -22,11 +22,6 @@ use crate::nodes::Nodes;
 /// Requests that one window, or one round of listing, has out at a time.
 const AT_ONCE: usize = 8;
 
-/// A number that is being measured, and that the environment may therefore override.
-fn trial(name: &str, usual: usize) -> usize {
-    std::env::var(name).ok().and_then(|value| value.parse().ok()).unwrap_or(usual)
-}
-
 /// One task's way through one cell.
 pub struct Walker {
     pub aggregator: Arc<Aggregator>,
@@ -70,11 +65,7 @@ impl Walker {
     pub fn walk(&self, overlaps: Overlaps) -> Walk {
         let cluster = &self.aggregator.cluster;
         let pieces = (cluster.stripe as usize / 16).max(8);
-        let limits = Limits {
-            bytes: cluster.group_bytes() * trial("SHEAF_TRIAL_QUARTERS", 4) as u64 / 4,
-            pieces,
-            lookahead: pieces / 2,
-        };
+        let limits = Limits { bytes: cluster.group_bytes(), pieces, lookahead: pieces / 2 };
         let layers = if overlaps == Overlaps::Refuse { self.image.depth() } else { 0 };
         Walk::new(self.range, self.holders.len() + layers, overlaps, limits)
     }
@@ -156,8 +147,7 @@ pub async fn few_at_a_time<T, F: Future<Output = Result<T, Trouble>>>(
     mut requests: impl Iterator<Item = F>,
     mut take: impl FnMut(T),
 ) -> Result<(), Trouble> {
-    let mut running: FuturesUnordered<_> =
-        requests.by_ref().take(trial("SHEAF_TRIAL_PEERS", AT_ONCE)).collect();
+    let mut running: FuturesUnordered<_> = requests.by_ref().take(AT_ONCE).collect();
     while let Some(answer) = running.next().await {
         running.extend(requests.next());
         take(answer?);
