@@ -41,6 +41,7 @@ what most of them reached. A seed takes about 30 ms of one core.
 | 0, and 57 more of the first 741 | A job's name was used again, and a leader got the port of the last run's root. It read that address in the catalog, asked *itself* for a seat, and waited for its own answer until the job was too late. | Only a root answers a request for a seat. |
 | 198, 513; 47 of 10,000 | Both copies of a folder's stamp rotted under a running server. It went on confirming, `verify` found nothing, and after a power cut it could not start: a second loss that nobody could have known of. | Scrubbing reads the stamp too, and writes it afresh. |
 | 330, 6856 | A node lost power while one of three servers was dark. 22.5 s to notice, 4 s for the root's roll call of the servers, 4 s more for its children's: 30.5 s, against a promise of 30. | Giving up waits a third as long for silent servers. |
+| 225896 | One of three servers was dark, and every aggregator had a dead link to another, from before its power cut. Each task failed at once for too few servers, faster than it could dial again, and the call was refused. | A writer that is short of servers waits a second for those that seem down. |
 
 Seed 16048 showed a weakness that remains. A server whose every frame and disk call takes up to
 3 s is written around, but what it already holds is synced and confirmed there: the call took 35 s.

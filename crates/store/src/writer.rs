@@ -65,11 +65,11 @@ impl Writer {
     /// Stores `bytes`, in groups as wide as the servers that are up allow.
     pub async fn put(&self, mut bytes: Bytes) -> Result<Blob, Failure> {
         let (cluster, mut blob) = (&self.servers.cluster, Blob::default());
-        let (full, parity) = (cluster.width(), usize::from(cluster.parity));
+
         // Each failure rules a server out, so this is enough unless servers keep coming back.
         let mut tries = 2 * cluster.servers.len();
         while !bytes.is_empty() {
-            let width = self.choose(full + parity, &[]).len().saturating_sub(parity);
+            let width = self.width().await;
             if width == 0 || tries == 0 {
                 return Err(self.shortage());
             }
@@ -83,6 +83,23 @@ impl Writer {
             }
         }
         Ok(blob)
+    }
+
+    /// The most data stripes that a group can have just now. Before it says none, servers get time
+    /// to be dialled again: one may seem down only because a link outlived its last life.
+    async fn width(&self) -> usize {
+        const LOOKS: u32 = 8;
+        let Servers { host, cluster, .. } = &*self.servers;
+        let (full, parity) = (cluster.width(), usize::from(cluster.parity));
+        for _ in 0..LOOKS {
+            match self.choose(full + parity, &[]).len().saturating_sub(parity) {
+                0 if !self.servers.down().is_empty() => {
+                    host.sleep(cluster.suspicion() / 4 / LOOKS).await
+                }
+                width => return width,
+            }
+        }
+        0
     }
 
     /// Small groups get fewer stripes rather than tiny ones.
