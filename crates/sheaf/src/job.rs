@@ -152,10 +152,6 @@ unsafe impl Sync for Borrowed {}
 
 #[allow(unsafe_code)]
 impl Memory for Borrowed {
-    fn address(&self) -> Option<u64> {
-        Some(self.start as u64)
-    }
-
     fn read(&self, position: u64, into: &mut [u8]) {
         // SAFETY: by the contract of `Job::call`; and `into` is the library's own memory.
         unsafe {

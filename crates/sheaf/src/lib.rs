@@ -26,7 +26,6 @@ mod leader;
 mod loan;
 mod member;
 mod settings;
-mod trial;
 
 pub use job::Job;
 pub use loan::Memory;

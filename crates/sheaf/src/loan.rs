@@ -7,11 +7,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::AttemptId;
-use sheaf_core::message::job::{Deliver, Pull, Share, Stage, Stale};
+use sheaf_core::message::job::{Deliver, Pull, Share, Stale};
 use sheaf_core::table::Table;
 use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, Step};
-
-use crate::trial::{self, tray::Tray};
 
 /// Where a rank's bytes are. Positions are those of its [`Table`].
 pub trait Memory: Send + Sync {
@@ -19,10 +17,6 @@ pub trait Memory: Send + Sync {
     fn read(&self, position: u64, into: &mut [u8]);
     /// Copies bytes in. Never called in a write.
     fn write(&self, position: u64, from: &[u8]);
-    /// Where position zero is in this process, if the memory is real.
-    fn address(&self) -> Option<u64> {
-        None
-    }
 }
 
 struct Loan {
@@ -37,7 +31,6 @@ pub struct Lender {
     host: Host,
     loan: Mutex<Option<Loan>>,
     budget: Budget,
-    pub tray: Option<Tray>,
 }
 
 /// Ends a loan when it is dropped.
@@ -53,20 +46,13 @@ impl Lender {
     /// A lender that has at most `room` bytes on their way at a time.
     pub fn new(host: &Host, room: usize) -> Arc<Self> {
         sheaf_net::retain_buffers(room);
-        let tray = trial::is_chosen("shared").then(Tray::create).flatten();
-        Arc::new(Self {
-            host: host.clone(),
-            loan: Mutex::default(),
-            budget: Budget::new(room),
-            tray,
-        })
+        Arc::new(Self { host: host.clone(), loan: Mutex::default(), budget: Budget::new(room) })
     }
 
     pub fn service(self: &Arc<Self>) -> Service {
         Router::new(self.clone())
             .on(Self::pull)
             .on(Self::deliver)
-            .on(Self::stage)
             .admitting(self.budget.clone())
             .build()
     }
@@ -106,20 +92,6 @@ impl Lender {
         }
         self.host.step(Step::RankCopying).await;
         self.copy(&request.0, true, |memory, position, range| memory.write(position, &bulk[range]))
-    }
-
-    #[allow(unsafe_code)]
-    async fn stage(
-        self: Arc<Self>,
-        Incoming { request, .. }: Incoming<Stage>,
-    ) -> Result<(), Stale> {
-        let Stage { pull, at, delivers } = request;
-        // SAFETY: the leader leaves this place alone until it has the reply.
-        let bytes = unsafe { self.tray.as_ref().ok_or(Stale)?.bytes(at as usize, pull.length()?) };
-        self.copy(&pull, delivers, |memory, position, range| match delivers {
-            true => memory.write(position, &bytes[range]),
-            false => memory.read(position, &mut bytes[range]),
-        })
     }
 
     /// Gives `copy` each position in memory, and the range of the message that goes with it.

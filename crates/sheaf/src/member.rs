@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_coordinator::Context;
-use sheaf_core::message::job::{Arrive, Describe, Enter, Expose, Greet, Leave};
+use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave};
 use sheaf_core::records::Fate;
 use sheaf_core::summary::{Demand, Intent, Summary};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
@@ -84,8 +84,6 @@ pub struct Member {
     link: Link,
     lender: Arc<Lender>,
     layout: Option<Layout>,
-    /// The digest of the pieces that the leader can read for itself.
-    exposed: Option<u128>,
     /// What the catalog said, once the run is lost.
     fate: Fate,
     /// The node's leader, if it runs in this process.
@@ -107,12 +105,8 @@ impl Member {
         let (link, run, leader) =
             greet_leader(&context, settings, &address, lender.service()).await?;
         let Settings { rank, size, .. } = *settings;
-        if let Some(tray) = &lender.tray {
-            link.call(&tray.offer()).await.ok();
-        }
-        let (call, layout, exposed, fate) = Default::default();
-        let mut member =
-            Self { context, rank, run, call, link, lender, layout, exposed, fate, leader };
+        let (call, layout, fate) = Default::default();
+        let mut member = Self { context, rank, run, call, link, lender, layout, fate, leader };
         let joined =
             match member.link.call(&Arrive { rank, size }).await {
                 Ok(false) => Err(Status::Invalid
@@ -160,24 +154,9 @@ impl Member {
         };
         let (lender, is_load) = (self.lender.clone(), matches!(request, Request::Load { .. }));
         let term = lender.lend(self.next_attempt(), table.clone(), memory.clone(), is_load);
-        if let Some(base) =
-            memory.address().filter(|_| !is_load && crate::trial::is_chosen("readv"))
-        {
-            self.expose(base, digest, &table).await;
-        }
         let outcome = self.enter(Some(Ok(demand))).await;
         drop(term);
         outcome.inspect(|_| echo(&table, &*memory))
-    }
-
-    async fn expose(&mut self, base: u64, digest: u128, table: &Table) {
-        let is_repeated = self.exposed.replace(digest) == Some(digest);
-        let placed = table.within(sheaf_core::ByteRange::ALL).take_while(|_| !is_repeated);
-        let all: Vec<_> =
-            placed.map(|one| [one.range.start, one.range.end, one.position]).collect();
-        let (attempt, pid) = (self.next_attempt(), std::process::id());
-        let (rows, count) = (all.as_ptr() as u64, all.len() as u64);
-        self.link.call(&Expose { attempt, pid, base, rows, count, is_repeated }).await.ok();
     }
 
     /// Makes a collective call fail on all ranks, because of something wrong with this one.

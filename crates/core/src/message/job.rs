@@ -169,43 +169,6 @@ impl Pull {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Deliver(pub Pull);
 
-/// A rank offers its leader memory to share.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Offer {
-    /// The rank's process.
-    pub pid: u32,
-    /// The memory, among that process's files.
-    pub descriptor: i32,
-}
-
-/// A [`Pull`] or a [`Deliver`] whose bytes go through shared memory.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Stage {
-    /// Which bytes.
-    pub pull: Pull,
-    /// Where in the shared memory.
-    pub at: u32,
-    /// Whether they go to the rank.
-    pub delivers: bool,
-}
-
-/// A rank tells its leader where to read its bytes.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Expose {
-    /// The call that it holds for.
-    pub attempt: AttemptId,
-    /// The rank's process.
-    pub pid: u32,
-    /// The address of its buffer.
-    pub base: u64,
-    /// The address of the places of its pieces.
-    pub rows: u64,
-    /// How many those are.
-    pub count: u64,
-    /// Whether they are instead the same as last time.
-    pub is_repeated: bool,
-}
-
 /// The node or rank is not in that call, or holds other bytes than it was asked for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("it is no longer in the call")]
@@ -225,7 +188,4 @@ requests! {
     48: List => Result<Listing, Stale>;
     49: Pull => Result<(), Stale>;
     50: Deliver => Result<(), Stale>;
-    60: Offer => ();
-    61: Stage => Result<(), Stale>;
-    62: Expose => ();
 }

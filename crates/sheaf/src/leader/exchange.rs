@@ -74,12 +74,6 @@ impl Leader {
     ) -> Answer<Result<(), Stale>> {
         let pulled = async {
             let pulls = self.split(&request)?;
-            if let Some(bulk) = self.through_trays(&pulls, None).await {
-                return Ok((bulk?, None));
-            }
-            if let Some(bytes) = self.by_reading(&request).await {
-                return Ok((vec![bytes?], None));
-            }
             let room =
                 request.shares.iter().map(|share| Buffer::footprint(share.bytes as usize)).sum();
             let permit = self.budget.reserve(room).await;
@@ -87,10 +81,10 @@ impl Leader {
                 let (reply, bytes) = link.exchange(pull, Vec::new()).await.map_err(|_| Stale)?;
                 reply.map(|()| bytes)
             };
-            Ok((try_join_all(pulls.iter().map(pull)).await?, Some(permit)))
+            Ok((try_join_all(pulls.iter().map(pull)).await?, permit))
         };
         match pulled.await {
-            Ok((bulk, permit)) => Answer { reply: Ok(()), bulk, permit },
+            Ok((bulk, permit)) => Answer { reply: Ok(()), bulk, permit: Some(permit) },
             Err(stale) => Err(stale).into(),
         }
     }
@@ -102,11 +96,7 @@ impl Leader {
         if request.0.length()? != bulk.len() {
             return Err(Stale);
         }
-        let pulls = self.split(&request.0)?;
-        if let Some(delivered) = self.through_trays(&pulls, Some(bulk.clone())).await {
-            return delivered.map(drop);
-        }
-        let deliveries = pulls.into_iter().map(|(link, pull)| {
+        let deliveries = self.split(&request.0)?.into_iter().map(|(link, pull)| {
             let bytes = bulk.split_to(pull.shares[0].bytes as usize);
             async move { link.exchange(&Deliver(pull), vec![bytes]).await.map_err(|_| Stale)?.0 }
         });

@@ -10,7 +10,6 @@
 mod assemble;
 mod calls;
 mod exchange;
-mod trial;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,7 +26,6 @@ use sheaf_net::{Budget, Link, Listener, Router, Service, Task, Watched};
 
 use self::assemble::Roll;
 use crate::Settings;
-use crate::trial::{reach::Reach, tray::Tray};
 
 /// Stripes' worth of bytes that may be passing through a leader, in each direction.
 const ROOM: usize = 32;
@@ -53,8 +51,6 @@ struct State {
     /// The ranks of this node, and their pieces.
     ranks: BTreeMap<Rank, Link>,
     lists: NodeLists,
-    trays: BTreeMap<Rank, Arc<Tray>>,
-    reaches: BTreeMap<Rank, Arc<Reach>>,
     /// The call that is in progress, or else the next. Joining is call zero.
     call: Call,
     /// The last call that any rank is known to have entered.
@@ -158,7 +154,7 @@ impl Leader {
         let router = Router::new(self.clone());
         let assembling = router.on(Self::greet).on(Self::enlist).on(Self::attach).on(Self::arrive);
         let calling = assembling.on(Self::describe).on(Self::enter).on(Self::stir).on(Self::survey);
-        calling.on(Self::mourn).on(Self::leave).on(Self::offer).on(Self::expose).build()
+        calling.on(Self::mourn).on(Self::leave).build()
     }
 
     /// Takes connections while the job assembles, and keeps them for as long as the leader lasts.
