@@ -21,6 +21,6 @@ pub use fault::{Flaw, Step};
 pub use host::{Backoff, Host, Machine, Task};
 pub use link::{Link, LinkError, Vigil};
 pub use peer::Peer;
-pub use pipe::{Address, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
+pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
 pub use service::{Answer, Incoming, Router, Service, serve};
 pub use watched::Watched;

@@ -22,7 +22,7 @@ use sheaf_core::codec::{Malformed, decode, encode};
 use sheaf_core::message::Request;
 use tokio::sync::{Notify, oneshot};
 
-use crate::{Buffer, Frame, Host, Permit, Pipe, Receiver, Sender, Service, Watched};
+use crate::{Buffer, Bulk, Frame, Host, Permit, Pipe, Receiver, Sender, Service, Watched};
 
 /// Ticks of silence that close a link.
 const TICKS: u32 = 8;
@@ -164,7 +164,7 @@ impl Link {
     pub async fn exchange<R: Request>(
         &self,
         request: &R,
-        bulk: Vec<Bytes>,
+        bulk: impl Into<Bulk>,
     ) -> Result<(R::Reply, Bytes), LinkError> {
         let _vigil = self.vigil();
         let (sender, receiver) = oneshot::channel();
@@ -180,11 +180,7 @@ impl Link {
             id
         };
         let _withdraw = Withdraw { link: self, id };
-        self.post(
-            Label::Request { id, kind: R::KIND },
-            Frame { head: encode(request), bulk },
-            None,
-        );
+        self.post(Label::Request { id, kind: R::KIND }, Frame::new(encode(request), bulk), None);
         match receiver.await {
             // Callers take any error to mean that the link is closed, and may wait for what follows.
             Ok((head, bulk)) => {

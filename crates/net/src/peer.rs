@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use sheaf_core::message::Request;
 
-use crate::{Address, Host, Link, LinkError, Service};
+use crate::{Address, Bulk, Host, Link, LinkError, Service};
 
 type Dialing = Shared<BoxFuture<'static, Result<Link, LinkError>>>;
 
@@ -50,7 +50,7 @@ impl Peer {
     pub async fn exchange<R: Request>(
         &self,
         request: &R,
-        bulk: Vec<Bytes>,
+        bulk: impl Into<Bulk>,
     ) -> Result<(R::Reply, Bytes), LinkError> {
         let answer = self.link().await?.exchange(request, bulk).await;
         *self.failed.lock() = answer.is_err().then(|| self.host.now());

@@ -36,9 +36,31 @@ pub struct Frame {
     pub head: Vec<u8>,
     /// The bytes that it carries, which arrive as one string.
     pub bulk: Vec<Bytes>,
+    /// The CRC-32C of those, if the sender has it anyway. A wrong one may break the connection.
+    pub checksum: Option<u32>,
+}
+
+/// Bulk data for a request. Bare bytes convert into it.
+pub struct Bulk {
+    /// See [`Frame::bulk`].
+    pub parts: Vec<Bytes>,
+    /// See [`Frame::checksum`].
+    pub checksum: Option<u32>,
+}
+
+impl From<Vec<Bytes>> for Bulk {
+    fn from(parts: Vec<Bytes>) -> Self {
+        Self { parts, checksum: None }
+    }
 }
 
 impl Frame {
+    /// A frame that says `head` and carries `bulk`.
+    pub fn new(head: Vec<u8>, bulk: impl Into<Bulk>) -> Self {
+        let Bulk { parts, checksum } = bulk.into();
+        Self { head, bulk: parts, checksum }
+    }
+
     /// How many bytes it carries.
     pub fn bulk_len(&self) -> usize {
         self.bulk.iter().map(Bytes::len).sum()

@@ -100,7 +100,7 @@ impl<S: Send + Sync + 'static> Router<S> {
             let answer = handler(state.clone(), Incoming { request: decode(request)?, bulk, link });
             let framed = answer.map(|answer| {
                 let Answer { reply, bulk, permit } = answer.into();
-                (Frame { head: encode(&reply), bulk }, permit)
+                (Frame::new(encode(&reply), bulk), permit)
             });
             Ok(framed.boxed())
         };

@@ -6,6 +6,7 @@ use sheaf_core::image::{Blob, Group, Lost, Segment};
 use sheaf_core::{ByteRange, Failure};
 use sheaf_net::Budget;
 
+use crate::parity::Summed;
 use crate::reader::GroupRead;
 use crate::{Reader, Writer};
 
@@ -57,6 +58,7 @@ async fn mend_group(
     let read = GroupRead::new(reader, &group);
     let wanted = gone.iter().map(|&index| (index, ByteRange::at(0, group.stored_length(index))));
     let stripes = read.stripes(wanted.collect()).await?;
+    let stripes: Vec<_> = stripes.into_iter().map(Summed::new).collect();
     let beside = intact.iter().map(|index| group.stripes[*index].server).collect();
     let Some(placed) = writer.place(&stripes, beside).await? else {
         let data = read.data(ByteRange::at(0, group.length.into())).await?.concat();

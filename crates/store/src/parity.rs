@@ -6,10 +6,25 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+use sheaf_core::codec::checksum;
 use sheaf_net::Buffer;
 
 /// Reed-Solomon mixes bytes within blocks of this size.
 pub const BAND: u64 = 64;
+
+/// A stripe and its checksum, which serves both the index and the transport.
+#[derive(Clone)]
+pub struct Summed {
+    pub bytes: Bytes,
+    pub checksum: u32,
+}
+
+impl Summed {
+    pub fn new(bytes: Bytes) -> Self {
+        Self { checksum: checksum(&bytes), bytes }
+    }
+}
 
 /// The shape of a group, or of a band of one.
 #[derive(Debug, Clone, Copy)]
@@ -21,11 +36,23 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// The parity of `data`.
-    pub fn encode(self, data: &[Bytes]) -> Vec<Bytes> {
-        if self.parity == 1 {
-            return vec![self.xor(data.iter())];
+    /// The stripes of `data`, and then their parity. A group is larger than a core's cache, so
+    /// with one parity stripe the checksums are made in the same pass.
+    pub fn complete(self, data: Vec<Bytes>) -> Vec<Summed> {
+        if self.parity != 1 {
+            let parity = self.reed_solomon(&data);
+            return data.into_iter().chain(parity).map(Summed::new).collect();
         }
+        let mut digests = vec![Digest::new(CrcAlgorithm::Crc32Iscsi); data.len()];
+        let parity = self.xor(data.iter(), |stripe, block| digests[stripe].update(block));
+        let checksums = digests.iter().map(|digest| digest.finalize() as u32);
+        let data = data.into_iter().zip(checksums);
+        data.map(|(bytes, checksum)| Summed { bytes, checksum })
+            .chain([Summed::new(parity)])
+            .collect()
+    }
+
+    fn reed_solomon(self, data: &[Bytes]) -> Vec<Bytes> {
         let data = data.iter().map(|stripe| self.padded(stripe));
         let parity = reed_solomon_simd::encode(self.width, self.parity, data);
         parity.expect("a writer makes only even shapes").into_iter().map(Bytes::from).collect()
@@ -34,7 +61,7 @@ impl Shape {
     /// The stripe at `target`, from any `width` others with their places.
     pub fn rebuild(self, target: usize, others: &[(usize, Bytes)]) -> Option<Bytes> {
         if self.parity == 1 {
-            return Some(self.xor(others.iter().map(|(_, stripe)| stripe)));
+            return Some(self.xor(others.iter().map(|(_, stripe)| stripe), |_, _| ()));
         }
         let (data, parity): (Vec<_>, Vec<_>) = others.iter().partition(|(at, _)| *at < self.width);
         let known = data.iter().map(|(at, stripe)| (*at, self.padded(stripe)));
@@ -48,18 +75,24 @@ impl Shape {
             known.or_else(|| found.remove(&at).map(Bytes::from))
         };
         let data: Vec<_> = (0..self.width).map(stripe).collect::<Option<_>>()?;
-        self.encode(&data).into_iter().nth(target - self.width)
+        self.reed_solomon(&data).into_iter().nth(target - self.width)
     }
 
-    fn xor<'a>(self, stripes: impl Iterator<Item = &'a Bytes> + Clone) -> Bytes {
-        /// Small enough for the sum to stay in the first-level cache.
-        const BLOCK: usize = 4096;
+    /// Shows `visit` each stripe's number with each of its blocks, in order, as it is added.
+    fn xor<'a>(
+        self,
+        stripes: impl Iterator<Item = &'a Bytes> + Clone,
+        mut visit: impl FnMut(usize, &[u8]),
+    ) -> Bytes {
+        /// Small enough for a block and its sum to stay in the first-level cache.
+        const BLOCK: usize = 16 << 10;
         let mut sum = Buffer::new(self.length);
-        for (start, block) in (0..).step_by(BLOCK).zip(sum.chunks_mut(BLOCK)) {
-            block.fill(0);
-            for stripe in stripes.clone() {
-                let rest = stripe.get(start..).unwrap_or_default();
-                block.iter_mut().zip(rest).for_each(|(sum, byte)| *sum ^= byte);
+        for (index, total) in sum.chunks_mut(BLOCK).enumerate() {
+            total.fill(0);
+            for (number, stripe) in stripes.clone().enumerate() {
+                let Some(block) = stripe.chunks(BLOCK).nth(index) else { continue };
+                visit(number, block);
+                total.iter_mut().zip(block).for_each(|(total, byte)| *total ^= byte);
             }
         }
         sum.freeze()
@@ -80,6 +113,16 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn checksums_made_along_with_parity_are_those_of_the_whole_stripes() {
+        let data: Bytes = (0..120_001).map(|n| sheaf_core::codec::scramble(n) as u8).collect();
+        let stripes: Vec<_> = data.chunks(50_000).map(Bytes::copy_from_slice).collect();
+        let group = Shape { width: 3, parity: 1, length: 50_000 }.complete(stripes);
+        assert!(group.iter().all(|stripe| stripe.checksum == checksum(&stripe.bytes)));
+        let sum_at = |at| group.iter().filter_map(|one| one.bytes.get(at)).fold(0, |a, b| a ^ b);
+        assert!(group.len() == 4 && (0..50_000).all(|at: usize| sum_at(at) == 0));
+    }
+
     proptest! {
         #[test]
         fn any_band_of_any_stripe_is_rebuilt_from_any_others(
@@ -90,9 +133,9 @@ mod tests {
             blocks in (0..4usize, 1..4usize),
         ) {
             let length = data.len().div_ceil(width).next_multiple_of(2);
-            let mut stripes: Vec<_> = data.chunks(length).map(Bytes::copy_from_slice).collect();
+            let stripes: Vec<_> = data.chunks(length).map(Bytes::copy_from_slice).collect();
             let shape = Shape { width: stripes.len(), parity, length };
-            stripes.extend(shape.encode(&stripes));
+            let stripes: Vec<_> = shape.complete(stripes).into_iter().map(|one| one.bytes).collect();
 
             let start = blocks.0 % length.div_ceil(64) * 64;
             let end = (start + blocks.1 * 64).min(length);

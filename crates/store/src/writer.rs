@@ -14,13 +14,14 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use sheaf_core::codec::{checksum, encode};
+use sheaf_core::codec::encode;
 use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Part, Root, Segment, Stripe};
 use sheaf_core::message::server::{Refusal, Write};
 use sheaf_core::placement::Ticket;
 use sheaf_core::{Boot, ByteRange, Failure, ObjectId, ServerId, Status};
+use sheaf_net::Bulk;
 
-use crate::parity::Shape;
+use crate::parity::{Shape, Summed};
 use crate::{Servers, patience_for_stragglers};
 
 /// Stands for "more than one boot". No server has it, so none will seal the part.
@@ -108,11 +109,10 @@ impl Writer {
         let width = width.min(data.len().div_ceil(stripe / 16));
         let page = if width > 1 { (stripe / 256).max(2) } else { 2 };
         let length = data.len().div_ceil(width).next_multiple_of(page);
-        let mut stripes: Vec<_> = data.chunks(length).map(|chunk| data.slice_ref(chunk)).collect();
+        let stripes: Vec<_> = data.chunks(length).map(|chunk| data.slice_ref(chunk)).collect();
         let shape =
             Shape { width: stripes.len(), parity: self.servers.cluster.parity.into(), length };
-        stripes.extend(shape.encode(&stripes));
-        let placed = self.place(&stripes, Vec::new()).await?;
+        let placed = self.place(&shape.complete(stripes), Vec::new()).await?;
         Ok(placed.map(|stripes| Group {
             length: data.len() as u32,
             stripe_length: length as u32,
@@ -124,7 +124,7 @@ impl Writer {
     /// Gives `None` if there are too few of those.
     pub(crate) async fn place(
         &self,
-        stripes: &[Bytes],
+        stripes: &[Summed],
         mut beside: Vec<ServerId>,
     ) -> Result<Option<Vec<Stripe>>, Failure> {
         let (host, mut writes) = (&self.servers.host, FuturesUnordered::new());
@@ -179,7 +179,7 @@ impl Writer {
     fn write(
         &self,
         server: ServerId,
-        bytes: Bytes,
+        Summed { bytes, checksum }: Summed,
     ) -> impl Future<Output = Result<Option<Stripe>, Failure>> {
         let slot = self.note(server, |sent| {
             sent.slots += 1;
@@ -189,10 +189,11 @@ impl Writer {
         self.traffic.fetch_add(bytes.len() as u64, Relaxed);
         async move {
             let (object, length) = (self.object, bytes.len() as u64);
-            let stripe = Stripe { server, object, slot, checksum: checksum(&bytes) };
+            let stripe = Stripe { server, object, slot, checksum };
+            let bulk = Bulk { parts: vec![bytes], checksum: Some(checksum) };
             let offset = u64::from(slot) * self.servers.cluster.stripe;
             let request = Write { object, offset, client: self.servers.client };
-            let reply = async { self.servers.peer(server)?.exchange(&request, vec![bytes]).await };
+            let reply = async { self.servers.peer(server)?.exchange(&request, bulk).await };
             match reply.await {
                 Ok((Ok(boot), _)) => {
                     flight.answered();

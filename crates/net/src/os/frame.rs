@@ -46,9 +46,7 @@ impl Preamble {
     pub fn describe(frame: &Frame, protection: Protection) -> io::Result<Self> {
         let mut preamble = Self::new(frame.head.len(), frame.bulk_len(), 0)?;
         if protection == Protection::Checksummed && preamble.bulk_length > 0 {
-            let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-            frame.bulk.iter().for_each(|part| digest.update(part));
-            preamble.checksum = digest.finalize() as u32;
+            preamble.checksum = frame.checksum.unwrap_or_else(|| checksum_of(&frame.bulk));
         }
         Ok(preamble)
     }
@@ -71,6 +69,12 @@ impl Preamble {
         }
         Ok(Self { head_length, bulk_length, checksum })
     }
+}
+
+fn checksum_of(parts: &[Bytes]) -> u32 {
+    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    parts.iter().for_each(|part| digest.update(part));
+    digest.finalize() as u32
 }
 
 /// The error for bytes that break the rules.

@@ -77,7 +77,7 @@ async fn dial_once(keys: &Keys, address: &Address) -> io::Result<Pipe> {
 pub async fn greet(stream: Stream, keys: Keys, hello: Hello) -> io::Result<Pipe> {
     let connection = ServerConnection::new(keys.listening).map_err(invalid)?;
     let mut halves = Halves::authenticate(stream, connection.into()).await?;
-    halves.writer.send(vec![Frame { head: encode(&hello), bulk: Vec::new() }]).await?;
+    halves.writer.send(vec![Frame::new(encode(&hello), Vec::new())]).await?;
     Ok(halves.into_pipe(hello.protection))
 }
 

@@ -22,7 +22,7 @@ fn frames_of_every_size_arrive_intact_in_both_directions() {
     let mut frames: Vec<_> = sizes.iter().flat_map(|&h| sizes.map(|b| frame(h, b))).collect();
     frames.push(frame(MAX_HEAD, MAX_BULK));
     frames
-        .push(Frame { head: vec![], bulk: (0..5000).map(|n| noise(n, n as usize % 7)).collect() });
+        .push(Frame::new(vec![], (0..5000).map(|n| noise(n, n as usize % 7)).collect::<Vec<_>>()));
     for (rig, address) in every_transport() {
         rig.run(async {
             let (mut near, mut far) = rig.pipes(&address).await;

@@ -216,7 +216,7 @@ fn a_frame_that_makes_no_sense_closes_the_link() {
     let undecodable_echo = [&[255, 0, 200][..], &[0; 8]].concat();
     for head in [vec![], vec![9; 10], undecodable_echo] {
         let mut pipe = rig.run(rig.host.dial(&server.address)).unwrap();
-        rig.run(pipe.sender.send(vec![Frame { head, bulk: Vec::new() }])).unwrap();
+        rig.run(pipe.sender.send(vec![Frame::new(head, Vec::new())])).unwrap();
         assert!(rig.run(receive(&mut pipe)).is_err());
     }
 }

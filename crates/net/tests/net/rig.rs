@@ -117,7 +117,7 @@ pub fn noise(seed: u64, length: usize) -> Bytes {
 }
 
 pub fn frame(head: usize, bulk: usize) -> Frame {
-    Frame { head: noise(1, head).into(), bulk: vec![noise(2, bulk)] }
+    Frame::new(noise(1, head).into(), vec![noise(2, bulk)])
 }
 
 /// The next frame's head and bulk.
