@@ -24,10 +24,8 @@ async fn load_window(
     window: Window,
     mut buffer: Buffer,
 ) -> Result<(), Trouble> {
-    // What no layer has was never written.
-    buffer.fill(0);
     let transit = &walker.aggregator.memory.transit;
-    walker.image.paint(&window.extents, &window.extents, &mut buffer, transit).await?;
+    walker.image.read(&window.extents, &mut buffer, transit).await?;
     walker.aggregator.host.step(Step::WindowFilled).await;
     let deliveries = walker.parcels(&window).map(|parcel| deliver(&walker, &buffer, parcel));
     few_at_a_time(deliveries, drop).await

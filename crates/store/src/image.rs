@@ -39,6 +39,22 @@ struct Stroke {
     range: ByteRange,
 }
 
+/// A window that is cleared only where painting passes it by.
+struct Canvas<'a> {
+    window: &'a mut [u8],
+    /// From here on it still holds whatever its last user left.
+    ready: usize,
+}
+
+impl Canvas<'_> {
+    fn claim(&mut self, range: ByteRange) -> &mut [u8] {
+        let range = range.indices();
+        self.window[self.ready.min(range.start)..range.start].fill(0);
+        self.ready = self.ready.max(range.end);
+        &mut self.window[range]
+    }
+}
+
 impl Image {
     /// The image that `manifest` describes.
     pub fn new(reader: Reader, manifest: Manifest) -> Self {
@@ -86,6 +102,19 @@ impl Image {
         Ok((range.end, listed))
     }
 
+    /// Fills `window` with the `wanted` bytes, back to back. What no layer has is zero.
+    pub async fn read(
+        &self,
+        wanted: &Extents,
+        window: &mut [u8],
+        memory: &Budget,
+    ) -> Result<(), Failure> {
+        let mut canvas = Canvas { window, ready: 0 };
+        self.paint_on(&mut canvas, wanted, wanted, memory).await?;
+        canvas.window[canvas.ready..].fill(0);
+        Ok(())
+    }
+
     /// Copies what the image has of the `wanted` bytes into `window`, in which the bytes of
     /// `layout`, a superset, lie back to back. Leaves the rest of the window as it is.
     pub async fn paint(
@@ -95,11 +124,21 @@ impl Image {
         window: &mut [u8],
         memory: &Budget,
     ) -> Result<(), Failure> {
+        self.paint_on(&mut Canvas { ready: window.len(), window }, wanted, layout, memory).await
+    }
+
+    async fn paint_on(
+        &self,
+        canvas: &mut Canvas<'_>,
+        wanted: &Extents,
+        layout: &Extents,
+        memory: &Budget,
+    ) -> Result<(), Failure> {
         self.open_indexes(wanted).await?;
         let mut fetching = FuturesOrdered::new();
         let mut apply = |(stroke, mut chunks): (Stroke, Chunks)| {
             for (length, from, to) in stroke.copies(wanted, layout) {
-                chunks.copy(from, &mut window[ByteRange::at(to, length).indices()]);
+                chunks.copy(from, canvas.claim(ByteRange::at(to, length)));
             }
         };
         for layer in self.manifest.layers.iter().rev() {
