@@ -151,7 +151,7 @@ impl Image {
                         entries[index].extents.hull().intersect(slice.range).unwrap_or_default();
                     let stroke = Stroke { entries: entries.clone(), index, range };
                     let Some(span) = stroke.span(wanted, layout) else { continue };
-                    let room = Reader::footprint(&entries[index].data, span.len());
+                    let room = Reader::footprint(&entries[index].data, span);
                     let room =
                         memory.reserve(room.max(self.reader.servers.cluster.stripe as usize / 4));
                     let permit = meanwhile(room, &mut fetching, &mut apply).await?;

@@ -17,7 +17,8 @@ use sheaf_core::codec::{checksum, decode};
 use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Root, Segment};
 use sheaf_core::message::server::{Read, Refusal};
 use sheaf_core::{ByteRange, Failure, ServerId, Status};
-use sheaf_net::{Buffer, Watched};
+use sheaf_net::{Buffer, Permit, Watched};
+use tokio::sync::OnceCell;
 
 use crate::parity::{BAND, Shape};
 use crate::{Servers, patience_for_stragglers};
@@ -52,22 +53,17 @@ impl Reader {
     pub async fn read(&self, blob: &Blob, range: ByteRange) -> Result<Vec<Bytes>, Failure> {
         let mut chunks = Vec::new();
         for (group, range) in cut(blob.groups.iter().map(|group| group.length.into()), range) {
-            chunks.extend(GroupRead::new(self, &blob.groups[group]).data(range).await?);
+            let room = Some(OnceCell::new());
+            let read = GroupRead { room, ..GroupRead::new(self, &blob.groups[group]) };
+            chunks.extend(read.data(range).await?);
         }
         Ok(chunks)
     }
 
-    /// The most memory that reading `length` bytes of `blob` can take, rebuilding included.
-    pub fn footprint(blob: &Blob, length: u64) -> usize {
-        // On trial: what it would gain to set no room aside for rebuilding.
-        if std::env::var_os("SHEAF_TRIAL_LEAN_READS").is_some() {
-            return length as usize;
-        }
-        let whole = |group: &Group| {
-            let band = Buffer::footprint(length.min(group.stripe_length.into()) as usize);
-            band * (2 * group.stripes.len() - group.width() + 2)
-        };
-        blob.groups.iter().map(whole).sum()
+    /// The most memory that the chunks of `range` of `blob` take. Rebuilding has room of its own.
+    pub fn footprint(blob: &Blob, range: ByteRange) -> usize {
+        let stripes = blob.groups.iter().flat_map(data_lengths);
+        cut(stripes, range).map(|(_, band)| Buffer::footprint(band.len() as usize)).sum()
     }
 
     async fn whole(&self, blob: &Blob) -> Result<Vec<u8>, Failure> {
@@ -143,6 +139,10 @@ impl Reader {
     }
 }
 
+fn data_lengths(group: &Group) -> impl Iterator<Item = u64> {
+    (0..group.width()).map(|index| group.stored_length(index))
+}
+
 /// Cuts `range` of a string that is made of `lengths`. Gives each one's number, and a range in it.
 fn cut(
     lengths: impl Iterator<Item = u64>,
@@ -166,25 +166,27 @@ pub(crate) struct GroupRead<'a> {
     /// How many wanted stripes have arrived.
     arrived: Watched<usize>,
     started: Duration,
+    /// Room for rebuilding, unless the caller has seen to that.
+    room: Option<OnceCell<Permit>>,
 }
 
 impl<'a> GroupRead<'a> {
     pub fn new(reader: &'a Reader, group: &'a Group) -> Self {
         let started = reader.servers.host.now();
-        Self { reader, group, fetches: Mutex::default(), arrived: Watched::default(), started }
+        let (fetches, arrived) = Default::default();
+        Self { reader, group, fetches, arrived, started, room: None }
     }
 
     /// The group's data in `range`, a chunk for each stripe.
     pub async fn data(&self, range: ByteRange) -> Result<Vec<Bytes>, Failure> {
-        let lengths = (0..self.group.width()).map(|index| self.group.stored_length(index));
-        self.stripes(cut(lengths, range).collect()).await
+        self.stripes(cut(data_lengths(self.group), range).collect()).await
     }
 
     /// Bands of stripes, data or parity.
     pub async fn stripes(&self, wanted: Vec<(usize, ByteRange)>) -> Result<Vec<Bytes>, Failure> {
         let mut reads = Vec::new();
         for &(index, band) in &wanted {
-            reads.push(self.stripe(index, band, self.fetch(index, band), wanted.len()));
+            reads.push(self.stripe(index, band, self.fetch(index, band), &wanted));
         }
         try_join_all(reads).await
     }
@@ -210,7 +212,7 @@ impl<'a> GroupRead<'a> {
         index: usize,
         band: ByteRange,
         direct: BoxFuture<'a, Result<Bytes, Miss>>,
-        wanted: usize,
+        wanted: &[(usize, ByteRange)],
     ) -> Result<Bytes, Failure> {
         let direct = direct.shared();
         let suspect = self.reader.is_suspect(self.group, index);
@@ -221,13 +223,13 @@ impl<'a> GroupRead<'a> {
                     self.arrived.update(|arrived| *arrived += 1);
                     return Ok(bytes);
                 },
-                () = self.overdue(wanted) => {}
+                () = self.overdue(wanted.len()) => {}
             }
         }
         let mut misses = tokio::select! {
             biased;
             Ok(bytes) = direct.clone(), if !suspect => return Ok(bytes),
-            rebuilt = self.rebuild(index, band) => match rebuilt {
+            rebuilt = self.make_room(wanted).then(|()| self.rebuild(index, band)) => match rebuilt {
                 Ok(bytes) => return Ok(bytes),
                 Err(misses) => misses,
             },
@@ -242,6 +244,17 @@ impl<'a> GroupRead<'a> {
         let host = &self.reader.servers.host;
         self.arrived.wait_until(|arrived| *arrived >= wanted.div_ceil(2)).await;
         host.sleep(patience_for_stragglers(host.now() - self.started)).await;
+    }
+
+    /// Waits, the first time, for room for what rebuilding may add to the `wanted` bands.
+    async fn make_room(&self, wanted: &[(usize, ByteRange)]) {
+        let Some(room) = &self.room else { return };
+        let bands = wanted.iter().map(|(_, band)| Buffer::footprint(band.len() as usize));
+        let direct: usize = bands.sum();
+        let band = direct.min(Buffer::footprint(self.group.stripe_length as usize));
+        let most = band * (2 * self.group.stripes.len() - self.group.width() + 2);
+        room.get_or_init(|| self.reader.servers.rebuilding.reserve(most.saturating_sub(direct)))
+            .await;
     }
 
     async fn rebuild(&self, target: usize, band: ByteRange) -> Result<Bytes, Vec<Miss>> {

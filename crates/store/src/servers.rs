@@ -15,10 +15,13 @@ use sheaf_core::message::server::{
 };
 use sheaf_core::placement::Placement;
 use sheaf_core::{AttemptId, Cluster, Commits, Epoch, ObjectId, ServerId};
-use sheaf_net::{Host, LinkError, Peer};
+use sheaf_net::{Budget, Host, LinkError, Peer};
 
 /// A disk that takes this many times longer to sync than a server may be silent has hung.
 const HUNG: u32 = 10;
+
+/// Enough to rebuild in six whole groups at a time.
+const REBUILDING_STRIPES: usize = 24;
 
 /// Parts that were not vouched for, with the server's reason if it answered at all.
 pub type Lacking = BTreeMap<(ServerId, ObjectId), Option<Refusal>>;
@@ -30,6 +33,8 @@ pub struct Servers {
     pub(crate) placement: Mutex<Placement>,
     /// The name under which this process takes locks.
     pub(crate) client: u64,
+    /// Room for the stripes that reads fetch only to rebuild others. It is taken after any other.
+    pub(crate) rebuilding: Budget,
     peers: BTreeMap<ServerId, Arc<Peer>>,
     witnessed: AtomicU64,
 }
@@ -43,6 +48,7 @@ impl Servers {
             cluster: cluster.clone(),
             placement: Mutex::new(Placement::new(cluster, writer, writers)),
             client: host.random(),
+            rebuilding: Budget::new(REBUILDING_STRIPES * cluster.stripe as usize),
             peers: cluster
                 .servers
                 .iter()
