@@ -31,6 +31,8 @@ const URGENT: u64 = 45;
 /// A plot's top layers are merged at a depth of its own in this range, so that plots which grew
 /// together are not all due together.
 const DEPTHS: std::ops::Range<usize> = 12..17;
+/// The most cells that are written as one, which bounds the message that grants them.
+const MAX_JOINED: usize = 12;
 
 /// A range that a save writes, and what it does with the old layers there.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -112,22 +114,44 @@ pub fn plan_folds(cluster: &Cluster, old: &Manifest, cells: &[(ByteRange, Tally)
     let pace = pace.unwrap_or(EFFORT);
     let touched = cells.iter().filter(|(_, tally)| tally.bytes > 0);
     let (heavy, light): (Vec<_>, Vec<_>) = touched
-        .map(|(range, tally)| (Stack::new(old, *range), tally.bytes))
-        .partition(|(stack, declared)| fill || stack.bytes() <= declared.saturating_mul(pace));
+        .map(|(range, tally)| (Stack::new(old, *range), tally))
+        .partition(|(stack, tally)| fill || stack.bytes() <= tally.bytes.saturating_mul(pace));
 
     // A cell that is written heavily pays for all its own layers. The rest pool their effort.
     let mut stacks: Vec<_> = heavy.into_iter().map(|(all, _)| all.fold_up_to(u64::MAX)).collect();
-    let effort = pace.saturating_mul(light.iter().map(|(_, declared)| declared).sum());
+    let effort = pace.saturating_mul(light.iter().map(|(_, tally)| tally.bytes).sum());
     stacks.extend(due_plots(cluster, old, &ranges_of(&stacks), effort));
 
     // What is left of those takes in top layers of about its own size, and any crumbs.
     let taken = ranges_of(&stacks);
-    for range in light.iter().flat_map(|(cell, _)| without(cell.range, &taken)) {
+    let light: Vec<_> = light.iter().map(|(cell, tally)| (cell.range, tally.work())).collect();
+    for range in join(cluster, &light).into_iter().flat_map(|run| without(run, &taken)) {
         let cheap = tally_of(cells, range).bytes * 3 / 2 + cluster.stripe / 8;
         stacks.push(Stack::new(old, range).fold_up_to(cheap));
     }
     stacks.sort_by_key(|stack| stack.range);
     stacks.into_iter().map(|stack| stack.into_fold(cells)).collect()
+}
+
+/// Joins neighbouring cells, given with their work, because every part of every segment costs a
+/// sync. Leaves enough of them to keep the aggregators busy.
+fn join(cluster: &Cluster, cells: &[(ByteRange, u64)]) -> Vec<ByteRange> {
+    let total: u64 = cells.iter().map(|(_, work)| work).sum();
+    let fair = total / cluster.aggregators.len().max(1) as u64;
+    let enough = fair.clamp(cluster.stripe, cluster.group_bytes());
+    let (mut runs, mut work, mut count) = (Vec::<ByteRange>::new(), 0, 0);
+    for &(cell, more) in cells {
+        match runs.last_mut() {
+            Some(run) if run.end == cell.start && work + more <= enough && count < MAX_JOINED => {
+                (run.end, work, count) = (cell.end, work + more, count + 1);
+            }
+            _ => {
+                runs.push(cell);
+                (work, count) = (more, 1);
+            }
+        }
+    }
+    runs
 }
 
 /// The plots outside `taken` that are too deep, and the stalest that `effort` pays for.

@@ -91,6 +91,13 @@ fn updates_of_one_region_leave_the_rest_alone() {
 }
 
 #[test]
+fn a_thin_layer_has_few_segments() {
+    let mut series = Series::after_a_full_save(2048 * MIB);
+    series.save(ByteRange::ALL, 20_000);
+    assert!((8..=12).contains(&series.image.layers[0].len()));
+}
+
+#[test]
 fn neighbours_in_different_layers_are_not_stale() {
     let half = |number| segment(number, ByteRange::at(u64::from(number) * MIB, MIB), MIB);
     let image = Manifest { layers: [0, 1].map(|number| vec![Slice::whole(half(number))]).into() };
