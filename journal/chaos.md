@@ -1,0 +1,73 @@
+# Chaos: real processes, real faults, and a record
+
+## The problem
+
+The simulator runs the shipped code, but on a machine that we wrote. It cannot show what etcd, TCP,
+signals and a file system really do. `sheaf chaos` runs real processes under faults, has every rank
+write down what it sent and what it got, and checks that record against the seven promises afterwards.
+
+## Choices
+
+**The checker sees only the record.** It never asks the cluster what happened, so it also works on
+folders collected from machines that no longer exist (`sheaf chaos work`, `audit` and `check`).
+
+**A save signs the file.** When all the ranks of a save die, the record cannot say whether it was
+committed, and later partial saves inherit from it or not. Trying every combination is exponential.
+Instead every save declares the file's first eight bytes, made from its own seed, every load reads
+them, and a writer saves only the number after one that it has seen. So the record names each
+checkpoint's author, and the checker rebuilds every image and compares every rank's digest.
+
+**A failure needs a cause.** Each fault is recorded with the most that it may do. Anything else is a
+violation, and the summary says how many calls had no excuse at all (five in six).
+
+| fault | may cause |
+| --- | --- |
+| at once: one server or its disk, one etcd member or its disk, two of four aggregators | delay |
+| a rank that crawls, pauses for up to 3/5 of the silence, or is cut off for up to 1/4 of it | delay |
+| a rank that dies, never arrives, or is paused for longer | `PEER_LOST` in its run |
+| a node that is cut off for longer | that, or `UNAVAILABLE` while it lasts |
+| an outage: all of a role, most servers, two etcd members, the embedded catalog, every disk full | a refusal or `PEER_LOST` while it lasts; never `CORRUPT`, never a wrong byte |
+
+After a disk is lost, `degraded_bytes == 0` is not enough to go on to the next: a paused coordinator
+may yet commit what that disk confirmed, and a reader may hold the manifest from before the repair.
+So the attempts that were open are waited for as well.
+
+**Drills come first.** A flaw such as "no rewrite after a server's loss" shows only if a second disk
+goes before repair or expiry hides the first. So every run starts by staging the worst moments, and
+the tests use those to catch `NoRewrite`, `CommitBeforeSync`, `RankGuesses` and `NoFence`. A missing
+sync of data or of a folder cannot be caught here, since a kill keeps the page cache.
+
+**Fences are tried directly.** A replaced aggregator that wakes usually finds its task withdrawn
+before it writes: 1,000 faults make a few dozen refused writes. Those are counted. But the check is a
+probe, which fences an epoch and writes under it to every server, before and after they all restart.
+
+**One namespace a machine, behind a router**, all inside a user and a process namespace. Nothing
+needs root, and the kernel cleans up. A one-way cut drops packets in one direction, so it stalls a TCP
+connection in both once the acknowledgements are missed.
+
+## What it found
+
+The first long run made 12 complaints ([results](results/chaos.txt)).
+
+| how many | what | whose fault | remedy |
+| --- | --- | --- | --- |
+| 2 | A rank was paused, so no task could succeed. An aggregator then died, and the call was refused as `UNAVAILABLE` at once: the time spent waiting for the rank had been charged to the aggregators. A pause well within the silence would have done the same | Sheaf | Once a node has been blamed, the longer patience holds for every failure until something works. Chaos now requires success through pauses of up to 3/5 of the silence, and not 1/4 |
+| 3 | The coordinator's own node was cut off from every aggregator for longer than its patience, and the call was refused | the checker: promise 7 does not cover a job that can reach no aggregator | That is now a cause, for cuts alone and only while they last |
+| 4 | `PEER_LOST` came just before the death that explained it | chaos dated a trap's fault from when it noticed, 0.1 s late | It is dated from when the trap is set, which also tightens the 30 s |
+| 3 | Two stopped ranks died of `SIGHUP`, and one call lost its rank so | chaos; it happened as the shell that had started the run ended | Each cluster has a session of its own |
+
+After these, the long run with etcd and the default times had 1,080 faults and 3,477 saved checkpoints,
+and no violation. It takes under five minutes and about three cores:
+
+```sh
+cargo run -p sheaf-cli -- chaos --catalog etcd --clusters 10 --faults 1000 --checkpoints 1000 --seed 3
+```
+
+No run has shown a wrong byte, a lost checkpoint, or ranks that disagree.
+
+## What it does not show
+
+- Loss of power, and torn writes. See the simulator, and the server's tests on a disk that forgets.
+- Memory under pressure: checkpoints of 12 MB fill no pool. The benchmark measures that.
+- Trees of more than one level: jobs have at most six ranks on three nodes.
+- An exact replay. The seed fixes the faults and the calls, but not how they interleave.
