@@ -1,5 +1,6 @@
 //! C programs, built against the header and the shared library, as ranks of `sheaf run`.
 
+use std::ffi::OsStr;
 use std::path::Path;
 use std::process::Command;
 
@@ -7,13 +8,18 @@ use crate::rig::*;
 
 /// Builds `source`, a path in the repository, as `program` in the cluster's folder.
 fn rig_with(source: &str) -> Rig {
-    let (rig, root) = (Rig::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
     // Cargo builds the library for this test, and leaves it beside the test's program.
     let library = std::env::current_exe().unwrap().with_file_name("libsheaf.so");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-std=c11", "-Wall", "-Wextra", "-Werror", "-Iinclude", source]).arg(library);
-    succeeds(compiler.arg("-o").arg(rig.dir().join("program")).current_dir(root));
+    let rig = Rig::new();
+    compile(&rig, source, library.as_ref(), "program");
     rig
+}
+
+fn compile(rig: &Rig, source: &str, argument: &OsStr, program: &str) {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-std=c11", "-Wall", "-Wextra", "-Werror", "-Iinclude", source]).arg(argument);
+    succeeds(compiler.arg("-o").arg(rig.dir().join(program)).current_dir(root));
 }
 
 #[test]
@@ -71,4 +77,19 @@ fn other_launchers_variables_are_understood() {
         let script = format!("exec env -i SHEAF_CLUSTER=$SHEAF_CLUSTER {variables} ./program");
         mentions(&succeeds(rig.sheaf("run -n 3 -- sh -c").arg(script)), &["saved step"]);
     }
+}
+
+#[test]
+fn a_crowded_node_stays_within_its_memory_with_the_code_counted_for_every_rank() {
+    const SOURCE: &str = "crates/cli/tests/e2e/footprint.c";
+    const RANKS: u64 = 96;
+    let rig = rig_with(SOURCE);
+    compile(&rig, SOURCE, "-DWITHOUT_SHEAF".as_ref(), "bare");
+    let total_peak = |program| -> u64 {
+        let peaks = succeeds(&mut rig.sheaf(&format!("run -n {RANKS} --nodes 1 -- ./{program}")));
+        assert_eq!(peaks.lines().count() as u64, RANKS);
+        peaks.lines().map(|peak| peak.parse::<u64>().unwrap()).sum()
+    };
+    let taken = total_peak("program") - total_peak("bare");
+    assert!(taken <= 128_000_000 + RANKS * 4_000_000, "{RANKS} ranks took {taken} bytes");
 }

@@ -4,6 +4,7 @@
 //! handler, prints nothing, and leaves no descriptor open across `exec`.
 
 mod address;
+mod code;
 mod frame;
 mod handshake;
 mod keys;
@@ -19,6 +20,7 @@ mod traps;
 mod writer;
 
 pub use address::listening_place;
+pub use code::start_lean;
 pub use frame::Protection;
 pub use keys::Keys;
 pub use reader::{FrameReader, Unseal};
