@@ -64,8 +64,13 @@ impl Walker {
     /// A walk over the nodes' pieces and, in a save, over the layers that it folds.
     pub fn walk(&self, overlaps: Overlaps) -> Walk {
         let cluster = &self.aggregator.cluster;
-        let pieces = (cluster.stripe as usize / 16).max(8);
-        let limits = Limits { bytes: cluster.group_bytes(), pieces, lookahead: pieces / 2 };
+        let extents = (cluster.stripe as usize / 16).max(8);
+        let limits = Limits {
+            bytes: cluster.group_bytes(),
+            extents,
+            pieces: 4 * extents,
+            lookahead: extents / 2,
+        };
         let layers = if overlaps == Overlaps::Refuse { self.image.depth() } else { 0 };
         Walk::new(self.range, self.holders.len() + layers, overlaps, limits)
     }
@@ -80,8 +85,8 @@ impl Walker {
                     let lists =
                         sources.into_iter().map(|(source, range)| self.list(source, range, limit));
                     few_at_a_time(lists, |(source, listed)| match listed {
-                        Listed::Node(listing) => walk.listed(source, &listing),
-                        Listed::Layer(until, extents) => walk.inherited(source, until, &extents),
+                        Listed::Node(listing) => walk.listed(source, Arc::new(listing)),
+                        Listed::Layer(until, extents) => walk.inherited(source, until, extents),
                     })
                     .await?;
                 }

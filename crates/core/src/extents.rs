@@ -31,6 +31,7 @@ struct Bookmark {
 
 impl Extents {
     /// Appends a range, which must have bytes and start at or after the last one's end.
+    #[inline]
     pub fn push(&mut self, range: ByteRange) {
         assert!(self.last.end <= range.start && !range.is_empty(), "{range} is out of order");
         put_varint(&mut self.encoded, range.start - self.last.end);
@@ -39,6 +40,7 @@ impl Extents {
         self.advance(Bookmark { position: self.encoded.len(), end: range.end, bytes });
     }
 
+    #[inline]
     fn advance(&mut self, next: Bookmark) {
         self.last = next;
         self.count += 1;
@@ -62,6 +64,12 @@ impl Extents {
         self.encoded.len()
     }
 
+    /// The memory that it takes.
+    pub fn footprint(&self) -> usize {
+        let bookmarks = self.bookmarks.capacity() * size_of::<Bookmark>();
+        size_of::<Self>() + self.encoded.capacity() + bookmarks
+    }
+
     /// From the start of the first range to the end of the last.
     pub fn hull(&self) -> ByteRange {
         ByteRange::new(self.iter().next().map_or(0, |first| first.start), self.last.end)
@@ -79,13 +87,30 @@ impl Extents {
 
     /// As [`Self::within`], each with its position if all ranges were laid back to back.
     pub fn packed_within(&self, within: ByteRange) -> impl Iterator<Item = (ByteRange, u64)> + '_ {
-        let passed = self.bookmarks.partition_point(|mark| mark.end <= within.start);
-        let at = passed.checked_sub(1).map(|index| self.bookmarks[index]).unwrap_or_default();
-        Reader { encoded: &self.encoded, at }
+        self.resume(|mark| mark.end <= within.start)
             .take_while(move |(range, _)| range.start < within.end)
             .filter_map(move |(range, position)| {
                 range.intersect(within).map(|cut| (cut, position + (cut.start - range.start)))
             })
+    }
+
+    /// From the first to the last of the bytes that would be at `packed` if all ranges were laid back
+    /// to back. It must have bytes, and end within [`Self::bytes`].
+    pub fn unpack(&self, packed: ByteRange) -> ByteRange {
+        let offset = |wanted| {
+            let mut ranges = self.resume(|mark| mark.bytes <= wanted);
+            let found = ranges.find(|(range, position)| wanted < position + range.len());
+            let (range, position) = found.expect("the position is within the list");
+            range.start + (wanted - position)
+        };
+        ByteRange::new(offset(packed.start), offset(packed.end - 1) + 1)
+    }
+
+    /// Reads on from the last bookmark that `is_passed`.
+    fn resume(&self, is_passed: impl Fn(&Bookmark) -> bool) -> Reader<'_> {
+        let last = self.bookmarks.partition_point(is_passed).checked_sub(1);
+        let at = last.map(|index| self.bookmarks[index]).unwrap_or_default();
+        Reader { encoded: &self.encoded, at }
     }
 
     /// Checks an encoding that came from outside.

@@ -1,6 +1,7 @@
 //! The piece lists of one node's ranks, as its leader holds them and gives them out.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::extents::Extents;
 use crate::message::job::Listing;
@@ -9,14 +10,13 @@ use crate::{ByteRange, NodeId, Rank};
 
 /// One rank's ranges, in the batches in which they arrived.
 #[derive(Debug, Clone, Default)]
-pub struct RankList(Vec<Extents>);
+struct RankList(Vec<Extents>);
 
 impl RankList {
-    /// Appends a batch. Says whether it had ranges, all past those before it, as it must.
-    #[must_use]
-    pub fn push(&mut self, batch: Extents) -> bool {
+    /// Appends a batch that has ranges. Says whether it lies past those before it.
+    fn push(&mut self, batch: Extents) -> bool {
         let end = self.0.last().map_or(0, |last| last.hull().end);
-        let in_order = batch.count() > 0 && end <= batch.hull().start;
+        let in_order = end <= batch.hull().start;
         self.0.extend(in_order.then_some(batch));
         in_order
     }
@@ -31,12 +31,29 @@ impl RankList {
 
 /// The lists of all the ranks of a node.
 #[derive(Debug, Clone, Default)]
-pub struct NodeLists(pub BTreeMap<Rank, std::sync::Arc<RankList>>);
+pub struct NodeLists {
+    ranks: BTreeMap<Rank, Arc<RankList>>,
+}
 
 impl NodeLists {
+    /// Takes a batch of a rank's list, which may be the `first` of a new one. Says whether it lies
+    /// past those before it, as it must.
+    #[must_use]
+    pub fn describe(&mut self, rank: Rank, first: bool, batch: Extents) -> bool {
+        let list = self.ranks.entry(rank).or_default();
+        if first {
+            *list = Arc::default();
+        }
+        batch.count() == 0 || Arc::make_mut(list).push(batch)
+    }
+
     /// How much of each cell this node holds.
     pub fn census(&self, node: NodeId, cells: &[ByteRange]) -> Census {
-        Census::of(node, self.0.values().map(|list| list.0.iter().flat_map(Extents::iter)), cells)
+        Census::of(
+            node,
+            self.ranks.values().map(|list| list.0.iter().flat_map(Extents::iter)),
+            cells,
+        )
     }
 
     /// Every piece from the start of `range` up to where there are about `limit` of them.
@@ -45,7 +62,7 @@ impl NodeLists {
         let mut ranks = BTreeMap::<Rank, Extents>::new();
         while until < range.end && count <= limit / 2 {
             let rest = ByteRange::new(until, range.end);
-            let mut holders: Vec<_> = (self.0.iter())
+            let mut holders: Vec<_> = (self.ranks.iter())
                 .filter_map(|(rank, list)| Some((list.within(rest).next()?.start, *rank, list)))
                 .collect();
             // Those that start first set the bound, which often spares the others any reading.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::image::{Index, Manifest, Segment, Slice};
 use sheaf_core::layers::{plan_folds, stack};
-use sheaf_core::listing::{NodeLists, RankList};
+use sheaf_core::listing::NodeLists;
 use sheaf_core::plan::{Census, Domains, Schedule, Sketch, cut, deal};
 use sheaf_core::summary::{Demand, Intent};
 use sheaf_core::table::Overlaps;
@@ -17,15 +17,14 @@ use crate::dice::Dice;
 use crate::machine::{object, small_cluster};
 
 fn node(dice: &mut Dice) -> NodeLists {
-    let rank = |rank| {
-        let mut list = RankList::default();
+    let mut lists = NodeLists::default();
+    for rank in (0..2).map(Rank) {
         for _ in 0..=dice.below(2) {
             let honest = dice.extents(6, 200);
-            _ = list.push(dice.corrupt(&honest));
+            _ = lists.describe(rank, false, dice.corrupt(&honest));
         }
-        (Rank(rank), Arc::new(list))
-    };
-    NodeLists((0..2).map(rank).collect())
+    }
+    lists
 }
 
 fn segment(serial: u32, hull: ByteRange) -> Arc<Segment> {
@@ -100,7 +99,8 @@ pub fn plans(dice: &mut Dice) {
 
 /// An aggregator's walk through a cell, on listings that need not be what it asked for.
 pub fn walks(dice: &mut Dice) {
-    let limits = Limits { bytes: 300, pieces: 1 + dice.below(8), lookahead: 1 + dice.below(8) };
+    let [extents, pieces, lookahead] = [8; 3].map(|most| 1 + dice.below(most));
+    let limits = Limits { bytes: 300, extents, pieces, lookahead };
     let overlaps = if dice.flip() { Overlaps::Refuse } else { Overlaps::Echo };
     let (cell, nodes) = (dice.corrupt(&ByteRange::new(10, 3000)), [node(dice), node(dice)]);
     let mut walk = Walk::new(cell, nodes.len(), overlaps, limits);
@@ -111,7 +111,7 @@ pub fn walks(dice: &mut Dice) {
                 for (source, range) in sources {
                     let honest = nodes[source].list(range, limit);
                     assert!(honest.answers(range, limit));
-                    walk.listed(source, &dice.corrupt(&honest));
+                    walk.listed(source, Arc::new(dice.corrupt(&honest)));
                 }
             }
             Ok(Next::Window(window)) => move_parcels(&window, limits),

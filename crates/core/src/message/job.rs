@@ -114,12 +114,18 @@ pub struct List {
 
 /// All that a node's ranks hold, from where they were asked up to some offset.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Listing {
     /// That offset, which is past the start of the range.
     pub until: u64,
-    /// The ranks that hold anything there.
+    /// The ranks that hold anything there, in order.
     #[serde(deserialize_with = "at_most::<MAX_NODE_RANKS, _, _>")]
     pub ranks: Vec<(Rank, Extents)>,
+}
+
+checked! {
+    /// No rank is named twice, so no rank's pieces overlap its own.
+    listing: Listing => listing.ranks.is_sorted_by(|a, b| a.0 < b.0)
 }
 
 impl Listing {

@@ -34,11 +34,7 @@ impl Leader {
             let Some((rank, _)) = state.ranks.iter().find(|(_, known)| **known == link) else {
                 return;
             };
-            let list = state.lists.0.entry(*rank).or_default();
-            if request.first {
-                *list = Arc::default();
-            }
-            if request.extents.count() > 0 && !Arc::make_mut(list).push(request.extents) {
+            if !state.lists.describe(*rank, request.first, request.extents) {
                 link.close();
             }
         });

@@ -1,0 +1,69 @@
+//! An aggregator's way through a cell: piece lists go in, a little at a time, and windows come out.
+//!
+//! 1. A [`Walk`] merges the lists into file order, some tens of thousands of pieces at a time.
+//! 2. A builder lays those pieces back to back until a [`Window`] is full.
+//! 3. The window is moved in [`Parcel`]s.
+//!
+//! Only the pieces that are being merged take more than a few bytes each. So memory is bounded by
+//! the [`Limits`], whatever the cell holds.
+
+mod builder;
+mod parcel;
+#[cfg(test)]
+mod tests;
+mod walk;
+
+use std::sync::Arc;
+
+pub use parcel::Parcel;
+pub use walk::{Next, Walk};
+
+use crate::extents::Extents;
+use crate::{ByteRange, Rank};
+
+/// The bounds of a walk.
+#[derive(Debug, Clone, Copy)]
+pub struct Limits {
+    /// Bytes in a window.
+    pub bytes: u64,
+    /// Extents in a window.
+    pub extents: usize,
+    /// Pieces in a window. It may also take the rest of those that were merged with the last.
+    pub pieces: usize,
+    /// Pieces to ask for at a time, from all sources together.
+    pub lookahead: usize,
+}
+
+/// At most a group's worth of a cell, and where each of its bytes comes from or goes to.
+#[derive(Debug)]
+pub struct Window {
+    /// The bytes of the file that it has. In memory they lie back to back.
+    pub extents: Extents,
+    /// Those of them that no rank holds, and that must be inherited.
+    pub gaps: Extents,
+    /// Those that have any, in order, and the positions in the window of what they have.
+    holdings: Vec<(Holder, Arc<Extents>)>,
+}
+
+impl Window {
+    /// The memory that its description takes.
+    pub fn footprint(&self) -> usize {
+        let places = self.holdings.iter().map(|(_, places)| 32 + places.footprint());
+        places.sum::<usize>() + self.extents.footprint() + self.gaps.footprint()
+    }
+}
+
+/// A rank, and the source that lists it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Holder {
+    source: usize,
+    rank: Rank,
+}
+
+/// A piece, or a part of one.
+#[derive(Debug, Clone, Copy, Default)]
+struct Span {
+    range: ByteRange,
+    /// The number that the walk has given to its holder, or `None` if the bytes are inherited.
+    holder: Option<u32>,
+}

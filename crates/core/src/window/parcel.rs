@@ -1,0 +1,93 @@
+//! Cutting a window into messages.
+//!
+//! A byte has three addresses: among its rank's bytes of the window, in the window, and in the
+//! file. Each is the next with the holes taken out, so [`Extents::unpack`] leads from one to the next.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::{Holder, Window};
+use crate::ByteRange;
+use crate::extents::Extents;
+use crate::message::job::Share;
+
+/// One message's worth of a window: some of what one node holds, rank by rank.
+#[derive(Debug, Default)]
+pub struct Parcel {
+    /// The node.
+    pub source: usize,
+    /// What to ask of it, or give to it.
+    pub shares: Vec<Share>,
+    /// How many bytes that is.
+    pub bytes: usize,
+    /// For each share: its rank's places in the window, and the range of the window that it covers.
+    places: Vec<(Arc<Extents>, ByteRange)>,
+}
+
+impl Window {
+    /// Everything that the ranks hold, in parcels of at most `limit` bytes. `turn` says which node
+    /// comes first, so that aggregators that walk in step do not all ask the same one.
+    pub fn parcels(&self, limit: usize, turn: u64) -> impl Iterator<Item = Parcel> + Send + '_ {
+        let mut nodes: Vec<_> = self.holdings.chunk_by(|a, b| a.0.source == b.0.source).collect();
+        let first = (turn % nodes.len().max(1) as u64) as usize;
+        nodes.rotate_left(first);
+        let parcels =
+            nodes.into_iter().map(move |ranks| Parcels { window: self, ranks, done: 0, limit });
+        parcels.flatten()
+    }
+}
+
+struct Parcels<'a> {
+    window: &'a Window,
+    /// The ranks of one node that still have something to move.
+    ranks: &'a [(Holder, Arc<Extents>)],
+    /// How many bytes of the first one are done.
+    done: u64,
+    limit: usize,
+}
+
+impl Iterator for Parcels<'_> {
+    type Item = Parcel;
+
+    fn next(&mut self) -> Option<Parcel> {
+        let mut parcel = Parcel { source: self.ranks.first()?.0.source, ..Parcel::default() };
+        while parcel.bytes < self.limit
+            && let Some((Holder { rank, .. }, places)) = self.ranks.first()
+        {
+            let bytes = (places.bytes() - self.done).min((self.limit - parcel.bytes) as u64);
+            let covered = places.unpack(ByteRange::at(self.done, bytes));
+            let range = self.window.extents.unpack(covered);
+            parcel.shares.push(Share { rank: *rank, range, bytes: bytes as u32 });
+            parcel.places.push((places.clone(), covered));
+            parcel.bytes += bytes as usize;
+            self.done += bytes;
+            if self.done == places.bytes() {
+                (self.ranks, self.done) = (&self.ranks[1..], 0);
+            }
+        }
+        Some(parcel)
+    }
+}
+
+impl Parcel {
+    /// Gives `copy` each piece's range of the parcel, and its range of the window.
+    fn for_each_piece(&self, mut copy: impl FnMut(Range<usize>, Range<usize>)) {
+        let mut packed = ByteRange::default();
+        for (places, covered) in &self.places {
+            places.within(*covered).for_each(|placed| {
+                packed = ByteRange::at(packed.end, placed.len());
+                copy(packed.indices(), placed.indices());
+            });
+        }
+    }
+
+    /// Copies the parcel's bytes to their places in the window.
+    pub fn scatter(&self, parcel: &[u8], window: &mut [u8]) {
+        self.for_each_piece(|packed, placed| window[placed].copy_from_slice(&parcel[packed]));
+    }
+
+    /// Copies the parcel's bytes from their places in the window.
+    pub fn gather(&self, window: &[u8], parcel: &mut [u8]) {
+        self.for_each_piece(|packed, placed| parcel[packed].copy_from_slice(&window[placed]));
+    }
+}

@@ -1,0 +1,195 @@
+//! Merging the lists of many sources.
+//!
+//! A *source* is a node, or an old layer that is being folded. Each has listed its pieces up to
+//! some offset. The lowest of those offsets is the *horizon*: below it, everything is known.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use super::builder::Builder;
+use super::{Holder, Limits, Span, Window};
+use crate::extents::Extents;
+use crate::message::job::Listing;
+use crate::table::Overlaps;
+use crate::{ByteRange, Failure, Rank, Status};
+
+/// What to do next.
+#[derive(Debug)]
+pub enum Next {
+    /// Ask these sources for about `limit` pieces in these ranges.
+    List {
+        /// Each source's number and range.
+        sources: Vec<(usize, ByteRange)>,
+        /// For each.
+        limit: usize,
+    },
+    /// Move this window.
+    Window(Window),
+    /// Nothing: the cell is finished.
+    Done,
+}
+
+/// One answer of one source.
+#[derive(Debug)]
+struct Page {
+    /// What it speaks for.
+    range: ByteRange,
+    listing: Arc<Listing>,
+    /// For each of the listing's ranks.
+    holders: Vec<Option<u32>>,
+}
+
+#[derive(Debug)]
+struct Source {
+    listed_until: u64,
+    /// Those that reach past the horizon: two at most.
+    pages: Vec<Page>,
+}
+
+/// The state of a walk.
+#[derive(Debug)]
+pub struct Walk {
+    /// From the horizon to the end of the cell.
+    unmerged: ByteRange,
+    limits: Limits,
+    overlaps: Overlaps,
+    sources: Vec<Source>,
+    /// Each holder's number.
+    holders: BTreeMap<Holder, u32>,
+    /// What lies below the horizon and is in no window yet, sorted by start.
+    merged: VecDeque<Span>,
+    window: Builder,
+}
+
+impl Walk {
+    /// A walk through `cell`, whose pieces are held by `sources` sources.
+    pub fn new(cell: ByteRange, sources: usize, overlaps: Overlaps, limits: Limits) -> Self {
+        let source = |_| Source { listed_until: cell.start, pages: Vec::new() };
+        Self {
+            unmerged: cell,
+            limits,
+            overlaps,
+            sources: (0..sources).map(source).collect(),
+            holders: BTreeMap::new(),
+            merged: VecDeque::new(),
+            window: Builder::default(),
+        }
+    }
+
+    /// Takes a node's answer to [`Next::List`].
+    pub fn listed(&mut self, source: usize, listing: Arc<Listing>) {
+        let number = |&(rank, _): &(Rank, Extents)| {
+            let next = self.holders.len() as u32;
+            Some(*self.holders.entry(Holder { source, rank }).or_insert(next))
+        };
+        let holders = listing.ranks.iter().map(number).collect();
+        self.add_page(source, listing, holders);
+    }
+
+    /// Takes an old layer's answer to [`Next::List`].
+    pub fn inherited(&mut self, source: usize, until: u64, extents: Extents) {
+        let listing = Listing { until, ranks: vec![(Rank(0), extents)] };
+        self.add_page(source, Arc::new(listing), vec![None]);
+    }
+
+    fn add_page(&mut self, source: usize, listing: Arc<Listing>, holders: Vec<Option<u32>>) {
+        let source = &mut self.sources[source];
+        let range = ByteRange::new(source.listed_until, listing.until.min(self.unmerged.end));
+        source.listed_until = source.listed_until.max(range.end);
+        source.pages.push(Page { range, listing, holders });
+    }
+
+    /// The next step. Fails if two ranks write the same byte.
+    pub fn step(&mut self) -> Result<Next, Failure> {
+        if self.merged.is_empty() {
+            self.raise_horizon()?;
+        }
+        let is_full = self.window.fill(&mut self.merged, &self.limits);
+        Ok(if !is_full && !self.unmerged.is_empty() {
+            self.lists_wanted()
+        } else {
+            std::mem::take(&mut self.window).finish(&self.holders).map_or(Next::Done, Next::Window)
+        })
+    }
+
+    fn lists_wanted(&self) -> Next {
+        let low = self.sources.iter().enumerate().filter(|(_, source)| source.pages.len() < 2);
+        let unlisted = low
+            .map(|(index, source)| (index, ByteRange::new(source.listed_until, self.unmerged.end)));
+        Next::List {
+            sources: unlisted.filter(|(_, range)| !range.is_empty()).collect(),
+            limit: self.limits.lookahead.div_ceil(self.sources.len()),
+        }
+    }
+
+    fn raise_horizon(&mut self) -> Result<(), Failure> {
+        let listed = self.sources.iter().map(|source| source.listed_until);
+        let known = ByteRange::new(self.unmerged.start, listed.min().unwrap_or(self.unmerged.end));
+        let mut spans = Vec::from(std::mem::take(&mut self.merged));
+        for Source { pages, .. } in &mut self.sources {
+            pages.iter().for_each(|page| page.unfold(known, &mut spans));
+            pages.retain(|page| page.range.end > known.end);
+        }
+        let spans = sorted(&spans);
+        if self.overlaps == Overlaps::Refuse {
+            self.refuse_overlaps(&spans)?;
+        }
+        (self.merged, self.unmerged.start) = (spans.into(), known.end);
+        Ok(())
+    }
+
+    fn refuse_overlaps(&self, spans: &[Span]) -> Result<(), Failure> {
+        let mut last = Span::default();
+        for &span in spans.iter().filter(|span| span.holder.is_some()) {
+            if span.range.start < last.range.end {
+                let (piece, other) = (self.name(span), self.name(last));
+                return Err(Status::Invalid.because(format!(
+                    "rank {piece}'s piece at {} overlaps rank {other}'s at {}",
+                    span.range, last.range
+                )));
+            }
+            last = span;
+        }
+        Ok(())
+    }
+
+    fn name(&self, span: Span) -> Rank {
+        let holder = self.holders.iter().find(|(_, number)| Some(**number) == span.holder);
+        holder.expect("the span is a rank's").0.rank
+    }
+}
+
+impl Page {
+    /// Appends its pieces, cut to `within`.
+    fn unfold(&self, within: ByteRange, spans: &mut Vec<Span>) {
+        let Some(within) = self.range.intersect(within) else { return };
+        for ((_, extents), &holder) in self.listing.ranks.iter().zip(&self.holders) {
+            extents.within(within).for_each(|range| spans.push(Span { range, holder }));
+        }
+    }
+}
+
+/// `spans` by their starts.
+///
+/// They are dealt into about as many buckets as there are spans, which leaves almost nothing to
+/// compare if they are spread evenly. If they are not, this costs little more than any sort.
+fn sorted(spans: &[Span]) -> Vec<Span> {
+    let starts = spans.iter().map(|span| span.range.start);
+    let (Some(low), Some(high)) = (starts.clone().min(), starts.max()) else { return Vec::new() };
+    let shift = ((high - low) / spans.len() as u64).max(1).ilog2();
+    let bucket = |span: &Span| ((span.range.start - low) >> shift) as usize;
+
+    let mut next = vec![0u32; ((high - low) >> shift) as usize + 1];
+    spans.iter().for_each(|span| next[bucket(span)] += 1);
+    next.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
+    let mut sorted = vec![Span::default(); spans.len()];
+    for span in spans {
+        let next = &mut next[bucket(span)];
+        sorted[*next as usize] = *span;
+        *next += 1;
+    }
+    for bucket in sorted.chunk_by_mut(|a, b| bucket(a) == bucket(b)) {
+        bucket.sort_unstable_by_key(|span| span.range.start);
+    }
+    sorted
+}
