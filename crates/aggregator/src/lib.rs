@@ -7,6 +7,7 @@
 //! Nothing is sent to it that it did not ask for, and it asks for nothing without room. Room is
 //! always taken in the order of [`Memory`]'s fields, so no two tasks can wait for each other.
 
+mod listings;
 mod load;
 mod nodes;
 mod save;
@@ -59,6 +60,8 @@ struct Memory {
     windows: Budget,
     /// Bytes on their way into or out of a window.
     transit: Budget,
+    /// Piece lists that are kept from call to call. Nothing waits for this.
+    listings: Budget,
 }
 
 impl Memory {
@@ -71,6 +74,7 @@ impl Memory {
             tasks: Budget::new(scaled(6)),
             windows: Budget::new(windows),
             transit: Budget::new(transit),
+            listings: Budget::new(scaled(20) * stripe as usize),
         }
     }
 }

@@ -3,13 +3,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
 use sheaf_core::message::aggregator::{Cell, Done, Task, Trouble};
-use sheaf_core::message::job::{List, Listing};
+use sheaf_core::message::job::Listing;
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Parcel, Walk, Window};
 use sheaf_core::{AttemptId, ByteRange, NodeId};
@@ -35,7 +34,7 @@ pub struct Walker {
 }
 
 enum Listed {
-    Node(Listing),
+    Node(Arc<Listing>),
     Layer(u64, Extents),
 }
 
@@ -85,7 +84,7 @@ impl Walker {
                     let lists =
                         sources.into_iter().map(|(source, range)| self.list(source, range, limit));
                     few_at_a_time(lists, |(source, listed)| match listed {
-                        Listed::Node(listing) => walk.listed(source, Arc::new(listing)),
+                        Listed::Node(listing) => walk.listed(source, listing),
                         Listed::Layer(until, extents) => walk.inherited(source, until, extents),
                     })
                     .await?;
@@ -111,12 +110,9 @@ impl Walker {
                 self.image.list(source - self.holders.len(), range, limit).await?;
             return Ok((source, Listed::Layer(until, extents)));
         };
-        let request = List { attempt: self.attempt, range, limit: limit as u32 };
-        let (listing, _): (Listing, Bytes) = self.nodes.ask(node, request, Vec::new()).await?;
-        if !listing.answers(range, limit) {
-            return Err(Trouble::Node(format!("node {node} listed nothing, or too much")));
-        }
-        self.count(node, 0, listing.ranks.iter().map(|(_, extents)| extents.encoded_len()).sum());
+        let room = &self.aggregator.memory.listings;
+        let (listing, sent) = self.nodes.list(node, self.attempt, (range, limit), room).await?;
+        self.count(node, 0, sent);
         Ok((source, Listed::Node(listing)))
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::extents::Extents;
-use crate::message::job::Listing;
+use crate::message::job::{Edition, Listing};
 use crate::plan::Census;
 use crate::{ByteRange, NodeId, Rank};
 
@@ -33,6 +33,7 @@ impl RankList {
 #[derive(Debug, Clone, Default)]
 pub struct NodeLists {
     ranks: BTreeMap<Rank, Arc<RankList>>,
+    edition: Edition,
 }
 
 impl NodeLists {
@@ -40,11 +41,17 @@ impl NodeLists {
     /// past those before it, as it must.
     #[must_use]
     pub fn describe(&mut self, rank: Rank, first: bool, batch: Extents) -> bool {
+        self.edition.0 += 1;
         let list = self.ranks.entry(rank).or_default();
         if first {
             *list = Arc::default();
         }
         batch.count() == 0 || Arc::make_mut(list).push(batch)
+    }
+
+    /// Whatever was worked out from the lists holds for as long as this stays the same.
+    pub fn edition(&self) -> Edition {
+        self.edition
     }
 
     /// How much of each cell this node holds.

@@ -173,6 +173,12 @@ impl Budget {
         Permit { _bytes: permit.expect("a budget is never closed") }
     }
 
+    /// Takes `bytes` if they are free now.
+    pub fn try_reserve(&self, bytes: usize) -> Option<Permit> {
+        let permit = self.free.clone().try_acquire_many_owned(bytes.try_into().ok()?);
+        Some(Permit { _bytes: permit.ok()? })
+    }
+
     /// Waits for room, and gives a buffer that is charged to this budget for as long as it lives.
     pub async fn buffer(&self, length: usize) -> Buffer {
         let permit = self.reserve(Buffer::footprint(length)).await;

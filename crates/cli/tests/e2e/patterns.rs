@@ -131,3 +131,23 @@ fn the_largest_file_costs_only_its_data() {
     assert_eq!(agreed(outcomes).unwrap().file_size, size);
     assert!(rig.stored_bytes() < 16 * MIB, "{} bytes hold one megabyte", rig.stored_bytes());
 }
+
+#[test]
+fn a_repeated_layout_is_not_sent_again_and_a_changed_one_is() {
+    // With one aggregator, every cell comes back to the one that knows it.
+    let rig = Rig::shaped(Shape { aggregators: 1, ..Shape::default() });
+    let (size, first) = (3 * MIB, dealt(3 * MIB, 3, 8));
+    let traded = [first[0].clone(), first[2].clone(), first[1].clone()];
+    let exchanged = agreed(rig.job(3, |job, rank| {
+        let layouts = [&first[rank], &first[rank], &traded[rank], &traded[rank]];
+        let save = |(number, pieces): (u64, &Vec<_>)| {
+            write(job, "f", number, size, pieces).unwrap().traffic.exchange
+        };
+        (1..).zip(layouts).map(save).collect::<Vec<_>>()
+    }));
+    // Two of the three ranks are on other nodes than the aggregator, and a piece takes two bytes.
+    let (bare, listed) = (2 * MIB, 2 * MIB + 2 * MIB / 4);
+    assert_eq!([exchanged[1], exchanged[3]], [bare; 2]);
+    assert!(exchanged[0].min(exchanged[2]) >= listed, "{exchanged:?}");
+    rig.expect("f", &Image::default().updated(4, size, &first));
+}

@@ -110,6 +110,21 @@ pub struct List {
     pub range: ByteRange,
     /// About how many pieces it has room for.
     pub limit: u32,
+    /// The edition of which it has the answer already, if any.
+    pub known: Option<Edition>,
+}
+
+/// How often the piece lists of one node have changed in one run. They do not during a call.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edition(pub u64);
+
+/// A node's answer to [`List`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Listed {
+    /// Its lists are still of the known edition.
+    Unchanged,
+    /// They are of this edition, and start like this.
+    Anew(Edition, Listing),
 }
 
 /// All that a node's ranks hold, from where they were asked up to some offset.
@@ -191,7 +206,7 @@ requests! {
     39: Survey => Result<Census, Stale>;
     40: Mourn => ();
     41: Leave => ();
-    48: List => Result<Listing, Stale>;
+    48: List => Result<Listed, Stale>;
     49: Pull => Result<(), Stale>;
     50: Deliver => Result<(), Stale>;
 }

@@ -8,7 +8,7 @@ pub mod job;
 pub mod server;
 
 /// Raised whenever a message changes. Processes that differ in it refuse each other.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// A question, and the type of its answer.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {

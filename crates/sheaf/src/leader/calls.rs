@@ -11,13 +11,20 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use sheaf_coordinator::{Coordinator, Surveyor};
-use sheaf_core::message::job::{Enter, Leave, Mourn, Seat, Stale, Stir, Survey};
+use sheaf_core::message::job::{Edition, Enter, Leave, Mourn, Seat, Stale, Stir, Survey};
 use sheaf_core::plan::Census;
 use sheaf_core::summary::Summary;
 use sheaf_core::{AttemptId, ByteRange, Call, NodeId, Outcome, Report, RunId, Status};
-use sheaf_net::{Incoming, Link, Step};
+use sheaf_net::{Incoming, Link, Step, Task};
 
 use super::{Leader, Presence, State};
+
+/// This node's part of a census, and all that it depends on.
+pub(super) struct Counted {
+    edition: Edition,
+    survey: Arc<Survey>,
+    census: Census,
+}
 
 impl Leader {
     pub(super) async fn lead(self: &Arc<Self>) {
@@ -192,13 +199,13 @@ impl Leader {
     }
 
     async fn count(&self, survey: Survey) -> Result<Census, Stale> {
-        let (seat, lists, below) = self.state.read(|state| {
+        let (seat, below) = self.state.read(|state| {
             let below = state
                 .children
                 .iter()
                 .filter(|child| child.is_leader)
                 .map(|child| child.link.clone());
-            (state.seat.clone(), state.lists.clone(), below.collect::<Vec<_>>())
+            (state.seat.clone(), below.collect::<Vec<_>>())
         });
         let (_, node) = seat.and_then(Result::ok).ok_or(Stale)?;
         let (survey, total) = (Arc::new(survey), parking_lot::Mutex::new(Census::default()));
@@ -207,13 +214,28 @@ impl Leader {
             total.lock().merge(census);
             Ok(())
         };
-        let cells = survey.clone();
-        let own = self.context.host.task(async move { lists.census(node, &cells.0) });
+        let own = self.count_own(node, survey.clone());
         try_join_all(below.iter().map(ask)).await?;
-        let own = own.await;
-        let mut total = total.into_inner();
-        total.merge(own);
+        let (own, mut total) = (own.await, total.into_inner());
+        total.merge(own.census.clone());
+        self.state.update(|state| state.counted = Some(own));
         Ok(total)
+    }
+
+    /// Starts to count this node's pieces, unless they and the cells are the same as last time.
+    fn count_own(&self, node: NodeId, survey: Arc<Survey>) -> Task<Arc<Counted>> {
+        let (lists, last) = self.state.read(|state| (state.lists.clone(), state.counted.clone()));
+        self.context.host.task(async move {
+            let (edition, cells) = (lists.edition(), &survey.0);
+            let repeated = last.filter(|last| last.edition == edition && last.survey.0 == *cells);
+            repeated.unwrap_or_else(|| {
+                Arc::new(Counted {
+                    edition,
+                    census: lists.census(node, cells),
+                    survey: survey.clone(),
+                })
+            })
+        })
     }
 
     pub(super) async fn survey(

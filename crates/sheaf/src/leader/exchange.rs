@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use sheaf_core::AttemptId;
-use sheaf_core::message::job::{Deliver, Describe, List, Listing, Pull, Share, Stale};
+use sheaf_core::message::job::{Deliver, Describe, List, Listed, Pull, Share, Stale};
 use sheaf_net::{Answer, Buffer, Incoming, Link, Router, Service};
 
 use super::{Leader, State};
@@ -43,10 +43,15 @@ impl Leader {
     async fn list(
         self: Arc<Self>,
         Incoming { request, .. }: Incoming<List>,
-    ) -> Result<Listing, Stale> {
+    ) -> Result<Listed, Stale> {
         let lists =
             self.state.read(|state| state.is_in(request.attempt).then(|| state.lists.clone()));
-        Ok(lists.ok_or(Stale)?.list(request.range, request.limit.min(MAX_LISTED) as usize))
+        let lists = lists.ok_or(Stale)?;
+        if request.known == Some(lists.edition()) {
+            return Ok(Listed::Unchanged);
+        }
+        let listing = lists.list(request.range, request.limit.min(MAX_LISTED) as usize);
+        Ok(Listed::Anew(lists.edition(), listing))
     }
 
     /// The request for each of the ranks that `request` names, and the link to it.

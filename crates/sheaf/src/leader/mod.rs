@@ -25,6 +25,7 @@ use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
 use sheaf_net::{Budget, Link, Listener, Router, Service, Task, Watched};
 
 use self::assemble::Roll;
+use self::calls::Counted;
 use crate::Settings;
 
 /// Stripes' worth of bytes that may be passing through a leader, in each direction.
@@ -51,6 +52,8 @@ struct State {
     /// The ranks of this node, and their pieces.
     ranks: BTreeMap<Rank, Link>,
     lists: NodeLists,
+    /// The last count of those.
+    counted: Option<Arc<Counted>>,
     /// The call that is in progress, or else the next. Joining is call zero.
     call: Call,
     /// The last call that any rank is known to have entered.
