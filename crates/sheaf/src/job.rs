@@ -152,6 +152,13 @@ unsafe impl Sync for Borrowed {}
 
 #[allow(unsafe_code)]
 impl Memory for Borrowed {
+    #[cfg(target_arch = "x86_64")]
+    fn anticipate(&self, position: u64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch has no effect on the program, whatever its address.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(self.start.wrapping_add(position as usize).cast()) }
+    }
+
     fn read(&self, position: u64, into: &mut [u8]) {
         // SAFETY: by the contract of `Job::call`; and `into` is the library's own memory.
         unsafe {

@@ -11,8 +11,13 @@ use sheaf_core::message::job::{Deliver, Pull, Share, Stale};
 use sheaf_core::table::Table;
 use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, Step};
 
+/// Tiny, unsorted pieces each miss the processor's cache. This many misses are waited for together.
+const AHEAD: usize = 16;
+
 /// Where a rank's bytes are. Positions are those of its [`Table`].
 pub trait Memory: Send + Sync {
+    /// A hint that the bytes at `position` are about to be copied.
+    fn anticipate(&self, _position: u64) {}
     /// Copies bytes out.
     fn read(&self, position: u64, into: &mut [u8]);
     /// Copies bytes in. Never called in a write.
@@ -107,7 +112,9 @@ impl Lender {
         let mut next = 0;
         for Share { range, bytes, .. } in &request.shares {
             let end = next + *bytes as usize;
+            let mut ahead = table.within(*range).skip(AHEAD);
             for placed in table.within(*range) {
+                ahead.next().inspect(|soon| memory.anticipate(soon.position));
                 let length =
                     usize::try_from(placed.range.len()).ok().filter(|length| *length <= end - next);
                 let length = length.ok_or(Stale)?;
