@@ -79,9 +79,8 @@ pub fn plans(dice: &mut Dice) {
     }
     let tallies: Vec<_> =
         (0..cells.len() as u32).map(|at| census.0.remove(&at).unwrap_or_default()).collect();
-    let declared: Vec<_> =
-        cells.iter().zip(&tallies).map(|(cell, tally)| (*cell, tally.bytes)).collect();
-    let folds = plan_folds(&old, &declared);
+    let declared: Vec<_> = cells.iter().copied().zip(tallies.clone()).collect();
+    let folds = plan_folds(&small_cluster(1), &old, &declared);
     let new = stack(&old, &folds, cells.iter().map(|cell| segment(0, *cell)));
     assert!(decode::<Manifest>(&encode(&new)).is_ok(), "a save would commit {new:?}");
 
