@@ -48,9 +48,11 @@ pub enum BadPiece {
 /// A rank's pieces in file order. It takes 24 bytes a piece, at all times.
 #[derive(Debug, Default)]
 pub struct Table {
-    /// First the disjoint, sorted `primaries`; then the pieces that repeat bytes of those.
+    /// First the `primaries`, in order, each of which ends past the one before and may start inside
+    /// it. Then the pieces that only repeat bytes of those.
     placed: Vec<Placed>,
     primaries: usize,
+    has_echoes: bool,
 }
 
 impl Table {
@@ -87,29 +89,27 @@ impl Table {
             placed.push(Placed { range, position });
         }
         placed.sort_unstable_by_key(|placed| placed.range.start);
-        let mut table = Self { placed, primaries: 0 };
+        let mut table = Self { placed, ..Self::default() };
         table.separate_echoes(overlaps)?;
         Ok(table)
     }
 
-    /// Moves the first piece to cover each byte to the front, in order.
+    /// Moves each piece that is the first to cover some byte to the front, in order.
     fn separate_echoes(&mut self, overlaps: Overlaps) -> Result<(), BadPiece> {
         let mut last = ByteRange::default();
         for index in 0..self.placed.len() {
-            let piece = self.placed[index];
-            if let Some(echo) = piece.cut_to(ByteRange::new(0, last.end)) {
+            let range = self.placed[index].range;
+            if range.start < last.end {
                 if overlaps == Overlaps::Refuse {
-                    return Err(BadPiece::Overlap(piece.range, last));
+                    return Err(BadPiece::Overlap(range, last));
                 }
-                let Some(fresh) = piece.cut_to(ByteRange::new(last.end, u64::MAX)) else {
-                    continue;
-                };
-                self.placed[index] = fresh;
-                self.placed.push(echo);
+                self.has_echoes = true;
             }
-            last = self.placed[index].range;
-            self.placed.swap(self.primaries, index);
-            self.primaries += 1;
+            if range.end > last.end {
+                last = range;
+                self.placed.swap(self.primaries, index);
+                self.primaries += 1;
+            }
         }
         Ok(())
     }
@@ -121,13 +121,18 @@ impl Table {
     /// Where each of the rank's bytes in `within` is, once, in file order.
     pub fn within(&self, within: ByteRange) -> impl Iterator<Item = Placed> + '_ {
         let first = self.primaries().partition_point(|placed| placed.range.end <= within.start);
-        self.primaries()[first..].iter().map_while(move |placed| placed.cut_to(within))
+        self.primaries()[first..].iter().scan(within, |rest, placed| {
+            placed.cut_to(*rest).inspect(|fresh| rest.start = fresh.range.end)
+        })
     }
 
     /// The copies that complete a read: from a position, to a position, and how many bytes.
     pub fn echoes(&self) -> impl Iterator<Item = (u64, u64, u64)> + '_ {
-        self.placed[self.primaries..].iter().flat_map(|echo| {
-            self.within(echo.range).map(|source| {
+        let (primaries, whole) = self.placed.split_at(self.primaries);
+        let pairs = if self.has_echoes { primaries } else { &[] }.windows(2);
+        let heads = pairs.filter_map(|pair| pair[1].cut_to(pair[0].range));
+        heads.chain(whole.iter().copied()).flat_map(|echo| {
+            self.within(echo.range).map(move |source| {
                 let to = echo.position + (source.range.start - echo.range.start);
                 (source.position, to, source.range.len())
             })
@@ -136,7 +141,7 @@ impl Table {
 
     /// The bytes that the rank covers, with neighbours merged.
     pub fn ranges(&self) -> impl Iterator<Item = ByteRange> + Clone + '_ {
-        let touching = self.primaries().chunk_by(|a, b| a.range.end == b.range.start);
+        let touching = self.primaries().chunk_by(|a, b| a.range.end >= b.range.start);
         touching.map(|run| ByteRange::new(run[0].range.start, run[run.len() - 1].range.end))
     }
 
@@ -149,7 +154,7 @@ impl Table {
 
     /// Whether building it again for this size and these rules would succeed.
     pub fn suits(&self, file_size: u64, overlaps: Overlaps) -> bool {
-        (overlaps == Overlaps::Echo || self.primaries == self.placed.len())
+        (overlaps == Overlaps::Echo || !self.has_echoes)
             && self.furthest().is_none_or(|range| range.end <= file_size)
     }
 
@@ -186,6 +191,7 @@ mod tests {
                 memory.copy_within(ByteRange::at(from, length).indices(), to as usize);
             }
             prop_assert_eq!(memory, expected);
+            prop_assert!(table.placed.capacity() <= list.len());
         }
     }
 
