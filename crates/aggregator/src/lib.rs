@@ -20,7 +20,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble, Work};
 use sheaf_core::{AggregatorId, Cluster, Failure, ObjectId, Status, Traffic};
-use sheaf_net::{Address, Budget, Flaw, Host, Incoming, Link, Router, Step};
+use sheaf_net::{Address, Budget, Host, Incoming, Link, Router, Step};
 use sheaf_store::{Reader, Servers, Writer};
 
 use crate::nodes::Nodes;
@@ -132,21 +132,9 @@ impl Aggregator {
             }
         };
         self.host.step(Step::TaskDone).await;
-        done.inspect(|done| self.start_sealing(&task, done)).inspect_err(|trouble| {
+        done.inspect_err(|trouble| {
             tracing::warn!("epoch {} of {}: {trouble}", task.epoch, task.attempt)
         })
-    }
-
-    /// Has the servers sync what a task wrote, while other tasks run. Nothing rests on this: the
-    /// coordinator asks for the same at the end, and then finds little left to wait for.
-    fn start_sealing(&self, task: &Task, done: &Done) {
-        let parts = done.segments.iter().flat_map(|segment| &segment.parts);
-        let new: Vec<_> =
-            parts.filter(|part| part.object.attempt == task.attempt).copied().collect();
-        if !new.is_empty() && !self.host.flawed(Flaw::CommitBeforeSync) {
-            let servers = self.servers.clone();
-            self.host.task(async move { servers.seal(new.into_iter()).await }).detach();
-        }
     }
 
     fn writer(&self, task: &Task, serial: u32) -> Writer {
