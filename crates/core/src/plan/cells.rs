@@ -1,6 +1,6 @@
 //! Where to cut the file.
 
-use super::Sketch;
+use super::{LEAST_GROUPS, Sketch};
 use crate::image::Manifest;
 use crate::{ByteRange, Cluster};
 
@@ -63,10 +63,10 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
     cells
 }
 
-/// The work of one cell: at least two groups' worth, unless that would leave aggregators idle.
+/// The work of one cell: enough to be worth its objects, unless aggregators would get too few.
 fn share(cluster: &Cluster, total: u64) -> u64 {
     let (aggregators, group) = (cluster.aggregators.len().max(1) as u64, cluster.group_bytes());
-    let least = (total / aggregators).clamp(group, 2 * group);
+    let least = (total / aggregators / 4).clamp(group, LEAST_GROUPS * group);
     (total / (aggregators * CELLS_AN_AGGREGATOR).min(MAX_CELLS)).max(least)
 }
 
@@ -110,7 +110,7 @@ mod tests {
         let cells = cells_of(&ranges, MAX_FILE_SIZE);
         let heaviest =
             cells.iter().filter_map(|cell| cell.intersect(ranges[999])).map(ByteRange::len);
-        assert!(heaviest.max() <= Some(24 << 20));
+        assert!(heaviest.max() <= Some(40 << 20));
         assert!(cells.len() <= 70, "{}", cells.len());
     }
 }

@@ -4,7 +4,7 @@
 //! of it is mostly on one. So the census counts stretches, and a cell is put together again from
 //! them unless leaving it apart saves a good share of its exchange.
 
-use super::{Census, Tally};
+use super::{Census, LEAST_GROUPS, Tally};
 use crate::{ByteRange, Cluster};
 
 /// The most stretches that a census counts, unless there are more cells than this.
@@ -17,9 +17,9 @@ type Counted = (ByteRange, Tally);
 /// Divides each of the `cells` into stretches of whole groups.
 pub fn stretches(cluster: &Cluster, cells: &[ByteRange]) -> Vec<ByteRange> {
     let most = (MAX_STRETCHES / cells.len().max(1) as u64).max(1);
+    let least = LEAST_GROUPS * cluster.group_bytes();
     let divide = |cell: &ByteRange| {
-        let (step, end) =
-            (cell.len().div_ceil(most).next_multiple_of(cluster.group_bytes()), cell.end);
+        let (step, end) = (cell.len().div_ceil(most).next_multiple_of(least), cell.end);
         let starts = (cell.start..end).step_by(step.max(1) as usize);
         starts.map(move |start| ByteRange::new(start, end.min(start + step)))
     };
@@ -38,7 +38,7 @@ pub fn settle(
     let mut counted = (0..).zip(stretches).map(tally).peekable();
     let settle_cell = |cell: &ByteRange| {
         let within = std::iter::from_fn(|| counted.next_if(|(range, _)| range.end <= cell.end));
-        let apart = by_holder(within, cluster.group_bytes() / 2);
+        let apart = by_holder(within, LEAST_GROUPS * cluster.group_bytes() / 2);
         let whole = apart.iter().cloned().reduce(join).unwrap_or_default();
         let gain = apart.iter().map(at_home).sum::<u64>().saturating_sub(at_home(&whole));
         if gain > whole.1.bytes / WORTHWHILE { apart } else { vec![whole] }
@@ -81,12 +81,12 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
-    /// The lengths in MiB of what becomes of a cell of 32 MiB, that two nodes hold in `turn`s.
+    /// The lengths in MiB of what becomes of a cell of 128 MiB, that two nodes hold in `turn`s.
     fn settled(turn: u64) -> Vec<u64> {
-        let (cluster, cells) = (cluster(10, 2), [ByteRange::at(0, 32 * MIB)]);
+        let (cluster, cells) = (cluster(10, 2), [ByteRange::at(0, 128 * MIB)]);
         let (stretches, mut census) = (stretches(&cluster, &cells), Census::default());
         for node in 0..2 {
-            let held = (node..32 * MIB / turn).step_by(2).map(|at| ByteRange::at(at * turn, turn));
+            let held = (node..128 * MIB / turn).step_by(2).map(|at| ByteRange::at(at * turn, turn));
             census.merge(Census::of(NodeId(node as u32), [held].into_iter(), &stretches));
         }
         let settled = settle(&cluster, &cells, &stretches, census);
@@ -96,9 +96,9 @@ mod tests {
 
     #[test]
     fn a_cell_is_left_apart_only_where_its_holder_changes() {
-        assert_eq!(settled(32 * MIB), [32]);
-        assert_eq!(settled(16 * MIB), [16, 16]);
-        assert_eq!(settled(8 * MIB), [8, 8, 8, 8]);
-        assert_eq!(settled(4096), [32]);
+        assert_eq!(settled(128 * MIB), [128]);
+        assert_eq!(settled(64 * MIB), [64, 64]);
+        assert_eq!(settled(32 * MIB), [32, 32, 32, 32]);
+        assert_eq!(settled(MIB), [128]);
     }
 }

@@ -22,6 +22,9 @@ pub use locality::{settle, stretches};
 pub use schedule::{Grant, Schedule};
 pub use sketch::Sketch;
 
+/// Every cell costs each of its servers a file, which is dear unless it has about this many groups.
+const LEAST_GROUPS: u64 = 4;
+
 /// What handling one piece costs, as the number of bytes that could be moved in that time.
 const PIECE_COST: u64 = 64;
 
