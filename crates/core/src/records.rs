@@ -68,8 +68,6 @@ impl Fate {
 pub struct Run {
     /// The job's name.
     pub job: String,
-    /// When it last made a call, in seconds since 1970.
-    pub active: u64,
     /// The outcomes that a rank could still ask for.
     pub fate: Fate,
 }

@@ -69,7 +69,7 @@ impl Ledger {
         run: RunId,
         address: Option<&str>,
     ) -> Result<(), Unknown> {
-        let record = Run { job: job.to_owned(), active: self.host.date(), fate: Fate::default() };
+        let record = Run { job: job.to_owned(), fate: Fate::default() };
         self.try_change(&[Key::run(run).into(), Key::job(job).into()], |transaction| {
             if transaction.get(&Key::run(run))?.is_none() {
                 transaction.put(&Key::run(run), &record);
@@ -193,7 +193,7 @@ impl Ledger {
             return Ok(settled);
         }
         let outcome = run.fate.decide(id.call, outcome);
-        transaction.put(&Key::run(id.run), &Run { active: self.host.date(), ..run });
+        transaction.put(&Key::run(id.run), &run);
         transaction.remove(&Key::open(id.run));
         Ok(outcome)
     }

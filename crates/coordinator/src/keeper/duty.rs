@@ -15,8 +15,6 @@ use crate::Context;
 const TAKE_OVER: u32 = 5;
 /// Ticks after which a round is made although nothing seems to have changed.
 const ROUTINE: u32 = 60;
-/// How long the outcome of a run that never left is kept for its ranks, in seconds.
-const REMEMBER_RUNS: u64 = 90 * 86_400;
 
 /// All that can give the keeper new work. Comparing two is much cheaper than a round.
 #[derive(Default, PartialEq)]
@@ -90,18 +88,6 @@ impl Keeper {
                 let reason = format!("the coordinator of attempt {id} was silent for {lease:?}");
                 if ledger.give_up(id.run, &reason, servers.roll_call().await).await.is_ok() {
                     tracing::warn!("{reason}");
-                }
-            }
-        }
-    }
-
-    async fn forget_old_runs(&self) -> Infallible {
-        let Context { host, ledger, .. } = &self.context;
-        loop {
-            host.sleep(self.tick() * 3600).await;
-            for (id, run) in ledger.runs().await.unwrap_or_default() {
-                if run.active + REMEMBER_RUNS < host.date() {
-                    ledger.forget_run(&run.job, id).await.ok();
                 }
             }
         }

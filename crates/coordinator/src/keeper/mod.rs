@@ -4,6 +4,7 @@
 //! each change is a compare-and-swap in the catalog, or removes what can never be needed again.
 
 mod duty;
+mod forget;
 mod inspect;
 mod reclaim;
 mod repair;
