@@ -12,7 +12,7 @@ use sheaf_core::{Failure, Status};
 use sheaf_net::os::Site;
 
 /// Raised whenever the contents of a folder change their meaning.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const STAMP: &str = "stamp";
 
 pub(crate) struct Folder {

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::json;
 use sheaf_coordinator::Verdict;
 use sheaf_core::records::{File, Kept};
-use sheaf_core::{Checkpoint, Failure, FileName};
+use sheaf_core::{Checkpoint, Failure, FileName, Report};
 
 use crate::client::Client;
 use crate::options::{ClusterOption, Output};
@@ -22,7 +22,7 @@ pub fn file_name(name: &str) -> Result<FileName, Failure> {
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  sheaf ls\n  sheaf ls ocean --json")]
 pub struct List {
-    /// Only this file
+    /// Only this file, and where the time of each save went
     #[arg(value_parser = file_name)]
     file: Option<FileName>,
     #[command(flatten)]
@@ -40,7 +40,12 @@ impl List {
             ensure!(!files.is_empty(), "there is no file {wanted}");
         }
         let listing = Listing { files: files.into_iter().map(ListedFile::from).collect() };
-        self.output.print(&listing, &listing)
+        match &listing.files[..] {
+            [file] if self.file.is_some() => {
+                self.output.print(&listing, format_args!("{listing}\n\n{}", file.reports()))
+            }
+            _ => self.output.print(&listing, &listing),
+        }
     }
 }
 
@@ -61,16 +66,38 @@ struct ListedCheckpoint {
     size: u64,
     declared: u64,
     committed: String,
+    report: Report,
 }
 
 impl From<(FileName, File)> for ListedFile {
     fn from((name, file): (FileName, File)) -> Self {
-        let list = |Kept { number, size, declared, time, .. }| {
+        let list = |Kept { number, size, declared, time, report, .. }| {
             let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time);
             let committed = humantime::format_rfc3339_seconds(time).to_string();
-            ListedCheckpoint { number, size, declared, committed }
+            ListedCheckpoint { number, size, declared, committed, report }
         };
         Self { name, checkpoints: file.kept.into_iter().map(list).collect() }
+    }
+}
+
+impl ListedFile {
+    /// Where the time of each save went, what had to be done again, and who was slowest.
+    fn reports(&self) -> String {
+        let row = |ListedCheckpoint { number, report, .. }: &ListedCheckpoint| {
+            let seconds = |phase: Duration| format!("{:.2} s", phase.as_secs_f64());
+            let slowest = |(node, rate): &(String, u64)| format!("{node}, at {}/s", Size(*rate));
+            [
+                number.to_string(),
+                seconds(report.phases.plan),
+                seconds(report.phases.transfer),
+                seconds(report.phases.sync),
+                report.revoked.to_string(),
+                report.mended.to_string(),
+                show::cell(report.slowest.as_ref().map(slowest)),
+            ]
+        };
+        let heading = ["CHECKPOINT", "PLAN", "TRANSFER", "SYNC", "REVOKED", "MENDED", "SLOWEST"];
+        show::table(heading, self.checkpoints.iter().map(row))
     }
 }
 

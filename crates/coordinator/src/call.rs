@@ -121,7 +121,8 @@ impl Conduct<'_> {
     async fn commit(&self, file: &FileName, base: Option<Kept>, root: Root) -> Outcome {
         let Attempt { context, id, report, .. } = &self.attempt;
         let (number, size, declared) = (report.checkpoint, report.file_size, report.bytes);
-        let new = Kept { number, attempt: *id, size, declared, time: context.host.date(), root };
+        let (time, report) = (context.host.date(), report.clone());
+        let new = Kept { number, attempt: *id, size, declared, time, report, root };
         let base = base.map(|base| base.attempt);
         self.attempt
             .commit(file, |record| record.commit(file, base, new.clone(), context.cluster.keep))

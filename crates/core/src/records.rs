@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{at_most, checked};
 use crate::image::Root;
 use crate::{
-    AttemptId, Call, Checkpoint, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status,
+    AttemptId, Call, Checkpoint, Epoch, Failure, FileName, Outcome, Report, RunId, ServerId, Status,
 };
 
 /// More checkpoints, and more series of expired ones, than fit in a record of the catalog.
@@ -125,6 +125,8 @@ pub struct Kept {
     pub declared: u64,
     /// When it was committed, in seconds since 1970. Only ever shown.
     pub time: u64,
+    /// Where the time of its save went. Only ever shown.
+    pub report: Report,
     /// Its manifest. Repair replaces this with one that describes the same bytes.
     pub root: Root,
 }
@@ -231,12 +233,11 @@ impl File {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Report;
 
     fn kept(number: u64) -> Kept {
         let attempt = AttemptId { run: RunId(1), call: Call(number) };
-        let root = Root::default();
-        Kept { number: Checkpoint(number), attempt, size: 0, declared: 0, time: 0, root }
+        let (report, root) = Default::default();
+        Kept { number: Checkpoint(number), attempt, size: 0, declared: 0, time: 0, report, root }
     }
 
     #[test]

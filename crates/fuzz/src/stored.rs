@@ -171,8 +171,15 @@ pub fn records(dice: &mut Dice) {
             }
             ledger.renew(id, &[].into()).await;
             let base = holds.unwrap_or_default().pop().map(|base| base.attempt);
-            let new =
-                Kept { number, attempt: id, size: 1, declared: 1, time: 0, root: Root::default() };
+            let new = Kept {
+                number,
+                attempt: id,
+                size: 1,
+                declared: 1,
+                time: 0,
+                report: Default::default(),
+                root: Root::default(),
+            };
             let apply = |file: &mut File| {
                 file.commit(&name, base, new.clone(), 1).map(|()| Report::default())
             };

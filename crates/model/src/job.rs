@@ -327,7 +327,15 @@ impl Job {
     fn commit(&mut self, cluster: &mut Cluster<'_>) {
         let (id, number, name) = (self.id, self.number, file());
         let root = Root { parts: self.manifest.iter().copied().collect(), ..Root::default() };
-        let new = Kept { number, attempt: id, size: 1, declared: 1, time: 0, root };
+        let new = Kept {
+            number,
+            attempt: id,
+            size: 1,
+            declared: 1,
+            time: 0,
+            report: Default::default(),
+            root,
+        };
         let (base, any_base) = (self.base, cluster.scenario.has(Bug::AnyBase));
         let apply = |record: &mut File| {
             let base = if any_base { record.kept.last().map(|kept| kept.attempt) } else { base };

@@ -15,7 +15,7 @@ use super::Ledger;
 use crate::{Selector, Swap, Unknown, Version};
 
 /// The first byte of every record.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const RUNS: &str = "runs/";
 const OPEN: &str = "open/";
 const FILES: &str = "files/";

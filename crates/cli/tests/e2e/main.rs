@@ -14,6 +14,7 @@ mod damage;
 mod etcd;
 mod image;
 mod launcher;
+mod operating;
 mod patterns;
 mod rig;
 mod rollback;
