@@ -11,15 +11,20 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{at_most, checked};
+use crate::codec::{at_most, checked, encode};
 use crate::image::Root;
 use crate::{
     AttemptId, Call, Checkpoint, Epoch, Failure, FileName, Outcome, Report, RunId, ServerId, Status,
 };
 
-/// More checkpoints, and more series of expired ones, than fit in a record of the catalog.
-const MAX_KEPT: usize = 1 << 16;
-const MAX_SERIES: usize = 1 << 20;
+/// The bytes that a save may bring a file's record to. The catalog takes twice as many, which
+/// leaves room for what repairs add.
+const MAX_RECORD: usize = 2 << 20;
+/// More checkpoints than fit in that.
+const MAX_KEPT: usize = 1 << 17;
+/// Beyond this many series of expired numbers the oldest are joined, and then the numbers between
+/// them count as expired too.
+const MAX_SERIES: usize = 1 << 14;
 
 /// Where the ranks of a job find their coordinator while they join.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,7 +196,8 @@ impl File {
         })
     }
 
-    /// Adds `new` if the newest checkpoint is still `base`, and keeps the last `keep`.
+    /// Adds `new` if the newest checkpoint is still `base`, and keeps the last `keep`. After a
+    /// failure the record is to be discarded.
     pub fn commit(
         &mut self,
         name: &FileName,
@@ -206,9 +212,15 @@ impl File {
             )));
         }
         self.kept.push(new);
-        while self.kept.len() > keep as usize {
-            let oldest = self.kept.remove(0);
-            self.expire(oldest.number.0);
+        let newest = self.kept.split_off(self.kept.len().saturating_sub(keep as usize));
+        for old in std::mem::replace(&mut self.kept, newest) {
+            self.expire(old.number.0);
+        }
+        if encode(self).len() > MAX_RECORD {
+            return Err(Status::NoSpace.because(format!(
+                "the catalog has no room for {} checkpoints of {name}: lower `keep`",
+                self.kept.len()
+            )));
         }
         Ok(())
     }
@@ -219,6 +231,10 @@ impl File {
                 (series.step, series.last) = (number - series.last, number);
             }
             _ => self.expired.push(Series { first: number, last: number, step: 1 }),
+        }
+        if self.expired.len() > MAX_SERIES {
+            let first = self.expired.remove(0).first;
+            self.expired[0] = Series { first, step: 1, ..self.expired[0] };
         }
     }
 
@@ -271,6 +287,29 @@ mod tests {
             };
             assert_eq!(found.err().map(|failure| failure.status), expected, "{number}");
         }
+    }
+
+    #[test]
+    fn irregular_numbers_do_not_grow_a_record_without_end() {
+        let mut file = File::default();
+        (1..3 * MAX_SERIES as u64).for_each(|root| file.expire(root * root));
+        assert_eq!(file.expired.len(), MAX_SERIES);
+        let status = |number| file.find(&FileName::new("f").unwrap(), number).unwrap_err().status;
+        let recent = (2 * MAX_SERIES as u64).pow(2);
+        assert_eq!(
+            [1, recent, recent + 1].map(Checkpoint).map(status),
+            [Status::Expired, Status::Expired, Status::NotCommitted]
+        );
+    }
+
+    #[test]
+    fn a_record_that_outgrows_the_catalog_is_refused_until_fewer_are_kept() {
+        let (name, next) = (FileName::new("f").unwrap(), MAX_KEPT as u64);
+        let full = File { kept: (1..next).map(kept).collect(), ..File::default() };
+        let commit =
+            |keep| full.clone().commit(&name, Some(kept(next - 1).attempt), kept(next), keep);
+        assert_eq!(commit(u32::MAX).unwrap_err().status, Status::NoSpace);
+        assert_eq!(commit(2), Ok(()));
     }
 
     #[test]
