@@ -108,7 +108,7 @@ impl Member {
         let (call, layout, fate) = Default::default();
         let mut member = Self { context, rank, run, call, link, lender, layout, fate, leader };
         let joined =
-            match member.link.call(&Arrive { rank, size }).await {
+            match member.link.call(&Arrive { rank, size, crowd: 1 }).await {
                 Ok(false) => Err(Status::Invalid
                     .because(format!("job {} already has a rank {rank}", settings.job))),
                 _ => member.enter(None).await,

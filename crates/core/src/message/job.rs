@@ -65,6 +65,8 @@ pub struct Arrive {
     pub rank: Rank,
     /// How many it believes there to be.
     pub size: u32,
+    /// The most ranks that any leader on its way has on its node.
+    pub crowd: usize,
 }
 
 /// A rank gives its leader the next batch of its piece list.

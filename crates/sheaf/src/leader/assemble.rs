@@ -11,15 +11,19 @@ use std::time::Duration;
 
 use sheaf_catalog::Unknown;
 use sheaf_coordinator::Context;
-use sheaf_core::message::job::{Arrive, Attach, Enlist, Greet, Node, Seat};
+use sheaf_core::codec::encode;
+use sheaf_core::message::aggregator::MAX_NODES;
+use sheaf_core::message::job::{Arrive, Attach, Enlist, Greet, MAX_NODE_RANKS, Node, Seat};
 use sheaf_core::records::Rendezvous;
 use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
-use sheaf_net::{Address, Backoff, Incoming, Link, LinkError, Peer};
+use sheaf_net::{Address, Backoff, Incoming, Link, LinkError, MAX_HEAD, Peer};
 
 use super::{Leader, State};
 
 /// The most leaders that one leader has as children.
 const FAN_IN: usize = 32;
+/// The bytes of names and addresses that fit in the message that introduces a run.
+const MAX_NAMES: usize = MAX_HEAD - 1024;
 /// After a rank with bad settings, the rest get this long to arrive and be told.
 const LINGER: Duration = Duration::from_secs(5);
 
@@ -49,7 +53,7 @@ impl Roll {
         }
     }
 
-    fn count(&mut self, Arrive { rank, size }: Arrive) -> bool {
+    fn count(&mut self, Arrive { rank, size, crowd }: Arrive) -> bool {
         if self.is_full() {
             return false;
         }
@@ -61,9 +65,24 @@ impl Roll {
                 self.size
             )
         });
-        self.flaw =
-            self.flaw.take().or(disagrees.or(twice).map(|flaw| Status::Invalid.because(flaw)));
+        let crowded = (crowd > MAX_NODE_RANKS)
+            .then(|| format!("a node may have at most {MAX_NODE_RANKS} ranks: see SHEAF_NODE"));
+        let flaw = disagrees.or(twice).or(crowded);
+        self.flaw = self.flaw.take().or(flaw.map(|flaw| Status::Invalid.because(flaw)));
         true
+    }
+
+    /// The nodes, unless something is wrong or they are more than an aggregator can be told of.
+    fn verdict(&self) -> Result<Vec<Node>, Failure> {
+        let nodes: Vec<_> = self.nodes.iter().map(|(node, _)| node.clone()).collect();
+        if nodes.len() > MAX_NODES || encode(&nodes).len() > MAX_NAMES {
+            return Err(Status::Invalid.because(format!(
+                "a job may have at most {MAX_NODES} nodes, with {MAX_NAMES} bytes of names and \
+                 addresses; this one has {} nodes",
+                nodes.len()
+            )));
+        }
+        self.flaw.clone().map_or(Ok(nodes), Err)
     }
 
     pub fn absentees(&self) -> Vec<String> {
@@ -146,9 +165,7 @@ impl Leader {
             |holds: fn(&Roll) -> bool| move |state: &State| state.roll.as_ref().is_some_and(holds);
         self.state.wait_until(roll_is(|roll| roll.is_full() || roll.flaw.is_some())).await;
         self.context.host.timeout(LINGER, self.state.wait_until(roll_is(Roll::is_full))).await;
-        let nodes = |roll: &Roll| roll.nodes.iter().map(|(node, _)| node.clone()).collect();
-        let result = |roll: &Roll| roll.flaw.clone().map_or_else(|| Ok(nodes(roll)), Err);
-        self.state.wait_for(|state| state.roll.as_ref().map(result)).await
+        self.state.wait_for(|state| state.roll.as_ref().map(Roll::verdict)).await
     }
 
     async fn run(&self) -> Result<RunId, Failure> {
@@ -196,8 +213,9 @@ impl Leader {
     /// Only the root refuses. If it cannot be reached, the outcome of joining will say so.
     pub(super) async fn arrive(
         self: Arc<Self>,
-        Incoming { request, .. }: Incoming<Arrive>,
+        Incoming { mut request, .. }: Incoming<Arrive>,
     ) -> bool {
+        request.crowd = request.crowd.max(self.state.read(|state| state.ranks.len()));
         let counted =
             self.state.update(|state| state.roll.as_mut().map(|roll| roll.count(request.clone())));
         if let Some(counted) = counted {
@@ -209,5 +227,26 @@ impl Leader {
             Some(parent) => parent.call(&request).await.unwrap_or(true),
             None => true,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_admitted(nodes: usize, name_length: usize, crowd: usize) -> bool {
+        let node = Node { name: "n".repeat(name_length), address: "10.0.0.1:1".into() };
+        let nodes = vec![(node, String::new()); nodes];
+        let mut roll = Roll { size: 1, nodes, arrived: BTreeSet::new(), flaw: None };
+        roll.count(Arrive { rank: Rank(0), size: 1, crowd });
+        roll.verdict().is_ok()
+    }
+
+    #[test]
+    fn a_job_that_its_messages_could_not_describe_does_not_join() {
+        assert!(is_admitted(MAX_NODES, 30, MAX_NODE_RANKS));
+        assert!(!is_admitted(MAX_NODES + 1, 30, 1));
+        assert!(!is_admitted(MAX_NODES, 255, 1));
+        assert!(!is_admitted(1, 30, MAX_NODE_RANKS + 1));
     }
 }
