@@ -71,7 +71,7 @@ impl Args {
         for (aggregator, host) in cluster.aggregators.iter_mut().zip(&self.aggregators) {
             aggregator.node.clone_from(host);
         }
-        Ok(Cluster { parity: self.parity, ..cluster })
+        Ok(cluster)
     }
 
     fn shape(&self) -> Result<Shape> {
@@ -82,7 +82,14 @@ impl Args {
         };
         let (servers, aggregators) =
             (self.servers.len().try_into()?, self.aggregators.len().try_into()?);
-        let shape = Shape { servers, aggregators, catalog, keep: self.keep, ..Shape::default() };
+        let shape = Shape {
+            servers,
+            aggregators,
+            catalog,
+            keep: self.keep,
+            parity: self.parity,
+            ..Shape::default()
+        };
         shape.check().map(|()| shape)
     }
 

@@ -37,6 +37,9 @@ pub struct Up {
     /// How many checkpoints of each file to keep [default: 2]
     #[arg(long, value_name = "N")]
     keep: Option<u32>,
+    /// Parity stripes in a group, and so how many servers may be lost at once: 1 or 2 [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=2))]
+    parity: Option<u8>,
 }
 
 impl Up {
@@ -56,6 +59,7 @@ impl Up {
             catalog: self.catalog.unwrap_or(shape.catalog),
             model: self.model.unwrap_or(shape.model),
             keep: self.keep.unwrap_or(shape.keep),
+            parity: self.parity.unwrap_or(shape.parity),
         }
     }
 }

@@ -122,10 +122,11 @@ impl LocalCluster {
         let Shape { model, keep, .. } = wanted;
         ensure!(
             wanted == Shape { model, keep, ..shape },
-            "this cluster was made with {} servers, {} aggregators and an {} catalog. Leave those \
-             options out, or edit {}",
+            "this cluster was made with {} servers, {} aggregators, parity {} and an {} catalog. \
+             Leave those options out, or edit {}",
             shape.servers,
             shape.aggregators,
+            shape.parity,
             format!("{:?}", shape.catalog).to_lowercase(),
             self.site.path.display(),
         );

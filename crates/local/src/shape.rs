@@ -21,12 +21,14 @@ pub struct Shape {
     pub model: Model,
     /// How many checkpoints of each file are kept.
     pub keep: u32,
+    /// Parity stripes in a group.
+    pub parity: u8,
 }
 
 impl Default for Shape {
     fn default() -> Self {
-        let Cluster { catalog, model, keep, .. } = Cluster::default();
-        Self { servers: 10, aggregators: 4, catalog: catalog.kind, model, keep }
+        let Cluster { catalog, model, keep, parity, .. } = Cluster::default();
+        Self { servers: 10, aggregators: 4, catalog: catalog.kind, model, keep, parity }
     }
 }
 
@@ -39,6 +41,7 @@ impl Shape {
             catalog: cluster.catalog.kind,
             model: cluster.model,
             keep: cluster.keep,
+            parity: cluster.parity,
         }
     }
 
@@ -53,6 +56,10 @@ impl Shape {
     /// Refuses a shape that could not save a checkpoint.
     pub fn check(self) -> Result<()> {
         ensure!(self.servers >= 2, "a cluster needs two servers, so that it can lose one");
+        ensure!(
+            self.servers > self.parity.into(),
+            "a cluster needs more servers than parity stripes"
+        );
         ensure!(self.aggregators >= 1, "a cluster needs an aggregator");
         ensure!(self.keep >= 1, "a cluster must keep at least one checkpoint of each file");
         Ok(())
@@ -99,6 +106,7 @@ pub fn describe(shape: Shape, data: &Path, mut address: impl FnMut(Process) -> S
     Cluster {
         id: format!("{:016x}", fastrand::u64(..)),
         keep: shape.keep,
+        parity: shape.parity,
         model: shape.model,
         catalog: Catalog { kind: shape.catalog, members },
         servers,

@@ -27,3 +27,17 @@ fn a_checkpoint_keeps_the_report_of_its_save() {
     let slowest = format!("{}, at", report.slowest.unwrap().0);
     mentions(&succeeds(&mut rig.sheaf("ls f")), &["TRANSFER", &slowest]);
 }
+
+#[test]
+fn with_two_parity_stripes_two_servers_may_be_lost_at_once() {
+    let rig = Rig::shaped(Shape { servers: 12, parity: 2, ..Shape::default() });
+    mentions(&fails(&mut rig.sheaf("up . --parity 1")), &["parity 2"]);
+    let image = rig.save_whole("f", 1, SIZE);
+    for pair in [[0, 1], [4, 9], [2, 11]] {
+        pair.into_iter().for_each(|id| rig.destroy(server(id)));
+        rig.expect("f", &image);
+        succeeds(&mut rig.sheaf("up . --parity 2"));
+        eventually("redundancy is whole again", || rig.degraded_bytes() == 0);
+    }
+    succeeds(&mut rig.sheaf("verify f"));
+}
