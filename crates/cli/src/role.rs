@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::{panic, process, thread};
 
 use anyhow::{Context, Result, bail};
+use futures::future::{Either, select};
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::Keeper;
 use sheaf_core::{AggregatorId, Cluster, ServerId};
@@ -94,7 +95,9 @@ async fn serve(host: &Host, site: &Site, process: Process) -> Result<Infallible>
         Role::Catalog => sheaf_catalog::run_member(host, site, process.id).await?,
         Role::Server => serve_storage(host, site, process).await?,
         Role::Aggregator => {
-            sheaf_aggregator::run(host, site.cluster.clone(), AggregatorId(process.id)).await?
+            let aggregate =
+                |cluster| sheaf_aggregator::run(host, cluster, AggregatorId(process.id));
+            with_latest(host, site.cluster.clone(), aggregate).await?
         }
     })
 }
@@ -103,9 +106,43 @@ async fn serve_storage(host: &Host, site: &Site, process: Process) -> Result<Inf
     let (id, dir) = (ServerId(process.id), process.dir(site).expect("a server has a folder"));
     let disk = OsDisk::open(&dir).with_context(|| format!("cannot use {}", dir.display()))?;
     let ledger = Ledger::new(host, sheaf_catalog::connect(host, site));
-    let keeper = Keeper::new(host, site.cluster.clone(), ledger.clone());
-    let _keeping = host.task(async move { keeper.run(id).await });
+    let _keeping = host.task(keep(host.clone(), site.cluster.clone(), ledger.clone(), id));
     Ok(sheaf_server::run(host, site.cluster.clone(), id, Arc::new(disk), ledger).await?)
+}
+
+async fn keep(host: Host, cluster: Arc<Cluster>, ledger: Ledger, on: ServerId) -> Infallible {
+    let keep = |cluster| {
+        let keeper = Keeper::new(&host, cluster, ledger.clone());
+        async move { keeper.run(on).await }
+    };
+    with_latest(&host, cluster, keep).await
+}
+
+/// Does `work`, and starts it afresh whenever the cluster file lists other servers or aggregators.
+/// To the rest of the cluster that is a crash and a restart, which it copes with anyway.
+async fn with_latest<F: Future>(
+    host: &Host,
+    mut cluster: Arc<Cluster>,
+    work: impl Fn(Arc<Cluster>) -> F,
+) -> F::Output {
+    loop {
+        let changed = Box::pin(next_revision(host, cluster.clone()));
+        match select(Box::pin(work(cluster)), changed).await {
+            Either::Left((output, _)) => return output,
+            Either::Right((latest, _)) => cluster = latest,
+        }
+        let (servers, aggregators) = (cluster.servers.len(), cluster.aggregators.len());
+        tracing::info!("the cluster file now has {servers} servers and {aggregators} aggregators");
+    }
+}
+
+async fn next_revision(host: &Host, known: Arc<Cluster>) -> Arc<Cluster> {
+    loop {
+        host.sleep(known.suspicion() / 2).await;
+        if let Some(latest) = host.latest_cluster().await.filter(|latest| *latest != known) {
+            return latest;
+        }
+    }
 }
 
 /// An aggregator gets more threads when it is one of few, since each then has much to do.

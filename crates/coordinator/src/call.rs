@@ -42,7 +42,13 @@ impl Coordinator {
     }
 
     /// Brings a call to an outcome that the catalog has recorded.
-    pub async fn conduct(&self, id: AttemptId, summary: Summary, tree: &dyn Surveyor) -> Outcome {
+    pub async fn conduct(
+        &mut self,
+        id: AttemptId,
+        summary: Summary,
+        tree: &dyn Surveyor,
+    ) -> Outcome {
+        self.follow_cluster_file().await;
         let Context { host, ledger, .. } = &self.context;
         self.crew.muster();
         let attempt = Attempt::new(&self.context, &self.crew, id, self.silence);
@@ -53,6 +59,15 @@ impl Coordinator {
         };
         host.step(Step::Decided).await;
         outcome
+    }
+
+    /// A call has one list of servers and aggregators throughout: that in the file as it begins.
+    async fn follow_cluster_file(&mut self) {
+        let Context { host, cluster, ledger, .. } = &self.context;
+        if let Some(latest) = host.latest_cluster().await.filter(|latest| latest != cluster) {
+            self.context = Context::new(host, latest, ledger.clone());
+            self.crew = Crew::new(&self.context, self.crew.nodes());
+        }
     }
 }
 

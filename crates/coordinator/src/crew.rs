@@ -45,6 +45,11 @@ impl Crew {
         Self { workers, introduction: Introduce(nodes) }
     }
 
+    /// The nodes of the run.
+    pub fn nodes(&self) -> Vec<Node> {
+        self.introduction.0.clone()
+    }
+
     /// Starts to dial those that have no link, so that it is known who is up when work is dealt.
     pub fn muster(&self) {
         self.workers.iter().for_each(|worker| drop(worker.peer.link()));

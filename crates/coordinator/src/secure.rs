@@ -128,16 +128,19 @@ impl Attempt<'_> {
         if host.flawed(Flaw::NoRewrite) { Lacking::new() } else { lacking }
     }
 
-    /// A server that has restarted is as good as any. One whose disk fails twice is not.
+    /// A server that has restarted is as good as any. One whose disk fails twice is not, and nor
+    /// is one that the aggregators have heard of before this process has.
     fn shun_failing_disks(&mut self, lacking: &Lacking, warned: &mut BTreeSet<ServerId>) {
+        let is_unknown = |server| self.context.cluster.server(server).is_none();
         let is_failing = |server, refusal: &Option<Refusal>| match refusal {
             Some(refusal) => *refusal != Refusal::Missing,
-            None => !self.context.servers.is_down(server),
+            None => is_unknown(server) || !self.context.servers.is_down(server),
         };
         let own = lacking.iter().filter(|((_, object), _)| object.attempt == self.id);
         let failing: BTreeSet<_> =
             own.filter(|((id, _), why)| is_failing(*id, why)).map(|((id, _), _)| *id).collect();
-        self.shunned.extend(failing.into_iter().filter(|server| !warned.insert(*server)));
+        self.shunned
+            .extend(failing.into_iter().filter(|id| is_unknown(*id) || !warned.insert(*id)));
     }
 
     /// Replaces every segment that has a `lost` part, or says why one could not be.

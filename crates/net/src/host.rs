@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, BoxFuture, abortable};
+use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 
 use crate::{Address, Flaw, Listener, Pipe, Step};
@@ -38,6 +39,10 @@ pub trait Machine: Send + Sync + 'static {
     fn listen_anywhere(&self) -> io::Result<Box<dyn Listener>>;
     /// The same machine with more threads, for a process that finds it has more to do.
     fn widen(self: Arc<Self>) -> Arc<dyn Machine>;
+    /// The cluster, with the servers and aggregators that its file has now, if it has a file.
+    fn latest_cluster(&self) -> BoxFuture<'static, Option<Arc<Cluster>>> {
+        std::future::ready(None).boxed()
+    }
     /// This process.
     fn identity(&self) -> Identity;
     /// Lets a test strike at a named moment.

@@ -41,3 +41,73 @@ fn with_two_parity_stripes_two_servers_may_be_lost_at_once() {
     }
     succeeds(&mut rig.sheaf("verify f"));
 }
+
+/// Replaces the cluster file in `dir` at once, as an operator should.
+fn publish(dir: &Path, cluster: &Cluster) {
+    fs::write(dir.join("draft"), cluster.to_toml()).unwrap();
+    fs::rename(dir.join("draft"), dir.join("cluster.toml")).unwrap();
+}
+
+fn holds_objects(rig: &Rig, id: u16) -> bool {
+    rig.files_of(server(id)).any(|path| path.extension() == Some("sealed".as_ref()))
+}
+
+#[test]
+fn a_running_job_outlives_every_server_that_it_began_with() {
+    let rig = Rig::shaped(Shape { servers: 8, ..Shape::default() });
+    let all = Cluster::clone(&rig.site().cluster);
+    LocalCluster::down(rig.dir()).unwrap();
+    publish(rig.dir(), &Cluster { servers: all.servers[..4].to_vec(), ..all.clone() });
+    succeeds(&mut rig.sheaf("up ."));
+    let untouched = rig.save_whole("untouched", 1, SIZE);
+
+    let layout = whole(SIZE, 1);
+    rig.job(1, |job, _| {
+        let mut image = Image::default();
+        let mut save_and_check = || {
+            if image.number > 0 {
+                image.check(job, "f", None, &layout[0]).unwrap();
+            }
+            write(job, "f", image.number + 1, SIZE, &layout[0]).unwrap();
+            image = image.updated(image.number + 1, SIZE, &layout);
+        };
+        save_and_check();
+        let mut cluster = all.clone();
+        publish(rig.dir(), &cluster);
+        succeeds(&mut rig.sheaf("up ."));
+        eventually("the new servers are written to", || {
+            save_and_check();
+            (4..8).all(|id| holds_objects(&rig, id))
+        });
+        cluster.servers[..4].iter_mut().for_each(|old| old.retired = true);
+        publish(rig.dir(), &cluster);
+        save_and_check();
+        eventually("the old servers are empty", || !(0..4).any(|id| holds_objects(&rig, id)));
+        cluster.servers.drain(..4);
+        publish(rig.dir(), &cluster);
+        (0..4).for_each(|id| rig.destroy(server(id)));
+        save_and_check();
+    });
+    assert_eq!(rig.degraded_bytes(), 0);
+    rig.expect("untouched", &untouched);
+}
+
+#[test]
+fn a_process_with_an_old_list_of_servers_loses_nothing() {
+    let rig = Rig::new();
+    let (old, all) = (rig.dir().join("old"), Cluster::clone(&rig.site().cluster));
+    fs::create_dir(&old).unwrap();
+    std::os::unix::fs::symlink(rig.site().secret_dir(), old.join("secret")).unwrap();
+    publish(&old, &Cluster { servers: all.servers[..6].to_vec(), ..all });
+    let others = rig.save_whole("others", 1, SIZE);
+    rig.save_whole("doomed", 1, SIZE);
+
+    let (layout, share) = (whole(SIZE, 2), Share::whole(old.join("cluster.toml"), 2, 2));
+    agreed(play(&share, |job, rank| write(job, "f", 1, SIZE, &layout[rank]))).unwrap();
+    succeeds(&mut rig.sheaf("rm doomed --cluster old"));
+
+    assert_eq!(rig.degraded_bytes(), 0);
+    rig.expect("others", &others);
+    rig.destroy(server(0));
+    rig.expect("f", &Image::default().updated(1, SIZE, &layout));
+}

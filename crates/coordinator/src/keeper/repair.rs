@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 
 use sheaf_core::image::Part;
 use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{Failure, FileName, ServerId};
+use sheaf_core::{Failure, FileName, ServerId, Status};
 
 use super::Keeper;
 use crate::attempt::Attempt;
@@ -72,6 +72,10 @@ impl Keeper {
         let down_before = self.context.servers.down();
         for (name, file) in self.snapshot().await?.files {
             let lacking = self.damage(&file).await.parts;
+            if let Err(failure) = self.require_listed(&name, &lacking) {
+                result = Err(failure);
+                continue;
+            }
             let just_went_down =
                 |id| self.context.servers.is_down(id) && !down_before.contains(&id);
             if lacking
@@ -86,6 +90,17 @@ impl Keeper {
             result = result.map(|nothing_to_do| nothing_to_do && lacking.is_empty());
         }
         result
+    }
+
+    /// A server that is not in this keeper's list is not lost: the list may be out of date.
+    fn require_listed(&self, name: &FileName, parts: &BTreeSet<Part>) -> Result<(), Failure> {
+        match parts.iter().find(|part| self.context.cluster.server(part.server).is_none()) {
+            Some(Part { server, .. }) => Err(Status::Invalid.because(format!(
+                "{name} has parts on server {server}, which is not in this host's cluster file. \
+                 Bring the file up to date; if the server is gone for good, list it as retired"
+            ))),
+            None => Ok(()),
+        }
     }
 }
 

@@ -10,6 +10,7 @@ mod handshake;
 mod keys;
 mod listener;
 mod reader;
+mod revision;
 mod runtime;
 mod session;
 mod site;

@@ -10,17 +10,20 @@ use std::{fs, io, process, thread};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
+use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::listener::OsListener;
+use super::revision::Revision;
 use super::{Site, handshake, sys};
 use crate::{Address, Host, Listener, Machine, Pipe};
 
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
 const MAX_WIDE_THREADS: usize = 4;
+const FILE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Owns the threads. Dropping it stops every task, and waits for blocking work that has begun.
 ///
@@ -32,6 +35,7 @@ pub struct Runtime {
 
 struct Shared {
     site: Site,
+    revision: Revision,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
@@ -43,6 +47,7 @@ impl Runtime {
     pub fn new(site: &Site, threads: usize) -> io::Result<Self> {
         let shared = Shared {
             site: site.clone(),
+            revision: Revision::new(site),
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
@@ -156,6 +161,19 @@ impl Machine for Os {
             Some(handle) => Arc::new(Self { handle, shared: self.shared.clone() }),
             None => self,
         }
+    }
+
+    fn latest_cluster(&self) -> BoxFuture<'static, Option<Arc<Cluster>>> {
+        // The file may be on a shared file system, whose troubles must not become a call's.
+        let (shared, too_long) = (self.shared.clone(), self.sleep(FILE_PATIENCE));
+        let read = self.handle.spawn_blocking(move || shared.revision.read(&shared.site));
+        Box::pin(async {
+            tokio::select! {
+                biased;
+                cluster = read => cluster.ok(),
+                () = too_long => None,
+            }
+        })
     }
 
     fn identity(&self) -> Identity {

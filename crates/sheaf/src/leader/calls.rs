@@ -149,7 +149,7 @@ impl Leader {
             let parent = self.state.wait_for(|state| state.parent.clone()).await;
             return or_breach(parent.call(&Enter { call: id.call, summary }).await).await;
         }
-        if let (Some(coordinator), Some(summary)) = (&coordinator, summary) {
+        if let (Some(coordinator), Some(summary)) = (coordinator.as_mut(), summary) {
             return coordinator.conduct(id, summary, self).await;
         }
         let joined = self.call_the_roll().await.map(|nodes| {

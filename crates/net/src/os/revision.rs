@@ -1,0 +1,41 @@
+//! Following the cluster file's lists of servers and aggregators while a process runs.
+
+use std::fs;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sheaf_core::{Cluster, Failure, Status};
+
+use super::Site;
+
+/// The text that the cluster file last had, and the cluster that came of it.
+pub struct Revision(Mutex<(String, Arc<Cluster>)>);
+
+impl Revision {
+    pub fn new(site: &Site) -> Self {
+        Self(Mutex::new((String::new(), site.cluster.clone())))
+    }
+
+    /// Reads the file again. If it cannot be used, the last lists stand.
+    pub fn read(&self, site: &Site) -> Arc<Cluster> {
+        let text = fs::read_to_string(&site.path).unwrap_or_default();
+        let (last_text, cluster) = &mut *self.0.lock();
+        if text != *last_text {
+            match revise(&site.cluster, &text) {
+                Ok(revised) => *cluster = Arc::new(revised),
+                Err(why) => tracing::warn!("ignoring the change to {}: {why}", site.path.display()),
+            }
+            *last_text = text;
+        }
+        cluster.clone()
+    }
+}
+
+/// Every other setting stays as it was when the process started.
+fn revise(first: &Cluster, text: &str) -> Result<Cluster, Failure> {
+    let Cluster { id, servers, aggregators, .. } = Cluster::parse(text)?;
+    if id != first.id {
+        return Err(Status::Invalid.because(format!("it now describes another cluster, {id}")));
+    }
+    Ok(Cluster { servers, aggregators, ..first.clone() })
+}
