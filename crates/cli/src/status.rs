@@ -47,6 +47,8 @@ struct Entry {
     pid: Option<u32>,
     dir: Option<PathBuf>,
     up: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    why_not: Option<String>,
     address: Option<String>,
     peak_memory: Option<u64>,
 }
@@ -75,13 +77,16 @@ async fn degraded_bytes(client: &Client) -> Result<u64, String> {
 impl Entry {
     async fn of(host: &Host, cluster: &LocalCluster, process: Process) -> Self {
         let site = cluster.site();
-        let identity = process.identify(host, site).await;
+        let answer = process.probe(host, site).await;
+        let why_not = answer.clone().err().flatten().map(|error| error.to_string());
+        let identity = answer.ok();
         let said = identity.as_ref().map(|identity| identity.pid);
         Self {
             process,
             pid: said.or_else(|| cluster.life(process).map(Life::pid)),
             dir: process.dir(site),
             up: identity.is_some(),
+            why_not,
             address: process.address(&site.cluster).map(str::to_owned),
             peak_memory: identity.map(|identity| identity.peak_memory).filter(|bytes| *bytes > 0),
         }
@@ -109,6 +114,9 @@ impl fmt::Display for Status {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let heading = ["ROLE", "ID", "STATE", "PID", "ADDRESS", "PEAK MEMORY", "FOLDER"];
         writeln!(formatter, "{}\n", show::table(heading, self.processes.iter().map(Entry::row)))?;
+        for Entry { process, why_not, .. } in &self.processes {
+            why_not.iter().try_for_each(|why| writeln!(formatter, "{process}: {why}."))?;
+        }
         match (&self.degraded_unknown, self.degraded_bytes) {
             (Some(reason), _) => write!(formatter, "Redundancy is unknown: {reason}."),
             (None, 0) => write!(formatter, "Every kept checkpoint has its full redundancy."),

@@ -49,13 +49,13 @@ impl Coordinator {
         tree: &dyn Surveyor,
     ) -> Outcome {
         self.follow_cluster_file().await;
-        let Context { host, ledger, .. } = &self.context;
+        let Context { host, ledger, servers, .. } = &self.context;
         self.crew.muster();
         let attempt = Attempt::new(&self.context, &self.crew, id, self.silence);
         let call = Conduct { attempt, tree, domains: self.domains, phase_began: host.now() };
         let outcome = match call.run(summary).await {
             Ok(recorded) => recorded,
-            Err(failure) => ledger.decide(id, Err(failure)).await,
+            Err(failure) => ledger.decide(id, Err(servers.explain(failure))).await,
         };
         host.step(Step::Decided).await;
         outcome

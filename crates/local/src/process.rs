@@ -9,7 +9,7 @@ use sheaf_core::cluster::CatalogMember;
 use sheaf_core::message::{Identify, Identity};
 use sheaf_core::{AggregatorId, Cluster, ServerId};
 use sheaf_net::os::Site;
-use sheaf_net::{Host, Peer};
+use sheaf_net::{Host, LinkError, Peer};
 
 /// How long a process has to say who it is.
 const PROBE_LIMIT: Duration = Duration::from_secs(2);
@@ -82,11 +82,16 @@ impl Process {
 
     /// What it says of itself, if it answers within two seconds.
     pub async fn identify(self, host: &Host, site: &Site) -> Option<Identity> {
+        self.probe(host, site).await.ok()
+    }
+
+    /// As [`Self::identify`], or what went wrong if that is more than silence.
+    pub async fn probe(self, host: &Host, site: &Site) -> Result<Identity, Option<LinkError>> {
         if self.role == Role::Catalog {
-            return sheaf_catalog::probe_member(host, site, self.id).await;
+            return sheaf_catalog::probe_member(host, site, self.id).await.ok_or(None);
         }
-        let peer = Peer::new(host, self.address(&site.cluster)?, PROBE_LIMIT);
-        host.timeout(PROBE_LIMIT, peer.call(&Identify)).await?.ok()
+        let peer = Peer::new(host, self.address(&site.cluster).ok_or(None)?, PROBE_LIMIT);
+        Ok(host.timeout(PROBE_LIMIT, peer.call(&Identify)).await.ok_or(None)??)
     }
 }
 

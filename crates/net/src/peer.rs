@@ -24,8 +24,8 @@ pub struct Peer {
     address: Address,
     silence: Duration,
     dialing: Mutex<Option<Dialing>>,
-    /// When it last failed to answer, unless it has been reached since.
-    failed: Arc<Mutex<Option<Duration>>>,
+    /// When it last failed to answer and why, unless it has been reached since.
+    failed: Arc<Mutex<Option<(Duration, LinkError)>>>,
 }
 
 impl Peer {
@@ -53,17 +53,22 @@ impl Peer {
         bulk: impl Into<Bulk>,
     ) -> Result<(R::Reply, Bytes), LinkError> {
         let answer = self.link().await?.exchange(request, bulk).await;
-        *self.failed.lock() = answer.is_err().then(|| self.host.now());
+        *self.failed.lock() = answer.as_ref().err().map(|why| (self.host.now(), why.clone()));
         answer
     }
 
     /// Whether it failed to answer last time. Asking tries it again in the background, so a peer
     /// that comes back is soon found to be up, and nobody has had to wait for one that has not.
     pub fn is_down(&self) -> bool {
-        let failed = *self.failed.lock();
+        let failed = self.failed.lock().as_ref().map(|(when, _)| *when);
         let retry = failed.is_some_and(|failed| self.host.now() >= failed + REDIAL_AFTER);
         let reached = retry && matches!(self.link().now_or_never(), Some(Ok(_)));
         failed.is_some() && !reached
+    }
+
+    /// Why it failed to answer last time, if it did.
+    pub fn complaint(&self) -> Option<LinkError> {
+        self.failed.lock().as_ref().map(|(_, why)| why.clone())
     }
 
     /// The open link, or the result of one dial that all who ask meanwhile share.
@@ -81,7 +86,7 @@ impl Peer {
         let failed = self.failed.clone();
         let dial = async move {
             let link = Link::dial(&host, &address, Service::default(), silence).await;
-            *failed.lock() = link.is_err().then(|| host.now());
+            *failed.lock() = link.as_ref().err().map(|why| (host.now(), why.clone()));
             link
         };
         self.host.task(dial).boxed().shared()

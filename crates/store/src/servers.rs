@@ -14,7 +14,7 @@ use sheaf_core::message::server::{
     Confirm, Fence, Health, MAX_BATCH, Probe, Refusal, Refused, Scrub, Seal, Witness,
 };
 use sheaf_core::placement::Placement;
-use sheaf_core::{AttemptId, Cluster, Commits, Epoch, ObjectId, ServerId};
+use sheaf_core::{AttemptId, Cluster, Commits, Epoch, Failure, ObjectId, ServerId, Status};
 use sheaf_net::{Budget, Host, LinkError, Peer};
 
 /// A disk that takes this many times longer to sync than a server may be silent has hung.
@@ -72,6 +72,16 @@ impl Servers {
     /// All those that are down.
     pub fn down(&self) -> BTreeSet<ServerId> {
         self.peers.keys().copied().filter(|id| self.is_down(*id)).collect()
+    }
+
+    /// Adds to a failure for want of servers what is wrong with the first that is down.
+    pub fn explain(&self, failure: Failure) -> Failure {
+        match self.peers.iter().find_map(|(id, peer)| Some((id, peer.complaint()?))) {
+            Some((id, why)) if failure.status == Status::Unavailable => {
+                failure.status.because(format!("{failure} (server {id} is down: {why})"))
+            }
+            _ => failure,
+        }
     }
 
     /// Asks every server, until `enough` have answered or all have answered or failed. Those that

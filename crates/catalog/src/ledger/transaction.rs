@@ -86,13 +86,16 @@ pub(super) struct Transaction {
 }
 
 fn unreadable(key: &str) -> Unknown {
-    Unknown::Unreachable(format!("its record {key:?} is damaged, or from another version of Sheaf"))
+    Unknown::Unreachable(format!("its record {key:?} is damaged"))
 }
 
 fn parse<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Unknown> {
-    match decode(value) {
-        Ok((FORMAT, record)) => Ok(record),
-        _ => Err(unreadable(key)),
+    match value.split_first() {
+        Some((&FORMAT, record)) => decode(record).map_err(|_| unreadable(key)),
+        Some((other, _)) => Err(Unknown::Unreachable(format!(
+            "its record {key:?} has format {other}, and this version of Sheaf knows only {FORMAT}"
+        ))),
+        None => Err(unreadable(key)),
     }
 }
 

@@ -111,3 +111,42 @@ fn a_process_with_an_old_list_of_servers_loses_nothing() {
     rig.destroy(server(0));
     rig.expect("f", &Image::default().updated(1, SIZE, &layout));
 }
+
+/// Puts in the place of a process one that answers as another version of Sheaf does.
+fn upgrade(rig: &Rig, process: Process) {
+    const NO_APPLICATION_PROTOCOL: [u8; 7] = [21, 3, 3, 0, 2, 2, 120];
+    rig.kill(process).unwrap();
+    let listener = TcpListener::bind(process.address(&rig.site().cluster).unwrap()).unwrap();
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            stream.read(&mut [0; 4096]).and_then(|_| stream.write(&NO_APPLICATION_PROTOCOL)).ok();
+        }
+    });
+}
+
+#[test]
+fn another_protocol_is_named_to_the_user_whichever_role_speaks_it() {
+    const NAMED: &str = "does not speak Sheaf's protocol";
+    let rig = Rig::shaped(Shape { servers: 2, aggregators: 1, ..Shape::default() });
+    let refusal = || refused(rig.save("f", 1, MIB, &whole(MIB, 1)), Status::Unavailable);
+    upgrade(&rig, server(1));
+    mentions(&succeeds(&mut rig.sheaf("status")), &["server-1: ", NAMED]);
+    mentions(&refusal(), &["server 1", NAMED]);
+    upgrade(&rig, Role::Aggregator.number(0));
+    mentions(&refusal(), &["aggregator 0", NAMED]);
+    upgrade(&rig, Role::Catalog.number(0));
+    mentions(&fails(&mut rig.sheaf("ls")), &["catalog", NAMED]);
+}
+
+#[test]
+fn another_disk_format_is_named_to_the_user() {
+    let (rig, catalog) = (Rig::new(), Role::Catalog.number(0));
+    LocalCluster::down(rig.dir()).unwrap();
+    fs::write(rig.folder(catalog).join("stamp"), "format 99").unwrap();
+    mentions(&fails(&mut rig.sheaf("catalog --id 0")), &["is stamped \"format 99\" and not"]);
+
+    let mut record = [&[0; 4088][..], &99u32.to_le_bytes()].concat();
+    record.extend(sheaf_core::codec::checksum(&record).to_le_bytes());
+    fs::write(rig.folder(server(0)).join("stamp"), record.repeat(2)).unwrap();
+    mentions(&fails(&mut rig.sheaf("server --id 0")), &["it has disk format 99"]);
+}
