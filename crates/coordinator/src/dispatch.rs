@@ -142,8 +142,13 @@ impl Round<'_, '_> {
     }
 
     fn next_grant(&mut self) -> Option<(Grant, Task)> {
-        let is_yielding = self.attempt.yielding.is_some_and(|yielding| yielding.load(Relaxed));
-        if is_yielding && self.schedule.running().len() > 0 {
+        // Even an idle cluster gets little repair at a time, so that a call can soon have it back.
+        let most = match self.attempt.yielding.map(|yielding| yielding.load(Relaxed)) {
+            Some(true) => 1,
+            Some(false) => self.attempt.crew.workers.len() + 1,
+            None => usize::MAX,
+        };
+        if self.schedule.running().len() >= most {
             return None;
         }
         let grant = self.schedule.grant(self.attempt.context.host.now())?;
