@@ -108,18 +108,14 @@ impl Stack {
 /// Decides what a save writes, given its `cells` and what the ranks hold of each. The folds are in
 /// file order, are disjoint, and cover every cell that has pieces.
 pub fn plan_folds(cluster: &Cluster, old: &Manifest, cells: &[(ByteRange, Tally)]) -> Vec<Fold> {
-    // On trial: SHEAF_TRIAL_FILL fills every cell that is touched, so that there are no layers.
-    let fill = std::env::var_os("SHEAF_TRIAL_FILL").is_some();
-    let pace = std::env::var("SHEAF_TRIAL_EFFORT").ok().and_then(|text| text.parse().ok());
-    let pace = pace.unwrap_or(EFFORT);
     let touched = cells.iter().filter(|(_, tally)| tally.bytes > 0);
     let (heavy, light): (Vec<_>, Vec<_>) = touched
         .map(|(range, tally)| (Stack::new(old, *range), tally))
-        .partition(|(stack, tally)| fill || stack.bytes() <= tally.bytes.saturating_mul(pace));
+        .partition(|(stack, tally)| stack.bytes() <= tally.bytes.saturating_mul(EFFORT));
 
     // A cell that is written heavily pays for all its own layers. The rest pool their effort.
     let mut stacks: Vec<_> = heavy.into_iter().map(|(all, _)| all.fold_up_to(u64::MAX)).collect();
-    let effort = pace.saturating_mul(light.iter().map(|(_, tally)| tally.bytes).sum());
+    let effort = EFFORT.saturating_mul(light.iter().map(|(_, tally)| tally.bytes).sum());
     stacks.extend(due_plots(cluster, old, &ranges_of(&stacks), effort));
 
     // What is left of those takes in top layers of about its own size, and any crumbs.
