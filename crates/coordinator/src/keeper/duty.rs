@@ -29,6 +29,7 @@ impl Keeper {
     /// Stands by in server `on`, and looks after the cluster whenever no other server does.
     pub async fn run(&self, on: ServerId) -> Infallible {
         let busy = AtomicBool::new(false);
+        let reclaim = || self.reclaim_over(self.tick() * 2);
         loop {
             self.stand_by(on).await;
             tracing::info!("server {on} is now the keeper");
@@ -36,7 +37,7 @@ impl Keeper {
                 biased;
                 () = self.hold_duty(on) => {}
                 never = self.end_abandoned_attempts(&busy) => match never {},
-                never = self.on_change("reclaiming", || self.reclaim()) => match never {},
+                never = self.on_change("reclaiming", reclaim) => match never {},
                 never = self.repair_rounds(&busy) => match never {},
                 never = self.forget_old_runs() => match never {},
             }

@@ -6,6 +6,7 @@
 //! made from one of those. So it does not matter how long after that the deletion comes.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::join_all;
 use sheaf_core::message::server::{Delete, Inventory, MAX_BATCH};
@@ -18,6 +19,12 @@ use crate::Context;
 impl Keeper {
     /// Deletes every object that is of no more use. Says whether it could judge them all.
     pub async fn reclaim(&self) -> Result<bool, Failure> {
+        self.reclaim_over(Duration::ZERO).await
+    }
+
+    /// The same, with the servers taking turns through `period`. Freeing space holds a disk up, and
+    /// a call that meets all of them at it takes several times as long.
+    pub(super) async fn reclaim_over(&self, period: Duration) -> Result<bool, Failure> {
         let Context { host, cluster, servers, .. } = &self.context;
         let listings =
             join_all(cluster.servers.iter().map(|server| self.inventory(server.id))).await;
@@ -46,7 +53,12 @@ impl Keeper {
             servers.witness(snapshot.commits, None).await;
             host.step(Step::Reclaiming).await;
             let dead: Vec<_> = dead.into_iter().collect();
-            join_all(dead.chunk_by(|a, b| a.0 == b.0).map(|objects| self.delete(objects))).await;
+            let turn = period / cluster.servers.len() as u32;
+            let delete_in_turn = |(place, objects)| async move {
+                host.sleep(turn * place).await;
+                self.delete(objects).await;
+            };
+            join_all((0u32..).zip(dead.chunk_by(|a, b| a.0 == b.0)).map(delete_in_turn)).await;
         }
         Ok(judged_all)
     }
