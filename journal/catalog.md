@@ -107,3 +107,26 @@ no flag to turn that off. So the cluster's key is also its authority's, and each
 its own address when it starts.
 
 ## The records
+
+**A rank must be able to ask for an outcome that it never heard of.** If the coordinator dies before
+telling anyone an attempt's id, an id issued by the catalog is of no use. So an attempt is named by its
+run and the number of the call, which every rank knows in advance.
+
+**One record a run, not one an attempt.** We began with a key for each attempt, and could find no safe
+moment to delete it: a swap that timed out may land later and bring it back. But a call is decided only
+once every rank has entered it, and so has returned from the one before. One outcome is therefore enough
+to keep. Giving up sets a flag in the same record, so "committed" and "lost" race on one key. Reads and
+refusals go through it too, or a coordinator that died while announcing one would split the ranks.
+
+**Every change is a rule that can be applied twice.** Read, apply a pure function, swap; on any doubt,
+start again. There is no code for "did my swap land?".
+
+**Fences are kept in the catalog, not on the servers' disks.** A server asks before its first write for
+an attempt, and trusts the answer for 2 s. That holds across a restart and, unlike a fence on disk, across
+an empty disk too. It costs a server one read an attempt every second or so while it is being written to.
+
+**A rollback is noticed by counting commits.** The store's own revision will not do, because a catalog
+that was rolled back goes on writing and soon passes any mark. `commits` rises only when a file changes,
+and no file changes until the count has been checked against a quorum of servers, so a catalog that is
+behind stays behind. Servers are told before the ranks are, which adds one small sync to a commit. The
+alternative was a keeper that finds every object unreferenced, and deletes them all.

@@ -1,0 +1,18 @@
+# Raw results from virtual machines
+
+`speed-1.jsonl` and `speed-2.jsonl` are the output of `sheaf bench --json` on two clusters of the same
+shape: 32 two-core compute nodes of 16 ranks, 16 one-core servers, and an embedded catalog. The machines'
+speeds differ, and their network runs through tunnels that use their own cores, so compare only within
+one file. `tcp-N.jsonl` has each compute node's time to send 562.5 MB to the 16 servers with `bench/tcp.py`.
+
+| label | what |
+| --- | --- |
+| `a1`, `b1`, `shuf`, `rec` | v0.1.0, contiguous domains, an aggregator on every node |
+| `second`, `beside` | the same, with aggregators on every second node, or on the servers |
+| `local`, `base` | v0.1.0 with `SHEAF_DOMAINS=local` |
+| `slowagg`, `slowserver` | as `base`; one aggregator stopped for 97 ms in each 100, or one server held to 300 Mbit/s |
+| `now`, `v0.1.0` | 45c9cdf, which has cells down to one group and early syncing, against v0.1.0's aggregators and ranks |
+| `peersN`, `quartersN` | 45c9cdf with N requests in flight a window, or windows of N quarters of a group |
+| `t-S-L-E` | stretches of at least S groups, cells of at least L, and early syncing on (1) or off (0) |
+| `large` | as `t-4-2-0`, with 128 GB |
+| `before-repair`, `old`, `during-repair` | as `t-4-4-0`; a server's disk is wiped as the last begins, and `old` is repaired meanwhile |
