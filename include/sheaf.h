@@ -61,7 +61,72 @@ int sheaf_write_all(sheaf_job *job, const char *file, uint64_t checkpoint, uint6
 int sheaf_read_all(sheaf_job *job, const char *file, uint64_t *checkpoint,
                    const sheaf_piece *pieces, size_t count, void *buffer);
 
-/* Leaves the job and frees it. Takes a few seconds at most. NULL is allowed. */
+#define SHEAF_MAX_AXES 8
+
+/* The types of cells. A complex number is a pair, with its real part first. */
+enum {
+    SHEAF_INT8 = 1, SHEAF_INT16, SHEAF_INT32, SHEAF_INT64,
+    SHEAF_UINT8, SHEAF_UINT16, SHEAF_UINT32, SHEAF_UINT64,
+    SHEAF_FLOAT32, SHEAF_FLOAT64, SHEAF_COMPLEX64, SHEAF_COMPLEX128
+};
+
+/* Whether the last index varies fastest, or the first. */
+enum { SHEAF_ORDER_C, SHEAF_ORDER_FORTRAN };
+
+/* This rank's block of one array. Members that are left zero mean C order and no halo.
+ *
+ * `data` is dense, with halo_before + count + halo_after cells along each axis. The halo is neither
+ * saved nor loaded. A list of these is a layout: declare it once, and pass it to every call. */
+typedef struct {
+    const char *name; /* 1 to 255 bytes of UTF-8 */
+    void *data;
+    int type, order;
+    int axes;       /* none for a scalar, which is always replicated */
+    int replicated; /* if not 0, every rank holds the whole array, and rank 0 saves it */
+    uint64_t shape[SHEAF_MAX_AXES];                        /* of the whole array */
+    uint64_t start[SHEAF_MAX_AXES], count[SHEAF_MAX_AXES]; /* from 0; unused if replicated */
+    uint64_t halo_before[SHEAF_MAX_AXES], halo_after[SHEAF_MAX_AXES];
+    const char *refusal; /* for bindings: unless NULL, why the call must fail on all ranks */
+} sheaf_array;
+
+/* Saves a checkpoint of arrays, with their names, types and shapes, as sheaf_write_all does pieces.
+ *
+ * Every rank lists every array, if only with a count of 0, and may list several blocks of one.
+ * Cells that no rank holds keep their values if the previous checkpoint had the same arrays, and
+ * are otherwise zero. */
+int sheaf_save(sheaf_job *job, const char *file, uint64_t checkpoint, const sheaf_array *arrays,
+               size_t count);
+
+/* Loads blocks of arrays by name, as sheaf_read_all does pieces, however they were split before.
+ *
+ * Ranks may ask for different arrays, and for the same cells. If a name, type, order or shape is
+ * not that of the checkpoint, all get SHEAF_INVALID and no memory is touched. */
+int sheaf_load(sheaf_job *job, const char *file, uint64_t *checkpoint, const sheaf_array *arrays,
+               size_t count);
+
+/* What a save in the background reads from. */
+enum {
+    SHEAF_LEND,    /* the data, or the pieces and the buffer, which stay as they are until it ends */
+    SHEAF_SNAPSHOT /* a copy of them, in memory that the job keeps for the next time */
+};
+
+/* Begin sheaf_save or sheaf_write_all in the background. They fail only if `job` is NULL: every
+ * other error, and success, comes from sheaf_wait. Any other collective call, another begin
+ * included, first waits for the save to end. */
+int sheaf_begin_save(sheaf_job *job, const char *file, uint64_t checkpoint,
+                     const sheaf_array *arrays, size_t count, int mode);
+int sheaf_begin_write(sheaf_job *job, const char *file, uint64_t checkpoint, uint64_t file_size,
+                      const sheaf_piece *pieces, size_t count, const void *buffer, int mode);
+
+/* 1 if sheaf_wait would return at once, and otherwise 0. Another rank may not know yet. */
+int sheaf_test(sheaf_job *job);
+
+/* Waits for the save that began last, and gives its status, as often as it is asked. Not
+ * collective. SHEAF_INVALID if none has begun. */
+int sheaf_wait(sheaf_job *job);
+
+/* Leaves the job and frees it. Takes a few seconds at most, once any save in the background has
+ * ended. NULL is allowed. */
 int sheaf_leave(sheaf_job *job);
 
 /* This process's rank, and how many ranks there are. */

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
 use sheaf_coordinator::Verdict;
+use sheaf_core::arrays::Array;
 use sheaf_core::records::{File, Kept};
 use sheaf_core::{Checkpoint, Failure, FileName, Report};
 
@@ -18,7 +19,7 @@ pub fn file_name(name: &str) -> Result<FileName, Failure> {
     FileName::new(name)
 }
 
-/// List files and their checkpoints
+/// List files, their checkpoints, and the arrays in those
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  sheaf ls\n  sheaf ls ocean --json")]
 pub struct List {
@@ -67,14 +68,24 @@ struct ListedCheckpoint {
     declared: u64,
     committed: String,
     report: Report,
+    arrays: Vec<ListedArray>,
+}
+
+#[derive(Serialize, PartialEq)]
+struct ListedArray {
+    #[serde(flatten)]
+    array: Array,
+    offset: u64,
 }
 
 impl From<(FileName, File)> for ListedFile {
     fn from((name, file): (FileName, File)) -> Self {
-        let list = |Kept { number, size, declared, time, report, .. }| {
+        let list = |Kept { number, size, declared, time, report, arrays, .. }| {
             let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time);
             let committed = humantime::format_rfc3339_seconds(time).to_string();
-            ListedCheckpoint { number, size, declared, committed, report }
+            let arrays =
+                arrays.iter().map(|(array, offset)| ListedArray { array: array.clone(), offset });
+            ListedCheckpoint { number, size, declared, committed, report, arrays: arrays.collect() }
         };
         Self { name, checkpoints: file.kept.into_iter().map(list).collect() }
     }
@@ -114,7 +125,24 @@ impl fmt::Display for Listing {
                 ]
             })
         });
-        show::table(["FILE", "CHECKPOINT", "SIZE", "DECLARED", "COMMITTED"], rows).fmt(formatter)
+        show::table(["FILE", "CHECKPOINT", "SIZE", "DECLARED", "COMMITTED"], rows)
+            .fmt(formatter)?;
+        self.files.iter().try_for_each(|file| file.show_arrays(formatter))
+    }
+}
+
+impl ListedFile {
+    /// Shows each list of arrays once, under the checkpoints that have it.
+    fn show_arrays(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let alike = self.checkpoints.chunk_by(|one, next| one.arrays == next.arrays);
+        for checkpoints in alike.filter(|checkpoints| !checkpoints[0].arrays.is_empty()) {
+            let numbers: Vec<_> = checkpoints.iter().map(|one| one.number.to_string()).collect();
+            write!(formatter, "\n\nArrays in {} {}", self.name, numbers.join(", "))?;
+            for ListedArray { array, .. } in &checkpoints[0].arrays {
+                write!(formatter, "\n  {array}")?;
+            }
+        }
+        Ok(())
     }
 }
 

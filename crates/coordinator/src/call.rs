@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use sheaf_core::arrays::Contents;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::layers::{Fold, plan_folds, stack};
 use sheaf_core::message::aggregator::{Cell, Done, Work};
@@ -11,7 +12,7 @@ use sheaf_core::message::job::Node;
 use sheaf_core::plan::{self, Census, Domains, Tally};
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::summary::{Demand, Intent, Summary};
-use sheaf_core::{AttemptId, ByteRange, Failure, FileName, Outcome, Status};
+use sheaf_core::{AttemptId, ByteRange, Checkpoint, Failure, FileName, Outcome, Status};
 use sheaf_net::Step;
 
 use crate::Context;
@@ -85,17 +86,20 @@ impl Conduct<'_> {
         (self.attempt.report.bytes, self.attempt.report.pieces) = (demand.bytes, demand.pieces);
         let lease = self.attempt.lease_holder();
         match demand.intent.clone() {
-            Intent::Save { file, number, size, inherit } => {
+            Intent::Save { file, number, size, inherit, arrays } => {
+                arrays.check_room(self.attempt.context.cluster.keep)?;
                 let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
                 (self.attempt.report.checkpoint, self.attempt.report.file_size) = (number, size);
+                self.attempt.report.saved_by = Some(self.attempt.id);
                 // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
                 let inherited = base.as_ref().filter(|_| inherit && demand.bytes < size);
+                let inherited = inherited.filter(|base| arrays.is_empty() || base.arrays == arrays);
                 let root = lease.during(self.save(demand, size, inherited)).await?;
-                Ok(self.commit(&file, base, root).await)
+                Ok(self.commit(&file, base, root, arrays).await)
             }
-            Intent::Load { file, number } => {
-                let holds = self.attempt.open(&file, Purpose::Load(number)).await?;
-                lease.during(self.load(demand, &holds[0])).await?;
+            Intent::Load { file, number, saved_by } => {
+                let kept = self.hold(&file, number, saved_by).await?;
+                lease.during(self.load(demand, &kept)).await?;
                 let Attempt { context, id, report, .. } = self.attempt;
                 Ok(context.ledger.decide(id, Ok(report)).await)
             }
@@ -133,21 +137,49 @@ impl Conduct<'_> {
         Ok(roots.remove(0))
     }
 
-    async fn commit(&self, file: &FileName, base: Option<Kept>, root: Root) -> Outcome {
+    async fn commit(
+        &self,
+        file: &FileName,
+        base: Option<Kept>,
+        root: Root,
+        arrays: Contents,
+    ) -> Outcome {
         let Attempt { context, id, report, .. } = &self.attempt;
         let (number, size, declared) = (report.checkpoint, report.file_size, report.bytes);
         let (time, report) = (context.host.date(), report.clone());
-        let new = Kept { number, attempt: *id, size, declared, time, report, root };
+        let new = Kept { number, attempt: *id, size, declared, time, report, root, arrays };
         let base = base.map(|base| base.attempt);
         self.attempt
             .commit(file, |record| record.commit(file, base, new.clone(), context.cluster.keep))
             .await
     }
 
+    /// Opens a read. A checkpoint that is known by its attempt was committed once, so if it is
+    /// missing, or another has its number, it has expired.
+    async fn hold(
+        &self,
+        file: &FileName,
+        number: Option<Checkpoint>,
+        saved_by: Option<AttemptId>,
+    ) -> Result<Kept, Failure> {
+        let found = self.attempt.open(file, Purpose::Load(number)).await;
+        let found = found.map(|mut holds| holds.remove(0));
+        let is_gone = |saved_by| match &found {
+            Ok(kept) => kept.attempt != saved_by,
+            Err(failure) => failure.status == Status::NotCommitted,
+        };
+        if saved_by.is_some_and(is_gone) {
+            return Err(Status::Expired.because(format!("{file} was removed while it was read")));
+        }
+        found
+    }
+
     async fn load(&mut self, demand: Demand, kept: &Kept) -> Result<(), Failure> {
         (self.attempt.report.checkpoint, self.attempt.report.file_size) = (kept.number, kept.size);
+        self.attempt.report.saved_by = Some(kept.attempt);
         demand.check_size(kept.size)?;
         if demand.bytes == 0 {
+            self.attempt.report.arrays = kept.arrays.clone();
             return Ok(());
         }
         let image = self.attempt.manifest(&kept.root).await?;

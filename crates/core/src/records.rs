@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::arrays::Contents;
 use crate::codec::{at_most, checked, encode};
 use crate::image::Root;
 use crate::{
@@ -134,6 +135,8 @@ pub struct Kept {
     pub report: Report,
     /// Its manifest. Repair replaces this with one that describes the same bytes.
     pub root: Root,
+    /// The arrays that it was saved as.
+    pub arrays: Contents,
 }
 
 /// A file's checkpoints. The default is a file that does not exist.
@@ -252,8 +255,17 @@ mod tests {
 
     fn kept(number: u64) -> Kept {
         let attempt = AttemptId { run: RunId(1), call: Call(number) };
-        let (report, root) = Default::default();
-        Kept { number: Checkpoint(number), attempt, size: 0, declared: 0, time: 0, report, root }
+        let (report, root, arrays) = Default::default();
+        Kept {
+            number: Checkpoint(number),
+            attempt,
+            size: 0,
+            declared: 0,
+            time: 0,
+            report,
+            root,
+            arrays,
+        }
     }
 
     #[test]

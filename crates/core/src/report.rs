@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, Failure};
+use crate::arrays::Contents;
+use crate::{AttemptId, Checkpoint, Failure};
 
 /// How a collective call ended. It is the same on every rank.
 pub type Outcome = Result<Report, Failure>;
@@ -16,6 +17,10 @@ pub struct Report {
     pub checkpoint: Checkpoint,
     /// The size of the file in that checkpoint.
     pub file_size: u64,
+    /// The attempt that saved it. Unlike its number, this never recurs.
+    pub saved_by: Option<AttemptId>,
+    /// Its arrays, if the call was a read of no bytes.
+    pub arrays: Contents,
     /// Bytes moved from or to the ranks.
     pub bytes: u64,
     /// In how many pieces, once each rank had merged its own.

@@ -4,10 +4,11 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::arrays::Contents;
 use crate::codec::checked;
 use crate::plan::Sketch;
 use crate::table::Table;
-use crate::{ByteRange, Checkpoint, Failure, FileName, MAX_FILE_SIZE, Rank, Status};
+use crate::{AttemptId, ByteRange, Checkpoint, Failure, FileName, MAX_FILE_SIZE, Rank, Status};
 
 /// The arguments of a call on which all ranks must agree.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,8 @@ pub enum Intent {
         size: u64,
         /// Whether undeclared bytes keep their values, or become zero.
         inherit: bool,
+        /// The arrays that it consists of. They inherit only from a checkpoint of the same arrays.
+        arrays: Contents,
     },
     /// Read a checkpoint.
     Load {
@@ -30,6 +33,8 @@ pub enum Intent {
         file: FileName,
         /// This one, or the newest.
         number: Option<Checkpoint>,
+        /// If no other will do, the attempt that saved it.
+        saved_by: Option<AttemptId>,
     },
 }
 
@@ -38,17 +43,29 @@ checked! {
     intent: Intent => !matches!(intent, Self::Save { size, .. } if size > MAX_FILE_SIZE)
 }
 
+impl Intent {
+    /// What each of two different intents does, in words that show the difference.
+    fn contrast(&self, other: &Self) -> [String; 2] {
+        if let (Self::Save { arrays: ours, .. }, Self::Save { arrays: theirs, .. }) = (self, other)
+            && let Some(arrays) = ours.difference(theirs)
+        {
+            return arrays.map(|array| format!("has {array}"));
+        }
+        [self, other].map(Self::to_string)
+    }
+}
+
 impl fmt::Display for Intent {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Save { file, number, size, inherit } => {
+            Self::Save { file, number, size, inherit, .. } => {
                 let verb = if *inherit { "writes" } else { "replaces everything with" };
                 write!(formatter, "{verb} checkpoint {number} of {file}, of {size} bytes")
             }
-            Self::Load { file, number: Some(number) } => {
+            Self::Load { file, number: Some(number), .. } => {
                 write!(formatter, "reads checkpoint {number} of {file}")
             }
-            Self::Load { file, number: None } => {
+            Self::Load { file, number: None, .. } => {
                 write!(formatter, "reads the newest checkpoint of {file}")
             }
         }
@@ -95,9 +112,10 @@ impl Demand {
     pub fn merge(self, other: Self) -> Summary {
         let (mut low, high) = if self.rank <= other.rank { (self, other) } else { (other, self) };
         if low.intent != high.intent {
+            let [ours, theirs] = low.intent.contrast(&high.intent);
             return Err(Status::Invalid.because(format!(
-                "ranks disagree: rank {} {}, but rank {} {}",
-                low.rank, low.intent, high.rank, high.intent
+                "ranks disagree: rank {} {ours}, but rank {} {theirs}",
+                low.rank, high.rank
             )));
         }
         low.furthest =

@@ -54,7 +54,13 @@ fn manifest(dice: &mut Dice) -> Manifest {
 
 fn demand(dice: &mut Dice) -> Option<Demand> {
     let file = FileName::new("f").ok()?;
-    let intent = Intent::Save { file, number: Checkpoint(1), size: 8000, inherit: true };
+    let intent = Intent::Save {
+        file,
+        number: Checkpoint(1),
+        size: 8000,
+        inherit: true,
+        arrays: Default::default(),
+    };
     // A long sketch is what makes a merge thin it out.
     let point = (dice.edge(), dice.edge());
     let points = vec![point; if dice.below(64) == 1 { 40_000 } else { 1 }];

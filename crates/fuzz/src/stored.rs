@@ -179,6 +179,7 @@ pub fn records(dice: &mut Dice) {
                 time: 0,
                 report: Default::default(),
                 root: Root::default(),
+                arrays: Default::default(),
             };
             let apply = |file: &mut File| {
                 file.commit(&name, base, new.clone(), 1).map(|()| Report::default())

@@ -335,6 +335,7 @@ impl Job {
             time: 0,
             report: Default::default(),
             root,
+            arrays: Default::default(),
         };
         let (base, any_base) = (self.base, cluster.scenario.has(Bug::AnyBase));
         let apply = |record: &mut File| {

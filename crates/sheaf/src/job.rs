@@ -2,18 +2,21 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::Context;
 use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Status};
 use sheaf_net::os::{Runtime, Site};
 
+use crate::background::Background;
 use crate::{Member, Memory, Request, Settings};
 
 /// This process's place in a job. Dropping it without [`Job::leave`] is like dying.
 pub struct Job {
-    // Declared before the runtime, so that it is dropped first.
-    member: Member,
-    runtime: Runtime,
+    // These are dropped in this order, and each needs those after it.
+    pub(crate) background: Background,
+    pub(crate) member: Arc<Mutex<Member>>,
+    pub(crate) runtime: Arc<Runtime>,
     settings: Settings,
 }
 
@@ -34,7 +37,8 @@ impl Job {
         let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));
         let context = Context::new(&host, site.cluster.clone(), ledger);
         let member = runtime.block_on(Member::join(context, settings, site.keys.authority()))?;
-        Ok(Self { member, runtime, settings: settings.clone() })
+        let (member, runtime) = (Arc::new(Mutex::new(member)), Arc::new(runtime));
+        Ok(Self { background: Background::default(), member, runtime, settings: settings.clone() })
     }
 
     /// This rank.
@@ -57,7 +61,7 @@ impl Job {
         pieces: &[Piece],
         buffer: &[u8],
     ) -> Outcome {
-        self.save(
+        self.write(
             Request::Save { file, number: checkpoint, size: file_size, inherit: true },
             pieces,
             buffer,
@@ -73,7 +77,7 @@ impl Job {
         pieces: &[Piece],
         buffer: &[u8],
     ) -> Outcome {
-        self.save(
+        self.write(
             Request::Save { file, number: checkpoint, size: file_size, inherit: false },
             pieces,
             buffer,
@@ -81,7 +85,7 @@ impl Job {
     }
 
     #[allow(unsafe_code)]
-    fn save(&mut self, request: Request<'_>, pieces: &[Piece], buffer: &[u8]) -> Outcome {
+    fn write(&mut self, request: Request<'_>, pieces: &[Piece], buffer: &[u8]) -> Outcome {
         // SAFETY: the buffer is borrowed for the whole call, and a save never writes to it.
         unsafe { self.call(request, pieces, buffer.as_ptr().cast_mut(), buffer.len()) }
     }
@@ -118,37 +122,94 @@ impl Job {
         start: *mut u8,
         length: usize,
     ) -> Outcome {
-        let needed = pieces.iter().fold(0u64, |sum, piece| sum.saturating_add(piece.length));
-        // An absurd length is refused by the table, which can name the piece.
-        if needed > length as u64 && needed <= sheaf_core::table::MAX_BUFFER {
-            return self
-                .refuse(format!("its pieces have {needed} bytes, but its buffer has {length}"));
-        }
-        self.runtime.block_on(self.member.call(request, pieces, Arc::new(Borrowed { start })))
+        let buffer = Span::new(start, length);
+        // SAFETY: this function's contract is that of `call`.
+        self.run(async |member| unsafe { call(member, request, pieces, buffer).await })
+    }
+
+    /// Has this rank do `work`, once any save in the background has ended.
+    pub(crate) fn run<T>(&mut self, work: impl AsyncFnOnce(&mut Member) -> T) -> T {
+        self.background.finish();
+        self.runtime.block_on(work(&mut self.member.lock()))
     }
 
     /// Takes this rank's part in a collective call by making it fail, on all ranks, as invalid.
     pub fn refuse(&mut self, why: impl Into<String>) -> Outcome {
-        self.runtime.block_on(self.member.refuse(Status::Invalid.because(why)))
+        self.run(async |member| member.refuse(Status::Invalid.because(why)).await)
     }
 
-    /// Leaves the job. A node's leader waits a few seconds at most for the ranks that depend on it.
-    pub fn leave(self) {
-        self.runtime.block_on(self.member.leave());
+    /// Leaves the job, once any save in the background has ended. A node's leader waits a few
+    /// seconds at most for the ranks that depend on it.
+    pub fn leave(mut self) {
+        self.background.finish();
+        if let Some(member) = Arc::into_inner(self.member) {
+            self.runtime.block_on(member.into_inner().leave());
+        }
     }
 }
 
-/// The caller's buffer. [`Member::call`] uses it only within the pieces, and only until it ends.
-struct Borrowed {
-    start: *mut u8,
+/// # Safety
+/// As for [`Job::call`].
+#[allow(unsafe_code)]
+pub(crate) async unsafe fn call(
+    member: &mut Member,
+    request: Request<'_>,
+    pieces: &[Piece],
+    Span { start, length }: Span,
+) -> Outcome {
+    let needed = pieces.iter().fold(0u64, |sum, piece| sum.saturating_add(piece.length));
+    // An absurd length is refused by the table, which can name the piece.
+    if needed > length as u64 && needed <= sheaf_core::table::MAX_BUFFER {
+        let why = format!("its pieces have {needed} bytes, but its buffer has {length}");
+        return member.refuse(Status::Invalid.because(why)).await;
+    }
+    member.call(request, pieces, Arc::new(Borrowed { start })).await
 }
 
-#[allow(unsafe_code)]
-// SAFETY: the calling thread is blocked while the loan lasts, and copies are made under its lock.
-unsafe impl Send for Borrowed {}
-#[allow(unsafe_code)]
-// SAFETY: as for `Send`.
-unsafe impl Sync for Borrowed {}
+/// What a panic becomes.
+pub(crate) fn internal_error() -> Failure {
+    Status::PeerLost.because("an internal error in Sheaf; see standard error")
+}
+
+/// Logs a failure once for the whole job. Finding no checkpoint is how a first run begins.
+pub(crate) fn tell(rank: Rank, outcome: &Outcome) {
+    let is_news = |failure: &&Failure| rank == Rank(0) && failure.status != Status::NotCommitted;
+    outcome.as_ref().err().filter(is_news).inspect(|failure| tracing::error!("{failure}"));
+}
+
+/// Some of this process's memory, by its address, so that another thread can be told of it.
+#[derive(Clone, Copy)]
+pub(crate) struct Span {
+    pub start: usize,
+    pub length: usize,
+}
+
+impl Span {
+    /// There is nothing at a null pointer.
+    pub fn new(start: *const u8, length: usize) -> Self {
+        Self { start: start.expose_provenance(), length: if start.is_null() { 0 } else { length } }
+    }
+
+    pub fn of<T>(items: &[T]) -> Self {
+        Self::new(items.as_ptr().cast(), size_of_val(items))
+    }
+
+    pub fn pointer(self) -> *const u8 {
+        std::ptr::with_exposed_provenance(self.start)
+    }
+}
+
+/// The caller's memory, with position zero at the address `start`. Whoever makes one vouches for
+/// the positions in a call's table. [`Member::call`] uses no others, and none after it ends.
+pub(crate) struct Borrowed {
+    pub start: usize,
+}
+
+impl Borrowed {
+    fn at(&self, position: u64) -> *mut u8 {
+        std::ptr::with_exposed_provenance_mut(self.start + position as usize)
+    }
+}
 
 #[allow(unsafe_code)]
 impl Memory for Borrowed {
@@ -156,20 +217,16 @@ impl Memory for Borrowed {
     fn anticipate(&self, position: u64) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: a prefetch has no effect on the program, whatever its address.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(self.start.wrapping_add(position as usize).cast()) }
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(self.at(position).cast()) }
     }
 
     fn read(&self, position: u64, into: &mut [u8]) {
-        // SAFETY: by the contract of `Job::call`; and `into` is the library's own memory.
-        unsafe {
-            self.start.add(position as usize).copy_to_nonoverlapping(into.as_mut_ptr(), into.len())
-        }
+        // SAFETY: the position is vouched for; and `into` is the library's own memory.
+        unsafe { self.at(position).copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) }
     }
 
     fn write(&self, position: u64, from: &[u8]) {
-        // SAFETY: by the contract of `Job::call`; and `from` is the library's own memory.
-        unsafe {
-            self.start.add(position as usize).copy_from_nonoverlapping(from.as_ptr(), from.len())
-        }
+        // SAFETY: the position is vouched for; and `from` is the library's own memory.
+        unsafe { self.at(position).copy_from_nonoverlapping(from.as_ptr(), from.len()) }
     }
 }

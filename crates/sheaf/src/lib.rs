@@ -20,16 +20,24 @@
 //! [`Job`] is a blocking wrapper around [`Member`], which is one rank, and which runs its node's
 //! leader too if it is the first on the node to arrive.
 
+mod arrays;
+mod background;
 mod ffi;
 mod job;
 mod leader;
 mod loan;
 mod member;
 mod settings;
+mod view;
 
+pub use arrays::Pinned;
+pub use background::{Buffers, Saving};
+pub use ffi::log_to_stderr;
 pub use job::Job;
 pub use loan::Memory;
 pub use member::{Member, Request};
 pub use settings::Settings;
+pub use sheaf_core::arrays::{Array, Block, Contents, Element, Order};
 pub use sheaf_core::plan::Domains;
 pub use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Report, Status};
+pub use view::{Cell, View, ViewMut};

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_coordinator::Context;
+use sheaf_core::arrays::Contents;
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave};
 use sheaf_core::records::Fate;
 use sheaf_core::summary::{Demand, Intent, Summary};
@@ -20,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::leader::Leader;
 use crate::loan::{Lender, echo};
-use crate::{Memory, Settings};
+use crate::{Memory, Pinned, Settings};
 
 /// How long leaving waits for the other ranks, so that the run's record can be removed.
 const FAREWELL: Duration = Duration::from_secs(5);
@@ -46,21 +47,45 @@ pub enum Request<'a> {
         /// The checkpoint, or the newest.
         number: Option<Checkpoint>,
     },
+    /// Save a checkpoint that consists of arrays.
+    SaveArrays {
+        /// The file.
+        file: &'a str,
+        /// The checkpoint's number.
+        number: Checkpoint,
+        /// The arrays.
+        arrays: &'a Contents,
+    },
+    /// Read this very checkpoint.
+    LoadPinned(&'a Pinned),
 }
 
 impl Request<'_> {
     fn check(self) -> Result<Intent, Failure> {
         match self {
-            Self::Save { number: Checkpoint(0), .. } => {
+            Self::Save { number: Checkpoint(0), .. }
+            | Self::SaveArrays { number: Checkpoint(0), .. } => {
                 Err(Status::Invalid.because("checkpoints are numbered from 1"))
             }
             Self::Save { size, .. } if size > MAX_FILE_SIZE => {
                 Err(Status::Invalid.because(format!("a file of {size} bytes is larger than 2^60")))
             }
             Self::Save { file, number, size, inherit } => {
-                Ok(Intent::Save { file: FileName::new(file)?, number, size, inherit })
+                let (file, arrays) = (FileName::new(file)?, Contents::default());
+                Ok(Intent::Save { file, number, size, inherit, arrays })
             }
-            Self::Load { file, number } => Ok(Intent::Load { file: FileName::new(file)?, number }),
+            Self::SaveArrays { file, number, arrays } => {
+                let (file, size) = (FileName::new(file)?, arrays.file_size());
+                Ok(Intent::Save { file, number, size, inherit: true, arrays: arrays.clone() })
+            }
+            Self::Load { file, number } => {
+                Ok(Intent::Load { file: FileName::new(file)?, number, saved_by: None })
+            }
+            Self::LoadPinned(Pinned { file, number, saved_by, .. }) => Ok(Intent::Load {
+                file: FileName::new(file)?,
+                number: Some(*number),
+                saved_by: *saved_by,
+            }),
         }
     }
 }
@@ -152,7 +177,8 @@ impl Member {
             Ok(described) => described,
             Err(failure) => return self.enter(Some(Err(failure))).await,
         };
-        let (lender, is_load) = (self.lender.clone(), matches!(request, Request::Load { .. }));
+        let (lender, is_load) =
+            (self.lender.clone(), matches!(request, Request::Load { .. } | Request::LoadPinned(_)));
         let term = lender.lend(self.next_attempt(), table.clone(), memory.clone(), is_load);
         let outcome = self.enter(Some(Ok(demand))).await;
         drop(term);

@@ -44,6 +44,25 @@ fn the_interface_keeps_its_contract() {
 }
 
 #[test]
+fn the_example_of_arrays_restarts_on_another_grid() {
+    let rig = rig_with("examples/arrays.c");
+    assert_eq!(succeeds(&mut rig.sheaf("run -n 4 --nodes 2 -- ./program")), "saved step 3\n");
+    assert_eq!(succeeds(&mut rig.sheaf("run -n 3 -- ./program")), "saved step 6\n");
+    mentions(&succeeds(&mut rig.sheaf("ls")), &["step: int64", "height: float64[60][100]"]);
+
+    succeeds(&mut rig.sheaf("export sea sea.bin"));
+    let height = (0..6000).flat_map(|cell| f64::from(cell + 6).to_ne_bytes());
+    let expected: Vec<_> = height.chain(6i64.to_ne_bytes()).collect();
+    crate::image::same_bytes(&std::fs::read(rig.dir().join("sea.bin")).unwrap(), &expected);
+}
+
+#[test]
+fn arrays_and_the_background_keep_their_contract() {
+    let rig = rig_with("crates/cli/tests/e2e/arrays.c");
+    assert_eq!(succeeds(&mut rig.sheaf("run -n 3 --nodes 2 -- ./program")), "");
+}
+
+#[test]
 fn a_job_spans_launchers() {
     let rig = rig_with("examples/checkpoint.c");
     let share =

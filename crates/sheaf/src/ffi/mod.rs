@@ -1,18 +1,21 @@
 //! The C interface. `include/sheaf.h` documents it, and states what the caller must see to.
 //!
 //! A bad argument on one rank must fail the call on all, so it is carried into the collective
-//! call rather than returned at once. No panic leaves this file.
+//! call rather than returned at once. No panic leaves this module.
 
 #![allow(unsafe_code)]
+
+mod arrays;
 
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Status};
+use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Status};
 use sheaf_net::os::start_lean;
 use tracing::level_filters::LevelFilter;
 
+use crate::job::{internal_error, tell};
 use crate::{Job, Request};
 
 const DESCRIPTIONS: [&CStr; 10] = [
@@ -34,21 +37,43 @@ thread_local! {
 
 /// Runs `body`, keeps its message for `sheaf_last_error`, and gives its status.
 fn guarded(body: impl FnOnce() -> Result<(), Failure>) -> c_int {
-    let broken =
-        |_| Err(Status::PeerLost.because("an internal error in Sheaf; see standard error"));
-    let result = catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(broken);
+    let result = catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| Err(internal_error()));
     let message =
         result.as_ref().err().map_or(String::new(), |failure| failure.message.replace('\0', ""));
     LAST_ERROR.try_with(|last| last.replace(CString::new(message).unwrap_or_default())).ok();
     result.map_or_else(|failure| failure.status as c_int, |()| 0)
 }
 
-/// A C program has no subscriber of its own, and must still be told why a rank is waiting.
-fn log_to_stderr() {
+/// Logs on standard error at the level in `SHEAF_LOG`, unless there is a subscriber already. A
+/// program in another language has none, and must still be told why a rank is waiting.
+pub fn log_to_stderr() {
     let level = std::env::var("SHEAF_LOG").ok().and_then(|level| level.parse().ok());
     let subscriber =
         tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
     subscriber.with_max_level(level.unwrap_or(LevelFilter::WARN)).try_init().ok();
+}
+
+unsafe fn the_job<'a>(job: *mut Job) -> Result<&'a mut Job, Failure> {
+    // SAFETY: the header requires a job from `sheaf_join`, used by one thread at a time.
+    unsafe { job.as_mut() }.ok_or_else(|| Status::Invalid.because("the job is null"))
+}
+
+unsafe fn text<'a>(text: *const c_char, what: &str) -> Result<&'a str, String> {
+    if text.is_null() {
+        return Err(format!("its {what} is null"));
+    }
+    // SAFETY: the header requires a terminated string.
+    unsafe { CStr::from_ptr(text) }.to_str().map_err(|_| format!("its {what} is not UTF-8"))
+}
+
+unsafe fn list<'a, T>(items: *const T, count: usize, what: &str) -> Result<&'a [T], String> {
+    match count {
+        0 => Ok(&[]),
+        _ if items.is_null() => Err(format!("its list of {what} is null")),
+        _ if count > isize::MAX as usize / size_of::<T>() => Err(format!("it has too many {what}")),
+        // SAFETY: the header requires `count` items there.
+        _ => Ok(unsafe { std::slice::from_raw_parts(items, count) }),
+    }
 }
 
 /// Makes a collective call with arguments from C. `request` is given the file's name.
@@ -59,34 +84,17 @@ unsafe fn collective<'a>(
     buffer: *mut c_void,
     request: impl FnOnce(&'a str) -> Result<Request<'a>, &'static str>,
 ) -> Outcome {
-    // SAFETY: the header requires a job from `sheaf_join`, used by one thread at a time.
-    let job = unsafe { job.as_mut() }.ok_or_else(|| Status::Invalid.because("the job is null"))?;
-    let arguments = || {
-        let pieces = match count {
-            0 => &[],
-            _ if pieces.is_null() => return Err("its list of pieces is null"),
-            _ if count > isize::MAX as usize / size_of::<Piece>() => {
-                return Err("it has too many pieces");
-            }
-            // SAFETY: the header requires `count` pieces there.
-            _ => unsafe { std::slice::from_raw_parts(pieces, count) },
-        };
-        // SAFETY: the header requires a terminated string, if anything.
-        let file = (!file.is_null())
-            .then(|| unsafe { CStr::from_ptr(file) })
-            .ok_or("its file name is null")?;
-        Ok((request(file.to_str().or(Err("its file name is not UTF-8"))?)?, pieces))
-    };
+    // SAFETY: the header's requirements are passed on.
+    let (job, file, pieces) =
+        unsafe { (the_job(job)?, text(file, "file name"), list(pieces, count, "pieces")) };
+    let arguments = || Ok::<_, String>((request(file?)?, pieces?));
     let length = if buffer.is_null() { 0 } else { usize::MAX };
     let outcome = match arguments() {
         // SAFETY: the header requires a buffer as long as the pieces, until the call returns.
         Ok((request, pieces)) => unsafe { job.call(request, pieces, buffer.cast(), length) },
         Err(why) => job.refuse(why),
     };
-    // Every rank has the same message, and finding no checkpoint is how a first run begins.
-    let is_news =
-        |failure: &&Failure| job.rank() == Rank(0) && failure.status != Status::NotCommitted;
-    outcome.as_ref().err().filter(is_news).inspect(|failure| tracing::error!("{failure}"));
+    tell(job.rank(), &outcome);
     outcome
 }
 

@@ -1,0 +1,158 @@
+//! The part of an array that one rank holds, and the pieces that it comes to.
+
+use super::{Array, Element, Order};
+use crate::Piece;
+use crate::table::MAX_BUFFER;
+
+/// A box of cells of one array. In memory it is dense, in the array's order, inside its halo.
+///
+/// Every list has one entry for each axis, in the order in which the array is indexed.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Block {
+    array: Array,
+    start: Vec<u64>,
+    count: Vec<u64>,
+    halo_before: Vec<u64>,
+    halo_after: Vec<u64>,
+    is_replicated: bool,
+}
+
+impl Block {
+    /// A whole array that every rank holds alike. Rank zero saves it, and all can load it.
+    pub fn whole(name: &str, element: Element, order: Order, shape: &[u64]) -> Self {
+        // With fewer than two axes the orders are the same, and must compare so.
+        let order = if shape.len() < 2 { Order::C } else { order };
+        let zeros = vec![0; shape.len()];
+        Self {
+            array: Array { name: name.to_owned(), element, order, shape: shape.to_vec() },
+            start: zeros.clone(),
+            count: shape.to_vec(),
+            halo_before: zeros.clone(),
+            halo_after: zeros,
+            is_replicated: true,
+        }
+    }
+
+    /// Only `count` cells along each axis, after the first `start`. They are this rank's own.
+    pub fn part(self, start: &[u64], count: &[u64]) -> Self {
+        Self { start: start.to_vec(), count: count.to_vec(), is_replicated: false, ..self }
+    }
+
+    /// With so many cells around it in memory, which are neither saved nor loaded.
+    pub fn halo(self, before: &[u64], after: &[u64]) -> Self {
+        Self { halo_before: before.to_vec(), halo_after: after.to_vec(), ..self }
+    }
+
+    /// The array that it is a part of.
+    pub fn array(&self) -> &Array {
+        &self.array
+    }
+
+    /// Whether every rank holds these same cells.
+    pub fn is_replicated(&self) -> bool {
+        self.is_replicated
+    }
+
+    /// The bytes of memory that it takes with its halo, or why it cannot be.
+    pub fn memory_bytes(&self) -> Result<u64, String> {
+        let Self { array, start, count, halo_before, halo_after, .. } = self;
+        let axes = array.shape.len();
+        if [start, count, halo_before, halo_after].iter().any(|list| list.len() != axes) {
+            return Err(format!("its block of {array} does not have {axes} axes"));
+        }
+        if self.axes().any(|axis| axis.start > axis.cells || axis.count > axis.cells - axis.start) {
+            return Err(format!("its block of {count:?} cells after {start:?} is outside {array}"));
+        }
+        let bytes =
+            self.axes().map(|axis| axis.held).fold(array.element.size(), u64::saturating_mul);
+        match bytes <= MAX_BUFFER {
+            true => Ok(bytes),
+            false => Err(format!("its block of {array} is larger than any memory")),
+        }
+    }
+
+    /// The fastest first.
+    fn axes(&self) -> impl Iterator<Item = Axis> {
+        let axes = self.array.shape.len();
+        (0..axes).map(move |speed| {
+            let axis = if self.array.order == Order::C { axes - 1 - speed } else { speed };
+            let (count, halo) = (self.count[axis], self.halo_before[axis]);
+            let held = count.saturating_add(halo).saturating_add(self.halo_after[axis]);
+            Axis { cells: self.array.shape[axis], start: self.start[axis], count, halo, held }
+        })
+    }
+
+    /// Its pieces, if the array is at `offset` in a file and the halo begins at `position` in
+    /// memory. The caller has seen [`Self::memory_bytes`] succeed, and the array fits in a file.
+    pub fn rows(&self, offset: u64, position: u64) -> Rows {
+        let length = self.array.element.size();
+        let mut rows = Rows { offset, position, length, steps: Vec::new(), indices: 0..0 };
+        if self.count.contains(&0) {
+            return rows;
+        }
+        let (mut in_file, mut in_memory) = (length, length);
+        for Axis { cells, start, count, halo, held } in self.axes() {
+            rows.offset += start * in_file;
+            rows.position += halo * in_memory;
+            match rows.length == in_file && rows.length == in_memory {
+                true => rows.length *= count,
+                false => rows.steps.push(Step { count, in_file, in_memory }),
+            }
+            (in_file, in_memory) = (in_file * cells, in_memory * held);
+        }
+        rows.indices.end = rows.steps.iter().map(|step| step.count).product();
+        rows
+    }
+}
+
+struct Axis {
+    /// Of the whole array.
+    cells: u64,
+    start: u64,
+    count: u64,
+    /// In memory before the block.
+    halo: u64,
+    /// In memory altogether.
+    held: u64,
+}
+
+/// The longest stretches of a block that are contiguous both in the file and in memory, in file
+/// order, each with its position in memory.
+#[derive(Debug, Clone, Hash)]
+pub struct Rows {
+    offset: u64,
+    position: u64,
+    length: u64,
+    steps: Vec<Step>,
+    indices: std::ops::Range<u64>,
+}
+
+/// An axis along which one row does not reach, with its strides in bytes.
+#[derive(Debug, Clone, Hash)]
+struct Step {
+    count: u64,
+    in_file: u64,
+    in_memory: u64,
+}
+
+impl Rows {
+    /// How many are left.
+    pub fn remaining(&self) -> u64 {
+        self.indices.end - self.indices.start
+    }
+}
+
+impl Iterator for Rows {
+    type Item = (Piece, u64);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (mut rest, mut offset, mut position) =
+            (self.indices.next()?, self.offset, self.position);
+        for Step { count, in_file, in_memory } in &self.steps {
+            offset += rest % count * in_file;
+            position += rest % count * in_memory;
+            rest /= count;
+        }
+        Some((Piece { offset, length: self.length }, position))
+    }
+}

@@ -1,0 +1,249 @@
+//! Named arrays, and where their cells are in a file.
+//!
+//! A checkpoint of arrays is an ordinary image: the arrays lie back to back in the order of their
+//! names, each dense in its own order. The list of them is part of what ranks must agree on in a
+//! save, and is committed in the checkpoint's record.
+
+mod block;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::block::{Block, Rows};
+use crate::codec::{at_most, checked, encode};
+use crate::{Failure, MAX_FILE_SIZE, Status};
+
+/// The most axes that an array may have.
+pub const MAX_AXES: usize = 8;
+const MAX_NAME: usize = 255;
+const MAX_ARRAYS: usize = 2048;
+/// What one checkpoint's list may take of the catalog, and what those of one file may together.
+const MAX_LIST_BYTES: usize = 48 << 10;
+const MAX_KEPT_LIST_BYTES: usize = 512 << 10;
+
+/// The type of an array's cells, in the machine's byte order. The names are numpy's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[allow(missing_docs)]
+pub enum Element {
+    Int8,
+    Int16,
+    Int32,
+    Int64,
+    Uint8,
+    Uint16,
+    Uint32,
+    Uint64,
+    Float32,
+    Float64,
+    Complex64,
+    Complex128,
+}
+
+impl Element {
+    /// Every type, in the order in which the C interface numbers them from 1.
+    pub const ALL: [Self; 12] = {
+        use Element::*;
+        [
+            Int8, Int16, Int32, Int64, Uint8, Uint16, Uint32, Uint64, Float32, Float64, Complex64,
+            Complex128,
+        ]
+    };
+
+    /// The bytes in one cell.
+    pub fn size(self) -> u64 {
+        match self {
+            Self::Int8 | Self::Uint8 => 1,
+            Self::Int16 | Self::Uint16 => 2,
+            Self::Int32 | Self::Uint32 | Self::Float32 => 4,
+            Self::Int64 | Self::Uint64 | Self::Float64 | Self::Complex64 => 8,
+            Self::Complex128 => 16,
+        }
+    }
+}
+
+impl fmt::Display for Element {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// Which index varies fastest, in memory and in the file alike.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Order {
+    /// The last.
+    C,
+    /// The first.
+    Fortran,
+}
+
+/// A whole array, as the job has it.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Array {
+    /// What a restart asks for.
+    pub name: String,
+    /// The type of its cells.
+    pub element: Element,
+    /// How they are laid out.
+    pub order: Order,
+    /// Its cells along each axis. A scalar has no axes.
+    pub shape: Vec<u64>,
+}
+
+impl Array {
+    /// Its size, or `u64::MAX` if that is less.
+    pub fn bytes(&self) -> u64 {
+        self.shape.iter().fold(self.element.size(), |bytes, cells| bytes.saturating_mul(*cells))
+    }
+
+    fn is_sound(&self) -> bool {
+        (1..=MAX_NAME).contains(&self.name.len())
+            && !self.name.contains(char::is_control)
+            && self.shape.len() <= MAX_AXES
+    }
+}
+
+/// Such as `t: float64(360, 180)`, or `t: float64[180][360]` for the same bytes in C order.
+impl fmt::Display for Array {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let axes: Vec<_> = self.shape.iter().map(u64::to_string).collect();
+        write!(formatter, "{}: {}", self.name, self.element)?;
+        match self.order {
+            _ if axes.is_empty() => Ok(()),
+            Order::C => write!(formatter, "[{}]", axes.join("][")),
+            Order::Fortran => write!(formatter, "({})", axes.join(", ")),
+        }
+    }
+}
+
+/// The arrays of one checkpoint. A checkpoint of plain pieces has none.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self", transparent)]
+pub struct Contents(#[serde(deserialize_with = "shared")] Arc<[Array]>);
+
+checked! {
+    /// It is in order, and within the limits.
+    contents: Contents => contents.check().is_ok()
+}
+
+fn shared<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Arc<[Array]>, D::Error> {
+    at_most::<MAX_ARRAYS, _, _>(deserializer).map(Arc::from)
+}
+
+impl Contents {
+    /// The list of `arrays`, which may come in any order, and more than once.
+    pub fn new(arrays: impl IntoIterator<Item = Array>) -> Result<Self, String> {
+        let mut arrays: Vec<_> = arrays.into_iter().collect();
+        arrays.sort_by(|a, b| a.name.cmp(&b.name));
+        arrays.dedup();
+        let contents = Self(arrays.into());
+        contents.check().map(|()| contents)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if let Some(Array { name, .. }) = self.0.iter().find(|array| !array.is_sound()) {
+            return Err(format!(
+                "array {name:?} must have a printable name of 1 to {MAX_NAME} bytes, and at most \
+                 {MAX_AXES} axes"
+            ));
+        }
+        if let Some([one, other]) = self.0.windows(2).find(|pair| pair[0].name >= pair[1].name) {
+            return Err(format!("it has both {one} and {other}"));
+        }
+        if self.0.len() > MAX_ARRAYS || self.listed_bytes() > MAX_LIST_BYTES {
+            return Err(format!(
+                "it lists {} arrays in {} bytes, and the limits are {MAX_ARRAYS} and \
+                 {MAX_LIST_BYTES}; use several files",
+                self.0.len(),
+                self.listed_bytes()
+            ));
+        }
+        match self.file_size() <= MAX_FILE_SIZE {
+            true => Ok(()),
+            false => Err("its arrays add up to more than 2^60 bytes".into()),
+        }
+    }
+
+    fn listed_bytes(&self) -> usize {
+        encode(&self.0).len()
+    }
+
+    /// Refuses a list that is too long for a file's record to have `keep` like it.
+    pub fn check_room(&self, keep: u32) -> Result<(), Failure> {
+        let (bytes, room) = (self.listed_bytes(), MAX_KEPT_LIST_BYTES / keep.max(1) as usize);
+        if self.is_empty() || bytes <= room {
+            return Ok(());
+        }
+        Err(Status::Invalid.because(format!(
+            "the list of arrays takes {bytes} bytes, and a cluster that keeps {keep} checkpoints \
+             has room for {room}; use several files"
+        )))
+    }
+
+    /// Whether there are no arrays.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The size of the file that holds them.
+    pub fn file_size(&self) -> u64 {
+        self.0.iter().map(Array::bytes).fold(0, u64::saturating_add)
+    }
+
+    /// Each array, with its offset in the file.
+    pub fn iter(&self) -> impl Iterator<Item = (&Array, u64)> {
+        self.0
+            .iter()
+            .scan(0, |next, array| Some((array, std::mem::replace(next, *next + array.bytes()))))
+    }
+
+    /// The offsets of `wanted` arrays, each of which must be here just as it is asked for.
+    pub fn locate<'a>(&self, wanted: impl Iterator<Item = &'a Array>) -> Result<Vec<u64>, String> {
+        let placed: Vec<_> = self.iter().collect();
+        let locate = |wanted: &Array| {
+            let index = placed.binary_search_by(|(array, _)| array.name.cmp(&wanted.name));
+            match index.map(|index| placed[index]) {
+                Ok((array, offset)) if array == wanted => Ok(offset),
+                Ok((array, _)) if array.order != wanted.order => Err(format!(
+                    "it asks for {wanted} in {:?} order, but the checkpoint has {array} in {:?} order",
+                    wanted.order, array.order
+                )),
+                Ok((array, _)) => {
+                    Err(format!("it asks for {wanted}, but the checkpoint has {array}"))
+                }
+                Err(_) => Err(format!("it asks for {wanted}, but the checkpoint has {self}")),
+            }
+        };
+        wanted.map(locate).collect()
+    }
+
+    /// The first array in which two lists differ, as each has it.
+    pub fn difference(&self, other: &Self) -> Option<[String; 2]> {
+        let lists = [self, other];
+        let lone = |list: &Self, other: &Self| {
+            list.0.iter().find(|array| !other.0.contains(array)).map(|array| array.name.clone())
+        };
+        let name = lone(self, other).or_else(|| lone(other, self))?;
+        Some(lists.map(|list| match list.0.iter().find(|array| array.name == name) {
+            Some(array) => array.to_string(),
+            None => format!("no array {name}"),
+        }))
+    }
+}
+
+/// The first few names.
+impl fmt::Display for Contents {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN: usize = 8;
+        let names: Vec<_> = self.0.iter().take(SHOWN).map(|array| array.name.as_str()).collect();
+        match self.0.len() {
+            0 => write!(formatter, "no arrays"),
+            1..=SHOWN => write!(formatter, "only {}", names.join(", ")),
+            count => write!(formatter, "only {} and {} more", names.join(", "), count - SHOWN),
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Saving and loading named arrays, straight from and to the memory that holds them.
+//!
+//! A load is two collective calls. The first learns which checkpoint is meant and what it holds,
+//! and the second reads that very checkpoint or fails. Whatever one rank finds wrong, it carries
+//! into the next call, so that all ranks get the same error.
+
+#![allow(unsafe_code)]
+
+use std::hash::Hash;
+use std::sync::Arc;
+
+use sheaf_core::arrays::{Block, Contents, Rows};
+use sheaf_core::table::Table;
+use sheaf_core::{AttemptId, Checkpoint, Failure, Outcome, Piece, Rank, Status};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::job::{Borrowed, Span};
+use crate::{Job, Member, Request, View, ViewMut};
+
+/// A table of more rows than this would take more memory than is likely to be there.
+const MAX_ROWS: u64 = 1 << 28;
+
+/// One checkpoint, which cannot be mistaken for another that comes to have its name and number.
+/// It does not keep the checkpoint from being reclaimed: reads then fail as [`Status::Expired`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Pinned {
+    /// The file.
+    pub file: String,
+    /// The checkpoint's number.
+    pub number: Checkpoint,
+    /// The size of the file in it.
+    pub size: u64,
+    /// Its arrays.
+    pub arrays: Contents,
+    pub(crate) saved_by: Option<AttemptId>,
+}
+
+impl Job {
+    /// Saves a checkpoint of arrays. Every rank lists every array, if only with an empty part, and
+    /// may list several blocks of one. Cells that no rank holds keep their values if the previous
+    /// checkpoint had the same arrays, and are otherwise zero.
+    pub fn save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Outcome {
+        let (rank, plan) = (self.rank(), Plan::new(views.iter().copied()));
+        // SAFETY: the views are borrowed for the whole call.
+        self.run(async |member| unsafe { save(member, rank, file, checkpoint, &plan).await })
+    }
+
+    /// Loads blocks of the arrays of a checkpoint, or of the newest. Ranks may ask for different
+    /// arrays, and for the same cells. If a name, type, order or shape is not that of the
+    /// checkpoint, no rank's memory is touched.
+    pub fn load(
+        &mut self,
+        file: &str,
+        checkpoint: Option<Checkpoint>,
+        views: &mut [ViewMut<'_>],
+    ) -> Outcome {
+        let pinned = self.pin(file, checkpoint)?;
+        self.load_pinned(&pinned, views)
+    }
+
+    /// Finds a checkpoint, or the newest, and what it holds. This too is collective.
+    pub fn pin(&mut self, file: &str, checkpoint: Option<Checkpoint>) -> Result<Pinned, Failure> {
+        let report = self.read_all(file, checkpoint, &[], &mut [])?;
+        let (number, size, saved_by) = (report.checkpoint, report.file_size, report.saved_by);
+        Ok(Pinned { file: file.to_owned(), number, size, arrays: report.arrays, saved_by })
+    }
+
+    /// As [`Self::load`], from a checkpoint that has been found already.
+    pub fn load_pinned(&mut self, pinned: &Pinned, views: &mut [ViewMut<'_>]) -> Outcome {
+        let plan = Plan::new(views.iter().map(|view| view.0));
+        let rows = plan.rows(&pinned.arrays, |_| true);
+        // SAFETY: the views are borrowed exclusively for the whole call.
+        self.run(async |member| unsafe { call(member, Request::LoadPinned(pinned), rows).await })
+    }
+
+    /// As [`Self::read_all`], from a checkpoint that has been found already.
+    pub fn read_pinned(&mut self, pinned: &Pinned, pieces: &[Piece], buffer: &mut [u8]) -> Outcome {
+        // SAFETY: the buffer is borrowed exclusively for the whole call.
+        unsafe { self.call(Request::LoadPinned(pinned), pieces, buffer.as_mut_ptr(), buffer.len()) }
+    }
+}
+
+/// One rank's blocks and where they are, or what is wrong with them.
+#[derive(Default)]
+pub(crate) struct Plan {
+    blocks: Vec<Block>,
+    pub spans: Vec<Span>,
+    flaw: Option<String>,
+}
+
+impl Plan {
+    pub fn new<'a>(views: impl Iterator<Item = View<'a>> + Clone) -> Self {
+        if let Err(why) = views.clone().try_for_each(|view| view.check()) {
+            return Self { flaw: Some(why), ..Self::default() };
+        }
+        let (blocks, spans) = views.map(|view| (view.block.clone(), view.span)).unzip();
+        Self { blocks, spans, flaw: None }
+    }
+
+    /// The rows of the blocks that are `wanted`, in a file of these `arrays`.
+    fn rows(
+        &self,
+        arrays: &Contents,
+        wanted: impl Fn(&Block) -> bool,
+    ) -> Result<Vec<Rows>, String> {
+        self.flaw.clone().map_or(Ok(()), Err)?;
+        let offsets = arrays.locate(self.blocks.iter().map(Block::array))?;
+        let placed = self.blocks.iter().zip(&self.spans).zip(offsets);
+        let placed = placed.filter(|((block, _), _)| wanted(block));
+        Ok(placed.map(|((block, span), offset)| block.rows(offset, span.start as u64)).collect())
+    }
+}
+
+/// # Safety
+/// The plan's spans must be valid for reading until this ends.
+pub(crate) async unsafe fn save(
+    member: &mut Member,
+    rank: Rank,
+    file: &str,
+    number: Checkpoint,
+    plan: &Plan,
+) -> Outcome {
+    let arrays = match Contents::new(plan.blocks.iter().map(|block| block.array().clone())) {
+        Ok(arrays) => arrays,
+        Err(why) => return member.refuse(Status::Invalid.because(why)).await,
+    };
+    let rows = plan.rows(&arrays, |block| rank == Rank(0) || !block.is_replicated());
+    // SAFETY: the rows lie within the spans, and a save never writes to them.
+    unsafe { call(member, Request::SaveArrays { file, number, arrays: &arrays }, rows).await }
+}
+
+/// # Safety
+/// The rows' positions must be addresses that stay valid for the request until this ends.
+async unsafe fn call(
+    member: &mut Member,
+    request: Request<'_>,
+    blocks: Result<Vec<Rows>, String>,
+) -> Outcome {
+    let counted = blocks.and_then(|blocks| {
+        match blocks.iter().map(Rows::remaining).fold(0, u64::saturating_add) {
+            count @ ..=MAX_ROWS => Ok((blocks, count as usize)),
+            count => Err(format!("its blocks have {count} rows, and the limit is {MAX_ROWS}")),
+        }
+    });
+    let (blocks, count) = match counted {
+        Ok(counted) => counted,
+        Err(why) => return member.refuse(Status::Invalid.because(why)).await,
+    };
+    let mut digest = Xxh3Default::new();
+    ("rows", &blocks).hash(&mut digest);
+    let build = |size, overlaps| Table::new(blocks.into_iter().flatten(), count, size, overlaps);
+    member.call_with(request, digest.digest128(), build, Arc::new(Borrowed { start: 0 })).await
+}

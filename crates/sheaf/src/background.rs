@@ -1,0 +1,195 @@
+//! Saving while the model goes on.
+//!
+//! A save in the background is the ordinary call, made by another thread, so it keeps the same
+//! promises. A job has one at a time: whatever it is asked to do next waits for that to end.
+
+#![allow(unsafe_code)]
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+
+use memmap2::{Advice, MmapMut};
+use sheaf_core::{Checkpoint, Outcome, Piece, Status};
+
+use crate::arrays::{self, Plan};
+use crate::job::{self, Span};
+use crate::{Job, Member, Request, View};
+
+/// Copies begin at multiples of this, which suits every type and the processor's cache.
+const ALIGNMENT: usize = 64;
+
+/// What a save in the background reads from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Buffers {
+    /// The caller's own memory, which must stay as it is until the save has ended.
+    Lent,
+    /// A copy, in memory that the job keeps for the next time.
+    Snapshot,
+}
+
+/// A save that has begun. Until it has ended with success, nothing may be assumed to be saved.
+#[derive(Debug, Clone, Default)]
+#[must_use = "only its outcome says whether the checkpoint was saved"]
+pub struct Saving(Arc<OnceLock<Outcome>>);
+
+impl Saving {
+    /// Its outcome, if it has ended. This is not collective: another rank may not know yet.
+    pub fn test(&self) -> Option<Outcome> {
+        self.0.get().cloned()
+    }
+
+    /// Waits for its outcome, which is the same on all ranks.
+    pub fn wait(&self) -> Outcome {
+        self.0.wait().clone()
+    }
+}
+
+/// A job's last save in the background. Dropping this waits for it.
+#[derive(Default)]
+pub(crate) struct Background {
+    pub last: Option<Saving>,
+    thread: Option<JoinHandle<()>>,
+    snapshot: Option<MmapMut>,
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        self.finish();
+    }
+}
+
+impl Background {
+    pub fn finish(&mut self) {
+        self.thread.take().map(JoinHandle::join);
+    }
+
+    /// Waits for the last save. For a snapshot, then copies `spans` and points them at the copies.
+    ///
+    /// # Safety
+    /// The spans must be valid for reading.
+    unsafe fn prepare(&mut self, spans: &mut [Span], buffers: Buffers) -> Result<(), String> {
+        self.finish();
+        if buffers == Buffers::Lent {
+            return Ok(());
+        }
+        let room = |span: &Span| span.length.next_multiple_of(ALIGNMENT);
+        let mut next = self.reserve(spans.iter().map(room).fold(0, usize::saturating_add))?;
+        for span in spans.iter_mut().filter(|span| span.length > 0) {
+            // SAFETY: the snapshot has room for all the spans, and no save is reading it.
+            unsafe {
+                next.copy_from_nonoverlapping(span.pointer(), span.length);
+                *span = Span::new(next, span.length);
+                next = next.add(room(span));
+            }
+        }
+        Ok(())
+    }
+
+    fn reserve(&mut self, bytes: usize) -> Result<*mut u8, String> {
+        let memory = match self.snapshot.take().filter(|memory| memory.len() >= bytes) {
+            Some(memory) => memory,
+            None => {
+                let memory = MmapMut::map_anon(bytes.max(ALIGNMENT)).map_err(|error| {
+                    format!("no memory for a snapshot of {bytes} bytes: {error}")
+                })?;
+                // The first copy then takes a fault for every 2 MiB, and not for every 4 KiB.
+                memory.advise(Advice::HugePage).ok();
+                memory
+            }
+        };
+        Ok(self.snapshot.insert(memory).as_mut_ptr())
+    }
+}
+
+impl Job {
+    /// Takes a snapshot of `views`, and begins to [`save`](Self::save) that.
+    pub fn begin_save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Saving {
+        // SAFETY: a snapshot needs the views only until this returns.
+        unsafe { self.begin_save_from(Buffers::Snapshot, file, checkpoint, views) }
+    }
+
+    /// Begins to [`save`](Self::save).
+    ///
+    /// # Safety
+    /// Memory that is lent must stay valid and unchanged until the save has ended.
+    pub unsafe fn begin_save_from(
+        &mut self,
+        buffers: Buffers,
+        file: &str,
+        checkpoint: Checkpoint,
+        views: &[View<'_>],
+    ) -> Saving {
+        let (rank, file, mut plan) =
+            (self.rank(), file.to_owned(), Plan::new(views.iter().copied()));
+        // SAFETY: the views are borrowed.
+        if let Err(why) = unsafe { self.background.prepare(&mut plan.spans, buffers) } {
+            return self.begin_refusal(why);
+        }
+        // SAFETY: the job keeps its snapshot until the save has ended, and the caller what it lent.
+        self.begin(async move |member| unsafe {
+            arrays::save(member, rank, &file, checkpoint, &plan).await
+        })
+    }
+
+    /// Begins to [`write_all`](Self::write_all).
+    ///
+    /// # Safety
+    /// If they are lent, `pieces` and `buffer` must stay valid and unchanged until the save has
+    /// ended. A snapshot asks for nothing.
+    pub unsafe fn begin_write_from(
+        &mut self,
+        buffers: Buffers,
+        file: &str,
+        checkpoint: Checkpoint,
+        file_size: u64,
+        pieces: &[Piece],
+        buffer: &[u8],
+    ) -> Saving {
+        let (file, mut spans) = (file.to_owned(), [Span::of(pieces), Span::of(buffer)]);
+        // SAFETY: both are borrowed.
+        if let Err(why) = unsafe { self.background.prepare(&mut spans, buffers) } {
+            return self.begin_refusal(why);
+        }
+        let ([pieces, buffer], count) = (spans, pieces.len());
+        self.begin(async move |member| {
+            let request =
+                Request::Save { file: &file, number: checkpoint, size: file_size, inherit: true };
+            // SAFETY: as in `begin_save_from`; and a copy is aligned as well as the original.
+            unsafe {
+                let pieces = std::slice::from_raw_parts(pieces.pointer().cast(), count);
+                job::call(member, request, pieces, buffer).await
+            }
+        })
+    }
+
+    /// Begins to [`refuse`](Self::refuse), for a rank that cannot begin its part of a save.
+    pub fn begin_refusal(&mut self, why: String) -> Saving {
+        self.begin(async move |member| member.refuse(Status::Invalid.because(&why)).await)
+    }
+
+    fn begin(
+        &mut self,
+        call: impl AsyncFn(&mut Member) -> Outcome + Send + Sync + 'static,
+    ) -> Saving {
+        self.background.finish();
+        let (saving, rank) = (Saving::default(), self.rank());
+        let (member, runtime, outcome) =
+            (self.member.clone(), self.runtime.clone(), saving.0.clone());
+        let work = Arc::new(move || {
+            let work = AssertUnwindSafe(|| runtime.block_on(call(&mut member.lock())));
+            let ended = catch_unwind(work).unwrap_or_else(|_| Err(job::internal_error()));
+            // The caller may never ask.
+            job::tell(rank, &ended);
+            outcome.set(ended).ok();
+        });
+        let shared = work.clone();
+        let spawned = thread::Builder::new().name("sheaf-save".into()).spawn(move || {
+            sheaf_net::os::block_signals();
+            shared();
+        });
+        // The other ranks are waiting for this one, so without a thread it saves here and now.
+        self.background.thread = spawned.inspect_err(|_| work()).ok();
+        self.background.last.insert(saving).clone()
+    }
+}

@@ -1,0 +1,225 @@
+//! Arrays and saves in the background, for C.
+
+use std::ffi::{c_char, c_int, c_void};
+
+use sheaf_core::arrays::{Block, Element, MAX_AXES, Order};
+use sheaf_core::table::MAX_BUFFER;
+use sheaf_core::{Checkpoint, Failure, Piece, Status};
+
+use super::{guarded, list, text, the_job};
+use crate::job::tell;
+use crate::{Buffers, Job, Saving, View, ViewMut};
+
+/// `sheaf_array`.
+#[repr(C)]
+struct Described {
+    name: *const c_char,
+    data: *mut c_void,
+    element: c_int,
+    order: c_int,
+    axes: c_int,
+    replicated: c_int,
+    shape: [u64; MAX_AXES],
+    start: [u64; MAX_AXES],
+    count: [u64; MAX_AXES],
+    halo_before: [u64; MAX_AXES],
+    halo_after: [u64; MAX_AXES],
+    refusal: *const c_char,
+}
+
+impl Described {
+    unsafe fn block(&self) -> Result<Block, String> {
+        // SAFETY: the header requires a terminated string, if anything.
+        let name = unsafe { text(self.name, "array name") }?;
+        if !self.refusal.is_null() {
+            // SAFETY: as for the name.
+            let why = unsafe { text(self.refusal, "refusal") }?;
+            return Err(format!("its array {name} {why}"));
+        }
+        let unknown = |what, value| format!("its array {name} cannot have {what} {value}");
+        let element = (1..).zip(Element::ALL).find(|(number, _)| *number == self.element);
+        let (_, element) = element.ok_or_else(|| unknown("type", self.element))?;
+        let order = [Order::C, Order::Fortran].get(self.order as usize);
+        let order = *order.ok_or_else(|| unknown("order", self.order))?;
+        let shape = self.shape.get(..self.axes as usize);
+        let shape = shape.ok_or_else(|| unknown("a count of axes of", self.axes))?;
+        let axes = shape.len();
+        let block = Block::whole(name, element, order, shape)
+            .halo(&self.halo_before[..axes], &self.halo_after[..axes]);
+        Ok(match self.replicated != 0 || axes == 0 {
+            true => block,
+            false => block.part(&self.start[..axes], &self.count[..axes]),
+        })
+    }
+}
+
+/// The arguments that every call on arrays has.
+struct Arguments<'a> {
+    file: &'a str,
+    blocks: Vec<(Block, *mut c_void)>,
+}
+
+impl Arguments<'_> {
+    /// # Safety
+    /// The header's requirements hold for as long as this is used.
+    unsafe fn new(
+        file: *const c_char,
+        arrays: *const Described,
+        count: usize,
+    ) -> Result<Self, String> {
+        // SAFETY: the header requires a terminated string and `count` arrays, if anything.
+        unsafe {
+            let blocks =
+                list(arrays, count, "arrays")?.iter().map(|array| Ok((array.block()?, array.data)));
+            Ok(Self {
+                file: text(file, "file name")?,
+                blocks: blocks.collect::<Result<_, String>>()?,
+            })
+        }
+    }
+
+    fn views(&self) -> Vec<View<'_>> {
+        let views = self.blocks.iter().map(|(block, data)| {
+            // SAFETY: the header requires the block and its halo there, if anything.
+            unsafe {
+                View::from_raw(block, data.cast(), block.memory_bytes().unwrap_or(0) as usize)
+            }
+        });
+        views.collect()
+    }
+}
+
+fn buffers(mode: c_int) -> Result<Buffers, String> {
+    let known = [Buffers::Lent, Buffers::Snapshot].get(mode as usize).copied();
+    known.ok_or_else(|| format!("its mode {mode} is neither SHEAF_LEND nor SHEAF_SNAPSHOT"))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_save(
+    job: *mut Job,
+    file: *const c_char,
+    checkpoint: u64,
+    arrays: *const Described,
+    count: usize,
+) -> c_int {
+    guarded(|| {
+        // SAFETY: the header's requirements are passed on.
+        let (job, arguments) = unsafe { (the_job(job)?, Arguments::new(file, arrays, count)) };
+        let outcome = match arguments {
+            Ok(arguments) => job.save(arguments.file, Checkpoint(checkpoint), &arguments.views()),
+            Err(why) => job.refuse(why),
+        };
+        tell(job.rank(), &outcome);
+        outcome.map(drop)
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_load(
+    job: *mut Job,
+    file: *const c_char,
+    checkpoint: *mut u64,
+    arrays: *const Described,
+    count: usize,
+) -> c_int {
+    guarded(|| {
+        // SAFETY: the header's requirements are passed on, and it requires a number, if anything.
+        let (job, arguments, checkpoint) =
+            unsafe { (the_job(job)?, Arguments::new(file, arrays, count), checkpoint.as_mut()) };
+        let outcome = match (arguments, checkpoint) {
+            (Err(why), _) => job.refuse(why),
+            (_, None) => job.refuse("its checkpoint pointer is null"),
+            (Ok(arguments), Some(number)) => {
+                // SAFETY: the header requires memory that can be written, and is left alone.
+                let writable = |view| unsafe { ViewMut::from_view(view) };
+                let mut views: Vec<_> = arguments.views().into_iter().map(writable).collect();
+                job.load(arguments.file, (*number > 0).then_some(Checkpoint(*number)), &mut views)
+                    .inspect(|report| *number = report.checkpoint.0)
+            }
+        };
+        tell(job.rank(), &outcome);
+        outcome.map(drop)
+    })
+}
+
+/// Begins a save by `begin`, or else to refuse it. The job remembers either for `sheaf_wait`.
+unsafe fn begin(job: *mut Job, begin: impl FnOnce(&mut Job) -> Result<Saving, String>) -> c_int {
+    guarded(|| {
+        // SAFETY: the header's requirements are passed on.
+        let job = unsafe { the_job(job) }?;
+        _ = begin(job).unwrap_or_else(|why| job.begin_refusal(why));
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_begin_save(
+    job: *mut Job,
+    file: *const c_char,
+    checkpoint: u64,
+    arrays: *const Described,
+    count: usize,
+    mode: c_int,
+) -> c_int {
+    // SAFETY: the header's requirements are passed on, and it says how long lent memory must last.
+    unsafe {
+        begin(job, |job| {
+            let arguments = Arguments::new(file, arrays, count)?;
+            let (file, views) = (arguments.file, arguments.views());
+            Ok(job.begin_save_from(buffers(mode)?, file, Checkpoint(checkpoint), &views))
+        })
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_begin_write(
+    job: *mut Job,
+    file: *const c_char,
+    checkpoint: u64,
+    file_size: u64,
+    pieces: *const Piece,
+    count: usize,
+    buffer: *const c_void,
+    mode: c_int,
+) -> c_int {
+    // SAFETY: the header's requirements are passed on, and it says how long lent memory must last.
+    unsafe {
+        begin(job, |job| {
+            let (file, pieces) = (text(file, "file name")?, list(pieces, count, "pieces")?);
+            // A snapshot would run off the buffer by a length that the save is going to refuse.
+            let fits = |piece: &Piece| {
+                piece.offset.checked_add(piece.length).is_some_and(|end| end <= file_size)
+            };
+            let bytes = pieces.iter().filter(|piece| fits(piece)).map(|piece| piece.length);
+            let bytes =
+                Some(bytes.fold(0, u64::saturating_add)).filter(|bytes| *bytes <= MAX_BUFFER);
+            let buffer = list(buffer.cast(), bytes.unwrap_or(0) as usize, "bytes")?;
+            Ok(job.begin_write_from(
+                buffers(mode)?,
+                file,
+                Checkpoint(checkpoint),
+                file_size,
+                pieces,
+                buffer,
+            ))
+        })
+    }
+}
+
+unsafe fn last_save<'a>(job: *mut Job) -> Result<&'a Saving, Failure> {
+    // SAFETY: the header's requirements are passed on.
+    let last = unsafe { the_job(job) }?.background.last.as_ref();
+    last.ok_or_else(|| Status::Invalid.because("no save has begun"))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_test(job: *mut Job) -> c_int {
+    // SAFETY: the header's requirements are passed on.
+    unsafe { last_save(job) }.map_or(true, |saving| saving.test().is_some()).into()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_wait(job: *mut Job) -> c_int {
+    // SAFETY: the header's requirements are passed on.
+    guarded(|| unsafe { last_save(job) }?.wait().map(drop))
+}

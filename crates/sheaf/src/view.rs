@@ -1,0 +1,86 @@
+//! A block of an array, together with the memory that holds it.
+
+#![allow(unsafe_code)]
+
+use std::marker::PhantomData;
+
+use sheaf_core::arrays::{Block, Element};
+
+use crate::job::Span;
+
+/// A type of which arrays can be made. A complex number is a pair, with its real part first.
+pub trait Cell: bytemuck::Pod {
+    /// What a checkpoint calls it.
+    const ELEMENT: Element;
+}
+
+macro_rules! cells {
+    ($($cell:ty => $element:ident),*) => {
+        $(impl Cell for $cell { const ELEMENT: Element = Element::$element; })*
+    };
+}
+
+cells! {
+    i8 => Int8, i16 => Int16, i32 => Int32, i64 => Int64,
+    u8 => Uint8, u16 => Uint16, u32 => Uint32, u64 => Uint64,
+    f32 => Float32, f64 => Float64, [f32; 2] => Complex64, [f64; 2] => Complex128
+}
+
+/// A block to be saved from where it is.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub(crate) block: &'a Block,
+    pub(crate) span: Span,
+    element: Element,
+    cells: PhantomData<&'a [u8]>,
+}
+
+/// A block to be loaded where it is.
+pub struct ViewMut<'a>(pub(crate) View<'a>);
+
+impl<'a> View<'a> {
+    /// `cells` are the block with its halo. If they do not fit it, the call fails on all ranks.
+    pub fn new<T: Cell>(block: &'a Block, cells: &'a [T]) -> Self {
+        Self { block, span: Span::of(cells), element: T::ELEMENT, cells: PhantomData }
+    }
+
+    /// As [`Self::new`], for memory that another language holds.
+    ///
+    /// # Safety
+    /// `start` must be null, or valid for reading `bytes` for as long as the view is used.
+    pub unsafe fn from_raw(block: &'a Block, start: *const u8, bytes: usize) -> Self {
+        let element = block.array().element;
+        Self { block, span: Span::new(start, bytes), element, cells: PhantomData }
+    }
+
+    /// What is wrong with it, if anything.
+    pub(crate) fn check(&self) -> Result<(), String> {
+        let (array, needed, held) =
+            (self.block.array(), self.block.memory_bytes()?, self.span.length);
+        if self.element != array.element {
+            return Err(format!("its memory for {array} holds {}", self.element));
+        }
+        if needed != held as u64 {
+            return Err(format!(
+                "its block of {array} takes {needed} bytes with its halo, but its memory has {held}"
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl<'a> ViewMut<'a> {
+    /// `cells` are the block with its halo. If they do not fit it, the call fails on all ranks.
+    pub fn new<T: Cell>(block: &'a Block, cells: &'a mut [T]) -> Self {
+        let span = Span::new(cells.as_mut_ptr().cast(), size_of_val(cells));
+        Self(View { block, span, element: T::ELEMENT, cells: PhantomData })
+    }
+
+    /// As [`Self::new`], for memory that another language holds.
+    ///
+    /// # Safety
+    /// The view's memory must be valid for writing too, and used by nothing else meanwhile.
+    pub unsafe fn from_view(view: View<'a>) -> Self {
+        Self(view)
+    }
+}
