@@ -39,8 +39,8 @@ In an aggregator's profile of a Cirrus-9 restart, copying was 26%, the sockets' 
 - **Indexes.** Those of all layers are fetched at once, not one round trip after another.
 
 On an image of one layer the first two are worth little, since the disk is the limit: Cirrus-9 went
-from 0.94 s to 0.86, which is about the spread, and `holes` and `mixed` did not move. The last two
-are for [layered images](layers.md).
+from 0.94 s to 0.86, which is about the spread, `holes` did not move, and `mixed` was 4% faster
+whole and 7% slower with a server gone. The last two are for [layered images](layers.md).
 
 The copy from stripes into the window remains. Parcels could be gathered straight from the stripes,
 but only for a window that lies in one layer, so that would be a second path beside the first.
