@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Put a whole job of thousands of ranks on one machine, and count what that takes.
 
-    bench/crowd.py target/release /scratch
+    bench/crowd.py target/release /scratch [few] [many] [idle] [limit] [short]
 
 The machine should run nothing else: threads and memory are the whole system's, less what it had
 before. It needs 25,000 process ids and 64 GiB.
@@ -96,16 +96,19 @@ def crowd(folder, program, ranks, rest=0, descriptors="hard"):
         print(f" {log.read().count(b'ulimit -n')} lines name the limit", end="")
 
 
+CASES = {
+    "few": (32, lambda folder, _: bench(folder, 1024, 64, "8GB")),
+    "many": (32, lambda folder, _: bench(folder, 8192, 512, "8GB")),
+    "idle": (32, lambda folder, program: crowd(folder, program, 8192, rest=REST)),
+    "limit": (256, lambda folder, program: crowd(folder, program, 1024, descriptors=1024)),
+    "short": (256, lambda folder, program: crowd(folder, program, 1024, descriptors=400)),
+}
 BEFORE = threads_and_memory()
 with tempfile.TemporaryDirectory(dir=SCRATCH) as tools:
     program = f"{tools}/crowd"
     link = [f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-lsheaf"]
     subprocess.run(["cc", HERE / "crowd.c", f"-I{HERE}/../include", "-o", program, *link], check=True)
-    with cluster(servers=32) as folder:
-        bench(folder, 1024, 64, "1GB")
-        bench(folder, 1024, 64, "8GB")
-        bench(folder, 8192, 512, "8GB")
-        crowd(folder, program, 8192, rest=REST)
-    with cluster(servers=256) as folder:
-        crowd(folder, program, 1024, descriptors=1024)
-        crowd(folder, program, 1024, descriptors=400)
+    for case in sys.argv[3:] or CASES:
+        servers, run = CASES[case]
+        with cluster(servers) as folder:
+            run(folder, program)
