@@ -1,0 +1,373 @@
+! Sheaf for Fortran: a thin layer on sheaf.h, which says what each call promises.
+!
+! A layout remembers where its variables are, so they must have the TARGET attribute, and stay where
+! they are while it is used. What is wrong with one is kept until the next collective call, which
+! then fails on all ranks alike.
+module sheaf
+  use, intrinsic :: iso_c_binding
+  implicit none
+  private
+  public :: sheaf_join, sheaf_leave, sheaf_rank, sheaf_size, sheaf_last_error
+  public :: sheaf_save, sheaf_load, sheaf_begin_save, sheaf_test, sheaf_wait
+  public :: sheaf_write_all, sheaf_read_all
+
+  integer, parameter, public :: SHEAF_OK = 0, SHEAF_INVALID = 1, SHEAF_NOT_COMMITTED = 2, &
+    SHEAF_EXPIRED = 3, SHEAF_PEER_LOST = 4, SHEAF_UNAVAILABLE = 5, SHEAF_NO_SPACE = 6, &
+    SHEAF_CORRUPT = 7, SHEAF_CONFLICT = 8, SHEAF_DENIED = 9
+
+  integer, parameter :: MAX_AXES = 8, ORDER_C = 0, ORDER_FORTRAN = 1
+  integer, parameter :: INT32 = 3, INT64 = 4, FLOAT32 = 9, FLOAT64 = 10, COMPLEX64 = 11, COMPLEX128 = 12
+
+  type, public :: sheaf_job
+    private
+    type(c_ptr) :: handle = c_null_ptr
+  end type
+
+  ! Bytes of a file, counted from 0.
+  type, public, bind(c) :: sheaf_piece
+    integer(c_int64_t) :: offset, length
+  end type
+
+  type, bind(c) :: sheaf_array
+    type(c_ptr) :: name = c_null_ptr, data = c_null_ptr
+    integer(c_int) :: type = 0, order = ORDER_FORTRAN, axes = 0, replicated = 0
+    integer(c_int64_t), dimension(MAX_AXES) :: shape = 0, start = 0, count = 0, before = 0, after = 0
+    type(c_ptr) :: refusal = c_null_ptr
+  end type
+
+  type :: variable
+    type(sheaf_array) :: array
+    character(kind=c_char, len=:), allocatable :: name, refusal
+  end type
+
+  ! The variables of a checkpoint, and this rank's block of each.
+  type, public :: sheaf_layout
+    ! While this is set, what is added is stored as the C array that has its axes in reverse.
+    logical :: c_order = .false.
+    type(variable), allocatable, private :: variables(:)
+  contains
+    procedure, private :: add_int32, add_int64, add_float32, add_float64, add_complex64, add_complex128
+    ! call layout%add(name, data [, shape, start] [, halo] [, halo_after])
+    !
+    ! `data` is a block, whose first cell inside the halo has the index `start`, counted from 1, in
+    ! an array of `shape`. Without those two it is a whole array or a scalar, the same on all ranks.
+    ! `halo` cells are skipped at both ends of each axis, unless `halo_after` gives the far end's.
+    generic :: add => add_int32, add_int64, add_float32, add_float64, add_complex64, add_complex128
+  end type
+
+  abstract interface
+    integer(c_int) function of_job(job) bind(c)
+      import
+      type(c_ptr), value :: job
+    end function
+  end interface
+  procedure(of_job), bind(c, name="sheaf_leave") :: c_leave
+  procedure(of_job), bind(c, name="sheaf_rank") :: c_rank
+  procedure(of_job), bind(c, name="sheaf_size") :: c_size
+  procedure(of_job), bind(c, name="sheaf_test") :: c_test
+  procedure(of_job), bind(c, name="sheaf_wait") :: c_wait
+
+  interface
+    integer(c_int) function c_join(job) bind(c, name="sheaf_join")
+      import
+      type(c_ptr), intent(out) :: job
+    end function
+
+    integer(c_int) function c_save(job, file, checkpoint, arrays, count) bind(c, name="sheaf_save")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: file(*)
+      integer(c_int64_t), value :: checkpoint
+      type(sheaf_array) :: arrays(*)
+      integer(c_size_t), value :: count
+    end function
+
+    integer(c_int) function c_begin_save(job, file, checkpoint, arrays, count, mode) &
+        bind(c, name="sheaf_begin_save")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: file(*)
+      integer(c_int64_t), value :: checkpoint
+      type(sheaf_array) :: arrays(*)
+      integer(c_size_t), value :: count
+      integer(c_int), value :: mode
+    end function
+
+    integer(c_int) function c_load(job, file, checkpoint, arrays, count) bind(c, name="sheaf_load")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: file(*)
+      integer(c_int64_t), intent(inout) :: checkpoint
+      type(sheaf_array) :: arrays(*)
+      integer(c_size_t), value :: count
+    end function
+
+    integer(c_int) function c_write_all(job, file, checkpoint, file_size, pieces, count, buffer) &
+        bind(c, name="sheaf_write_all")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: file(*)
+      integer(c_int64_t), value :: checkpoint, file_size
+      type(sheaf_piece), intent(in) :: pieces(*)
+      integer(c_size_t), value :: count
+      type(*), intent(in) :: buffer(*)
+    end function
+
+    integer(c_int) function c_read_all(job, file, checkpoint, pieces, count, buffer) &
+        bind(c, name="sheaf_read_all")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: file(*)
+      integer(c_int64_t), intent(inout) :: checkpoint
+      type(sheaf_piece), intent(in) :: pieces(*)
+      integer(c_size_t), value :: count
+      type(*), intent(inout) :: buffer(*)
+    end function
+
+    type(c_ptr) function c_last_error() bind(c, name="sheaf_last_error")
+      import
+    end function
+
+    integer(c_size_t) function strlen(text) bind(c)
+      import
+      type(c_ptr), value :: text
+    end function
+  end interface
+
+contains
+
+  subroutine sheaf_join(job, status)
+    type(sheaf_job), intent(out) :: job
+    integer, intent(out) :: status
+    status = c_join(job%handle)
+  end subroutine
+
+  subroutine sheaf_leave(job, status)
+    type(sheaf_job), intent(inout) :: job
+    integer, intent(out) :: status
+    status = c_leave(job%handle)
+    job%handle = c_null_ptr
+  end subroutine
+
+  integer function sheaf_rank(job)
+    type(sheaf_job), intent(in) :: job
+    sheaf_rank = c_rank(job%handle)
+  end function
+
+  integer function sheaf_size(job)
+    type(sheaf_job), intent(in) :: job
+    sheaf_size = c_size(job%handle)
+  end function
+
+  ! What exactly went wrong in the last call.
+  function sheaf_last_error() result(message)
+    character(len=:), allocatable :: message
+    character(kind=c_char), pointer :: letters(:)
+    call c_f_pointer(c_last_error(), letters, [strlen(c_last_error())])
+    message = transfer(letters, repeat(" ", size(letters)))
+  end function
+
+  subroutine sheaf_save(job, file, checkpoint, layout, status)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    integer(c_int64_t), intent(in) :: checkpoint
+    type(sheaf_layout), intent(in), target :: layout
+    integer, intent(out) :: status
+    status = c_save(job%handle, c_text(file), checkpoint, arrays(layout), length(layout))
+  end subroutine
+
+  ! The variables may change as soon as this returns, unless `snapshot` is false. Then they must
+  ! stay as they are until the save has ended. Its status comes from sheaf_wait.
+  subroutine sheaf_begin_save(job, file, checkpoint, layout, snapshot)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    integer(c_int64_t), intent(in) :: checkpoint
+    type(sheaf_layout), intent(in), target :: layout
+    logical, intent(in), optional :: snapshot
+    integer(c_int) :: mode, ignored
+    mode = 1
+    if (present(snapshot)) mode = merge(1, 0, snapshot)
+    ! This fails only without a job, and then so does sheaf_wait.
+    ignored = c_begin_save(job%handle, c_text(file), checkpoint, arrays(layout), length(layout), mode)
+  end subroutine
+
+  ! Whether sheaf_wait would return at once.
+  logical function sheaf_test(job)
+    type(sheaf_job), intent(in) :: job
+    sheaf_test = c_test(job%handle) /= 0
+  end function
+
+  subroutine sheaf_wait(job, status)
+    type(sheaf_job), intent(in) :: job
+    integer, intent(out) :: status
+    status = c_wait(job%handle)
+  end subroutine
+
+  ! If `checkpoint` is 0, loads the newest and stores its number.
+  subroutine sheaf_load(job, file, checkpoint, layout, status)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    integer(c_int64_t), intent(inout) :: checkpoint
+    ! Not intent(in), from which a compiler may conclude that what it points at stays the same.
+    type(sheaf_layout), target :: layout
+    integer, intent(out) :: status
+    status = c_load(job%handle, c_text(file), checkpoint, arrays(layout), length(layout))
+  end subroutine
+
+  subroutine sheaf_write_all(job, file, checkpoint, file_size, pieces, buffer, status)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    integer(c_int64_t), intent(in) :: checkpoint, file_size
+    type(sheaf_piece), intent(in) :: pieces(:)
+    type(*), intent(in) :: buffer(*)
+    integer, intent(out) :: status
+    status = c_write_all(job%handle, c_text(file), checkpoint, file_size, pieces, &
+      size(pieces, kind=c_size_t), buffer)
+  end subroutine
+
+  subroutine sheaf_read_all(job, file, checkpoint, pieces, buffer, status)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: file
+    integer(c_int64_t), intent(inout) :: checkpoint
+    type(sheaf_piece), intent(in) :: pieces(:)
+    type(*), intent(inout) :: buffer(*)
+    integer, intent(out) :: status
+    status = c_read_all(job%handle, c_text(file), checkpoint, pieces, size(pieces, kind=c_size_t), buffer)
+  end subroutine
+
+  pure function c_text(text)
+    character(len=*), intent(in) :: text
+    character(kind=c_char, len=len_trim(text) + 1) :: c_text
+    c_text = trim(text) // c_null_char
+  end function
+
+  pure integer(c_size_t) function length(layout)
+    class(sheaf_layout), intent(in) :: layout
+    length = 0
+    if (allocated(layout%variables)) length = size(layout%variables)
+  end function
+
+  ! The texts are pointed at only now, since a layout may have been copied, or have grown.
+  function arrays(layout)
+    type(sheaf_layout), intent(in), target :: layout
+    type(sheaf_array) :: arrays(length(layout))
+    integer :: at
+    do at = 1, size(arrays)
+      arrays(at) = layout%variables(at)%array
+      arrays(at)%name = c_loc(layout%variables(at)%name)
+      if (allocated(layout%variables(at)%refusal)) arrays(at)%refusal = c_loc(layout%variables(at)%refusal)
+    end do
+  end function
+
+  subroutine add(layout, name, type, data, is_dense, shape, start, halo, halo_after)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    integer, intent(in) :: type
+    type(*), target :: data(..)
+    logical, intent(in) :: is_dense
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    type(variable) :: new
+    type(variable), allocatable :: longer(:)
+    integer :: axes, axis
+
+    axes = min(rank(data), MAX_AXES)
+    new%name = c_text(name)
+    new%array = sheaf_array(type=type, axes=rank(data), replicated=merge(0, 1, present(shape)))
+    if (size(data, kind=c_size_t) > 0) new%array%data = c_loc(data)
+    if (.not. is_dense) new%refusal = c_text("is not contiguous; give all of it, and its halo")
+    if (present(shape) .neqv. present(start)) new%refusal = c_text("needs both shape and start")
+    call take(halo, "halo", 0, new%array%before)
+    new%array%after = new%array%before
+    call take(halo_after, "halo_after", 0, new%array%after)
+    new%array%count(:axes) = [(size(data, axis, c_int64_t), axis = 1, axes)]
+    new%array%count = new%array%count - new%array%before - new%array%after
+    if (any(new%array%count < 0)) new%refusal = c_text("is smaller than its halo")
+    new%array%shape = new%array%count
+    call take(shape, "shape", 0, new%array%shape)
+    call take(start, "start", 1, new%array%start)
+    if (layout%c_order) call reverse(new%array)
+
+    allocate(longer(length(layout) + 1))
+    if (allocated(layout%variables)) longer(:size(longer) - 1) = layout%variables
+    longer(size(longer)) = new
+    call move_alloc(longer, layout%variables)
+
+  contains
+
+    ! Stores a list, if it is given, counted from 0 where the caller counts from `least`.
+    subroutine take(given, what, least, list)
+      integer, intent(in), optional :: given(:)
+      character(len=*), intent(in) :: what
+      integer, intent(in) :: least
+      integer(c_int64_t), intent(inout) :: list(:)
+      if (.not. present(given)) return
+      if (size(given) /= rank(data)) then
+        new%refusal = c_text("needs one entry in " // what // " for each axis")
+      else if (any(given < least)) then
+        new%refusal = c_text("has an entry in " // what // " below " // achar(iachar("0") + least))
+      else
+        list(:axes) = given(:axes) - least
+      end if
+    end subroutine
+
+    subroutine reverse(array)
+      type(sheaf_array), intent(inout) :: array
+      array%order = ORDER_C
+      array%shape(:axes) = array%shape(axes:1:-1)
+      array%start(:axes) = array%start(axes:1:-1)
+      array%count(:axes) = array%count(axes:1:-1)
+      array%before(:axes) = array%before(axes:1:-1)
+      array%after(:axes) = array%after(axes:1:-1)
+    end subroutine
+  end subroutine
+
+  ! In these, intent(inout) has the compiler refuse an expression, which would not outlive the call.
+
+  subroutine add_int32(layout, name, data, shape, start, halo, halo_after)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    integer(c_int32_t), intent(inout), target :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    call add(layout, name, INT32, data, is_contiguous(data), shape, start, halo, halo_after)
+  end subroutine
+
+  subroutine add_int64(layout, name, data, shape, start, halo, halo_after)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    integer(c_int64_t), intent(inout), target :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    call add(layout, name, INT64, data, is_contiguous(data), shape, start, halo, halo_after)
+  end subroutine
+
+  subroutine add_float32(layout, name, data, shape, start, halo, halo_after)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    real(c_float), intent(inout), target :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    call add(layout, name, FLOAT32, data, is_contiguous(data), shape, start, halo, halo_after)
+  end subroutine
+
+  subroutine add_float64(layout, name, data, shape, start, halo, halo_after)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    real(c_double), intent(inout), target :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    call add(layout, name, FLOAT64, data, is_contiguous(data), shape, start, halo, halo_after)
+  end subroutine
+
+  subroutine add_complex64(layout, name, data, shape, start, halo, halo_after)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    complex(c_float_complex), intent(inout), target :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    call add(layout, name, COMPLEX64, data, is_contiguous(data), shape, start, halo, halo_after)
+  end subroutine
+
+  subroutine add_complex128(layout, name, data, shape, start, halo, halo_after)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    complex(c_double_complex), intent(inout), target :: data(..)
+    integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    call add(layout, name, COMPLEX128, data, is_contiguous(data), shape, start, halo, halo_after)
+  end subroutine
+end module
