@@ -1,0 +1,98 @@
+"""Numpy arrays as blocks. Nothing here copies an array: what would need that is an error."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+Order: TypeAlias = Literal["C", "F"]
+
+
+@dataclass(frozen=True)
+class Block:
+    """This rank's part of an array of `shape`, which begins at the index `start`.
+
+    `data` is contiguous in `order`, and includes the halo, which is neither saved nor loaded.
+    `halo` gives the cells at each end of every axis, or a (before, after) pair for each axis.
+    """
+
+    data: NDArray[Any]
+    shape: Sequence[int]
+    start: Sequence[int]
+    halo: int | Sequence[tuple[int, int]] = 0
+    order: Order = "C"
+
+
+# A plain array or a numpy scalar is whole, and the same on every rank.
+Arrays: TypeAlias = Mapping[str, Block | NDArray[Any] | np.generic]
+
+
+@dataclass(frozen=True)
+class Stored:
+    """An array in a checkpoint, and the offset of its first byte."""
+
+    dtype: np.dtype[Any]
+    shape: tuple[int, ...]
+    order: Order
+    offset: int
+
+
+class Described(NamedTuple):
+    name: str
+    element: str
+    is_fortran: bool
+    shape: list[int]
+    part: tuple[list[int], list[int]] | None
+    halo: tuple[list[int], list[int]]
+    memory: memoryview
+
+
+def describe(arrays: Arrays, stored: Mapping[str, Stored] | None = None) -> list[Described]:
+    """The blocks for a save, or for a load from `stored` arrays."""
+    return [
+        _part(name, value) if isinstance(value, Block) else _whole(name, value, stored or {})
+        for name, value in arrays.items()
+    ]
+
+
+def _whole(name: str, data: NDArray[Any] | np.generic, stored: Mapping[str, Stored]) -> Described:
+    element = _element(name, data)
+    # An array such as one of shape (5, 1) is in both orders, and so suits whichever is stored.
+    wants_fortran = name in stored and stored[name].order == "F"
+    is_fortran = data.flags.f_contiguous and (wants_fortran or not data.flags.c_contiguous)
+    zeros, memory = [0] * data.ndim, _memory(name, data, "F" if is_fortran else "C")
+    return Described(name, element, is_fortran, list(data.shape), None, (zeros, zeros), memory)
+
+
+def _part(name: str, block: Block) -> Described:
+    data, element = block.data, _element(name, block.data)
+    halo = [(block.halo, block.halo)] * data.ndim if isinstance(block.halo, int) else block.halo
+    if {len(block.shape), len(block.start), len(halo)} != {data.ndim}:
+        raise ValueError(f"its array {name} needs a shape, a start and a halo of {data.ndim} axes")
+    before, after = [ends[0] for ends in halo], [ends[1] for ends in halo]
+    count = [held - sum(ends) for held, ends in zip(data.shape, halo)]
+    if any(cells < 0 for cells in [*block.shape, *block.start, *before, *after, *count]):
+        raise ValueError(f"its array {name} has a negative extent, or is smaller than its halo")
+    part, memory = (list(block.start), count), _memory(name, data, block.order)
+    is_fortran = block.order == "F"
+    return Described(name, element, is_fortran, list(block.shape), part, (before, after), memory)
+
+
+def _element(name: str, data: object) -> str:
+    if not isinstance(data, np.ndarray | np.generic) or isinstance(data, np.ma.MaskedArray):
+        raise TypeError(f"its array {name} is of type {type(data).__name__}, not a plain numpy array")
+    if not data.dtype.isnative or data.dtype.kind not in "iufc":
+        raise TypeError(f"its array {name} cannot hold {data.dtype}")
+    return str(data.dtype.name)
+
+
+def _memory(name: str, data: NDArray[Any] | np.generic, order: Order) -> memoryview:
+    if not {"C": data.flags.c_contiguous, "F": data.flags.f_contiguous}.get(order):
+        raise ValueError(
+            f"its array {name} is not contiguous in {order} order; give all of it, and its halo"
+        )
+    memory = np.asarray(data).reshape(-1, order=order).view(np.uint8).data
+    # A scalar has just been copied, so a load into it would be lost.
+    return memory.toreadonly() if isinstance(data, np.generic) else memory

@@ -1,0 +1,152 @@
+"""Collective calls.
+
+Whatever one rank raises while it prepares a call, it carries into that call, so that all ranks
+raise the same `Invalid` and none is left waiting.
+"""
+
+import os
+import uuid
+from collections.abc import Callable, Iterable, Sequence
+from typing import TYPE_CHECKING, Any, Self, TypeAlias, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import _native
+from ._arrays import Arrays, Stored, describe
+from ._errors import Error, Invalid
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer, WriteableBuffer
+
+Cluster: TypeAlias = str | os.PathLike[str] | None
+Pieces: TypeAlias = Sequence[tuple[int, int]]
+T = TypeVar("T")
+
+
+class Checkpoint:
+    """One checkpoint, which cannot be mistaken for another that comes to have its name and number."""
+
+    def __init__(self, pinned: _native.Pinned) -> None:
+        self._pinned = pinned
+        self.number = pinned.number
+        self.size = pinned.size
+        self.arrays = {
+            name: Stored(np.dtype(element), tuple(shape), "F" if is_fortran else "C", offset)
+            for name, element, is_fortran, shape, offset in pinned.arrays
+        }
+
+
+class Saving:
+    """A save in the background. Nothing may be assumed to be saved until `wait` has returned."""
+
+    def __init__(self, saving: _native.Saving) -> None:
+        self._saving = saving
+
+    def test(self) -> bool:
+        """Whether `wait` would end at once. Another rank may not know yet."""
+        return self._saving.test()
+
+    def wait(self) -> None:
+        """Returns once the checkpoint is durable, or raises why it never will be."""
+        self._saving.wait()
+
+
+class Job:
+    """This process's place in a job. Use it in a `with`, or `leave` it.
+
+    Every rank makes the same calls. No other thread may use an array while a call has it.
+    """
+
+    def __init__(self, job: _native.Job) -> None:
+        self._job = job
+        self.rank = job.rank
+        self.size = job.size
+
+    @classmethod
+    def join(cls) -> Self:
+        """Joins the job that the launcher started, and waits for all its other ranks."""
+        return cls(_native.Job(None))
+
+    @classmethod
+    def alone(cls, cluster: Cluster = None) -> Self:
+        """A job of one rank, on the cluster in this file or in SHEAF_CLUSTER."""
+        return cls(_native.Job((cluster_file(cluster), f"python-{uuid.uuid4()}")))
+
+    def save(self, file: str, checkpoint: int, arrays: Arrays) -> None:
+        """Returns once the arrays are durable. Every rank names every array."""
+        self._together(lambda: self._job.save(file, checkpoint, describe(arrays)))
+
+    def begin_save(self, file: str, checkpoint: int, arrays: Arrays, snapshot: bool = True) -> Saving:
+        """Begins to save. Without a snapshot, the arrays must not change until it has ended."""
+        try:
+            return Saving(self._job.begin_save(file, checkpoint, describe(arrays), snapshot))
+        except Exception as error:
+            return Saving(self._job.begin_refusal(str(error)))
+
+    def find(self, file: str, checkpoint: int | None = None) -> Checkpoint:
+        """A checkpoint, or the newest, and what it holds."""
+        return Checkpoint(self._together(lambda: self._job.pin(file, checkpoint)))
+
+    def load_into(self, file: str, arrays: Arrays, checkpoint: int | None = None) -> int:
+        """Fills arrays from a checkpoint, or from the newest, and gives its number."""
+        found = self.find(file, checkpoint)
+        return self._together(lambda: self._job.load(found._pinned, describe(arrays, found.arrays)))
+
+    def load(
+        self, file: str, checkpoint: int | None = None, names: Iterable[str] | None = None
+    ) -> dict[str, NDArray[Any]]:
+        """Whole new arrays from a checkpoint, or from the newest: all that it has, or `names`."""
+        found = self.find(file, checkpoint)
+
+        def empty(name: str) -> NDArray[Any]:
+            if (stored := found.arrays.get(name)) is None:
+                raise ValueError(f"it asks for {name}, but the checkpoint has {list(found.arrays)}")
+            return np.empty(stored.shape, stored.dtype, stored.order)
+
+        def fill() -> dict[str, NDArray[Any]]:
+            arrays = {name: empty(name) for name in (found.arrays if names is None else names)}
+            self._job.load(found._pinned, describe(arrays, found.arrays))
+            return arrays
+
+        return self._together(fill)
+
+    def write(
+        self, file: str, checkpoint: int, size: int, pieces: Pieces, buffer: "ReadableBuffer"
+    ) -> None:
+        """Saves (offset, length) pieces of a file of `size` bytes, back to back in `buffer`."""
+        self._together(lambda: self._job.write(file, checkpoint, size, pieces, as_bytes(buffer)))
+
+    def read(self, checkpoint: Checkpoint, pieces: Pieces, buffer: "WriteableBuffer") -> None:
+        """Reads (offset, length) pieces of a checkpoint from `find`, back to back into `buffer`."""
+        self._together(lambda: self._job.read(checkpoint._pinned, pieces, as_bytes(buffer)))
+
+    def leave(self) -> None:
+        """Leaves the job, once any save in the background has ended."""
+        self._job.leave()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.leave()
+
+    def _together(self, call: Callable[[], T]) -> T:
+        try:
+            return call()
+        except Error:
+            raise
+        except Exception as error:
+            self._job.refuse(str(error))
+            raise
+
+
+def cluster_file(cluster: Cluster) -> str:
+    if not (path := cluster or os.environ.get("SHEAF_CLUSTER")):
+        raise Invalid("SHEAF_CLUSTER is not set")
+    return os.path.abspath(path)
+
+
+def as_bytes(buffer: "ReadableBuffer") -> memoryview:
+    view = memoryview(buffer)
+    return view.cast("B") if view.nbytes else memoryview(bytearray())

@@ -1,0 +1,267 @@
+//! The native part of the Python package, which `sheaf/_native.pyi` declares.
+//!
+//! It knows nothing of numpy: memory arrives as buffers of bytes, which cannot be freed or moved
+//! while they are held. The interpreter's lock is released for every wait.
+
+#![allow(unsafe_code)]
+
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+use pyo3::buffer::PyBuffer;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use sheaf::{
+    Block, Buffers, Checkpoint, Element, Failure, Order, Outcome, Piece, Rank, Settings, Status,
+    View, ViewMut,
+};
+
+/// The exception that stands for a failure.
+fn raise(Failure { status, message }: Failure) -> PyErr {
+    Python::attach(|py| {
+        let errors = py.import("sheaf._errors");
+        let error = errors.and_then(|errors| errors.call_method1("of", (status as u8, message)));
+        error.map_or_else(|error| error, PyErr::from_value)
+    })
+}
+
+fn number(outcome: Outcome) -> Result<u64, Failure> {
+    outcome.map(|report| report.checkpoint.0)
+}
+
+/// Where a buffer's bytes are, and how many.
+fn extent(buffer: &PyBuffer<u8>, is_written: bool) -> PyResult<(*mut u8, usize)> {
+    match (buffer.is_c_contiguous(), is_written && buffer.readonly()) {
+        (false, _) => Err(PyValueError::new_err("its memory is not contiguous")),
+        (_, true) => Err(PyValueError::new_err("its memory is read-only")),
+        _ => Ok((buffer.buf_ptr().cast(), buffer.len_bytes())),
+    }
+}
+
+/// A block and its memory, as `sheaf._arrays.Described` has them.
+#[derive(FromPyObject)]
+struct Described {
+    name: String,
+    element: String,
+    is_fortran: bool,
+    shape: Vec<u64>,
+    part: Option<(Vec<u64>, Vec<u64>)>,
+    halo: (Vec<u64>, Vec<u64>),
+    memory: PyBuffer<u8>,
+}
+
+impl Described {
+    fn block(&self) -> PyResult<Block> {
+        let Self { name, element, shape, part, halo, .. } = self;
+        let known = Element::ALL.into_iter().find(|known| known.to_string() == *element);
+        let unknown = || PyValueError::new_err(format!("its array {name} cannot hold {element}"));
+        let order = if self.is_fortran { Order::Fortran } else { Order::C };
+        let block = Block::whole(name, known.ok_or_else(unknown)?, order, shape);
+        let block = block.halo(&halo.0, &halo.1);
+        Ok(part.iter().fold(block, |block, (start, count)| block.part(start, count)))
+    }
+}
+
+/// Gives `call` views of `arrays`.
+fn with_views<T>(
+    arrays: &[Described],
+    is_written: bool,
+    call: impl FnOnce(Vec<View<'_>>) -> PyResult<T>,
+) -> PyResult<T> {
+    let blocks: Vec<_> = arrays.iter().map(Described::block).collect::<PyResult<_>>()?;
+    let views = blocks.iter().zip(arrays).map(|(block, array)| {
+        let (start, bytes) = extent(&array.memory, is_written)?;
+        // SAFETY: the buffer is held for longer than the view.
+        Ok(unsafe { View::from_raw(block, start, bytes) })
+    });
+    call(views.collect::<PyResult<_>>()?)
+}
+
+#[pyclass(frozen)]
+struct Pinned(sheaf::Pinned);
+
+#[pymethods]
+impl Pinned {
+    #[getter]
+    fn number(&self) -> u64 {
+        self.0.number.0
+    }
+
+    #[getter]
+    fn size(&self) -> u64 {
+        self.0.size
+    }
+
+    #[getter]
+    fn arrays(&self) -> Vec<(String, String, bool, Vec<u64>, u64)> {
+        let arrays = self.0.arrays.iter().map(|(array, offset)| {
+            let is_fortran = array.order == Order::Fortran;
+            (array.name.clone(), array.element.to_string(), is_fortran, array.shape.clone(), offset)
+        });
+        arrays.collect()
+    }
+}
+
+#[pyclass(frozen)]
+struct Saving(sheaf::Saving);
+
+#[pymethods]
+impl Saving {
+    fn test(&self) -> bool {
+        self.0.test().is_some()
+    }
+
+    fn wait(&self, py: Python<'_>) -> PyResult<u64> {
+        py.detach(|| number(self.0.wait())).map_err(raise)
+    }
+}
+
+struct Joined {
+    // Declared first, since dropping it waits for a save that may be reading what was lent.
+    job: sheaf::Job,
+    lent: Vec<Described>,
+}
+
+#[pyclass(frozen)]
+struct Job {
+    #[pyo3(get)]
+    rank: u32,
+    #[pyo3(get)]
+    size: u32,
+    joined: Mutex<Option<Joined>>,
+}
+
+impl Job {
+    fn call<T: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut Joined) -> Result<T, Failure> + Send,
+    ) -> PyResult<T> {
+        let left = || Status::Invalid.because("the job has been left");
+        py.detach(|| call(self.joined.lock().as_mut().ok_or_else(left)?)).map_err(raise)
+    }
+}
+
+fn pieces(pairs: Vec<(u64, u64)>) -> Vec<Piece> {
+    pairs.into_iter().map(|(offset, length)| Piece { offset, length }).collect()
+}
+
+#[pymethods]
+impl Job {
+    /// Joins the job in the environment, or else one of a single rank, with this cluster and name.
+    #[new]
+    fn join(py: Python<'_>, alone: Option<(PathBuf, String)>) -> PyResult<Self> {
+        sheaf::log_to_stderr();
+        let join = || match alone {
+            Some((cluster, name)) => {
+                sheaf::Job::join_with(&Settings::new(cluster, &name, Rank(0), 1))
+            }
+            None => sheaf::Job::join(),
+        };
+        let job = py.detach(join).map_err(raise)?;
+        let (rank, size) = (job.rank().0, job.size());
+        Ok(Self { rank, size, joined: Mutex::new(Some(Joined { job, lent: Vec::new() })) })
+    }
+
+    fn save(
+        &self,
+        py: Python<'_>,
+        file: &str,
+        checkpoint: u64,
+        arrays: Vec<Described>,
+    ) -> PyResult<u64> {
+        with_views(&arrays, false, |views| {
+            self.call(py, |joined| number(joined.job.save(file, Checkpoint(checkpoint), &views)))
+        })
+    }
+
+    fn begin_save(
+        &self,
+        py: Python<'_>,
+        file: &str,
+        checkpoint: u64,
+        arrays: Vec<Described>,
+        snapshot: bool,
+    ) -> PyResult<Saving> {
+        let buffers = if snapshot { Buffers::Snapshot } else { Buffers::Lent };
+        // One lock covers beginning and keeping, so that no thread can come between the two.
+        let (saving, _released) = self.call(py, |Joined { job, lent }| {
+            let saving = with_views(&arrays, false, |views| {
+                // SAFETY: what is lent is kept until a later save has begun, or the job is gone.
+                Ok(unsafe { job.begin_save_from(buffers, file, Checkpoint(checkpoint), &views) })
+            });
+            let is_replaced = saving.is_ok() && !snapshot;
+            Ok((saving, if is_replaced { std::mem::replace(lent, arrays) } else { arrays }))
+        })?;
+        saving.map(Saving)
+    }
+
+    fn pin(&self, py: Python<'_>, file: &str, checkpoint: Option<u64>) -> PyResult<Pinned> {
+        let wanted = checkpoint.filter(|number| *number > 0).map(Checkpoint);
+        self.call(py, |joined| joined.job.pin(file, wanted)).map(Pinned)
+    }
+
+    fn load(&self, py: Python<'_>, pinned: &Pinned, arrays: Vec<Described>) -> PyResult<u64> {
+        with_views(&arrays, true, |views| {
+            // SAFETY: the memory can be written, and the caller is told to leave it alone.
+            let writable = |view| unsafe { ViewMut::from_view(view) };
+            let mut views: Vec<_> = views.into_iter().map(writable).collect();
+            self.call(py, |joined| number(joined.job.load_pinned(&pinned.0, &mut views)))
+        })
+    }
+
+    fn write(
+        &self,
+        py: Python<'_>,
+        file: &str,
+        checkpoint: u64,
+        size: u64,
+        pairs: Vec<(u64, u64)>,
+        buffer: PyBuffer<u8>,
+    ) -> PyResult<u64> {
+        let bytes = match extent(&buffer, false)? {
+            (_, 0) => &[],
+            // SAFETY: the buffer is held, and the caller is told to leave it alone.
+            (start, length) => unsafe { std::slice::from_raw_parts(start, length) },
+        };
+        let (checkpoint, pieces) = (Checkpoint(checkpoint), pieces(pairs));
+        self.call(py, |joined| number(joined.job.write_all(file, checkpoint, size, &pieces, bytes)))
+    }
+
+    fn read(
+        &self,
+        py: Python<'_>,
+        pinned: &Pinned,
+        pairs: Vec<(u64, u64)>,
+        buffer: PyBuffer<u8>,
+    ) -> PyResult<u64> {
+        let bytes = match extent(&buffer, true)? {
+            (_, 0) => &mut [],
+            // SAFETY: the buffer is held and can be written, and the caller is told to leave it alone.
+            (start, length) => unsafe { std::slice::from_raw_parts_mut(start, length) },
+        };
+        self.call(py, |joined| number(joined.job.read_pinned(&pinned.0, &pieces(pairs), bytes)))
+    }
+
+    fn refuse(&self, py: Python<'_>, why: String) -> PyResult<u64> {
+        self.call(py, |joined| number(joined.job.refuse(why)))
+    }
+
+    fn begin_refusal(&self, py: Python<'_>, why: String) -> PyResult<Saving> {
+        self.call(py, |joined| Ok(Saving(joined.job.begin_refusal(why))))
+    }
+
+    fn leave(&self, py: Python<'_>) {
+        let leave = |Joined { job, lent }| {
+            job.leave();
+            lent
+        };
+        py.detach(|| self.joined.lock().take().map(leave));
+    }
+}
+
+#[pymodule]
+mod _native {
+    #[pymodule_export]
+    use super::{Job, Pinned, Saving};
+}
