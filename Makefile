@@ -11,6 +11,7 @@ build:
 # Everything that must hold before a change is merged.
 test: lint
 	$(CARGO) test --workspace --no-fail-fast
+	$(MAKE) test-bindings
 
 lint: tools
 	$(CARGO) fmt --all --check
@@ -21,6 +22,8 @@ tools:
 
 clean:
 	$(CARGO) clean
+
+include bindings/bindings.mk
 
 # Runs each fuzz target for FUZZ_SECONDS, with overflow checks. Needs nightly Rust and cargo-fuzz.
 FUZZ_SECONDS ?= 60

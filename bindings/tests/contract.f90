@@ -1,0 +1,97 @@
+! What the module says of itself, on three ranks. Prints what does not hold.
+program contract
+  use, intrinsic :: iso_fortran_env
+  use sheaf
+  implicit none
+  type(sheaf_job) :: job
+  integer, target :: column(5, 1), whole(2, 3)
+  integer :: me, status
+  integer(int64) :: number = 0
+
+  call sheaf_join(job, status)
+  me = sheaf_rank(job)
+  call expect(sheaf_size(job) == 3, "size")
+  call every_type()
+  call mistakes()
+  call pieces()
+  call sheaf_leave(job, status)
+
+contains
+
+  subroutine expect(claim, what)
+    logical, intent(in) :: claim
+    character(len=*), intent(in) :: what
+    if (.not. claim) print *, "rank", me, what, ": ", sheaf_last_error()
+  end subroutine
+
+  subroutine every_type()
+    type(sheaf_layout) :: scalars, saved, loaded
+    integer(int64), target :: a
+    real(real32), target :: b
+    real(real64), target :: c
+    complex(real32), target :: d
+    complex(real64), target :: e
+    integer, target :: transposed(2, 3)
+    call scalars%add("int64", a)
+    call scalars%add("float32", b)
+    call scalars%add("float64", c)
+    call scalars%add("complex64", d)
+    call scalars%add("complex128  ", e)
+    saved = scalars
+    call saved%add("u", column, [2, 3], [1, me + 1], halo=[1, 0], halo_after=[2, 0])
+    saved%c_order = .true.
+    call saved%add("v", column, [2, 3], [1, me + 1], halo=[1, 0], halo_after=[2, 0])
+    a = 1; b = 2; c = 3; d = (4, 5); e = (6, 7)
+    column(:, 1) = [-1, 2 * me, 2 * me + 1, -1, -1]
+    call sheaf_begin_save(job, "f", 1_int64, saved, snapshot=.false.)
+    call sheaf_wait(job, status)
+    call expect(status == SHEAF_OK, "wait")
+    call expect(sheaf_test(job), "test")
+    call sheaf_save(job, "f", 1_int64, saved, status)
+    call expect(status == SHEAF_CONFLICT, "conflict")
+
+    loaded = scalars
+    call loaded%add("u", whole)
+    loaded%c_order = .true.
+    call loaded%add("v", transposed)
+    a = 0; b = 0; c = 0; d = 0; e = 0; whole = 0; transposed = 0
+    call sheaf_load(job, "f", number, loaded, status)
+    call expect(status == SHEAF_OK .and. number == 1, "load")
+    call expect(a == 1 .and. all(nint([real(b, real64), c, real(d%im, real64), e%im]) == [2, 3, 5, 7]), "scalars")
+    call expect(all([whole] == [0, 1, 2, 3, 4, 5]) .and. all(transposed == whole), "arrays")
+  end subroutine
+
+  ! Rank 1 makes each mistake alone.
+  subroutine mistakes()
+    type(sheaf_layout) :: layouts(8)
+    real(real32), target :: reals(2, 3)
+    character(len=*), parameter :: words(8) = [character(len=40) :: "is not contiguous", &
+      "both shape and start", "one entry in halo for each axis", "start below 1", &
+      "smaller than its halo", "u: float32(2, 3)", "w: int32(2, 3)", "has u: int32(2, 3)"]
+    integer :: at
+    if (me == 1) then
+      call layouts(1)%add("u", whole(1:1, :), [2, 3], [1, 1])
+      call layouts(2)%add("u", whole, shape=[2, 3])
+      call layouts(3)%add("u", whole, halo=[0])
+      call layouts(4)%add("u", whole, [2, 3], [0, 0])
+      call layouts(5)%add("u", whole, halo=[2, 0])
+      call layouts(6)%add("u", reals)
+      call layouts(7)%add("w", whole)
+      call layouts(8)%add("u", whole, [2, 4], [1, 1])
+    end if
+    do at = 1, size(layouts)
+      call sheaf_load(job, "f", number, layouts(at), status)
+      call expect(status == SHEAF_INVALID, words(at))
+      call expect(index(sheaf_last_error(), trim(words(at))) > 0, words(at))
+    end do
+  end subroutine
+
+  subroutine pieces()
+    integer :: all_three(3)
+    call sheaf_write_all(job, "g", 5_int64, 12_int64, [sheaf_piece(4 * me, 4)], [10 + me], status)
+    number = 0
+    call sheaf_read_all(job, "g", number, [sheaf_piece(0, 12)], all_three, status)
+    call expect(status == SHEAF_OK .and. number == 5 .and. all(all_three == [10, 11, 12]), "pieces")
+    call expect(sheaf_last_error() == "", "no error")
+  end subroutine
+end program

@@ -1,0 +1,72 @@
+"""The installed C and Fortran libraries under both MPI launchers, and the examples of arrays."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+from rig import PREFIX, REPOSITORY, ClusterTest
+
+HEAT = REPOSITORY / "examples/heat"
+FLAGS = "-O2 -Wall -Werror"
+LIBRARY = "$(pkg-config --cflags --libs sheaf-fortran)"
+# Every rank sets a trap that kills it when all of a checkpoint is written, and none committed.
+DOOMED = """sh -c 'echo kill > $$.Written; SHEAF_TRAPS=. exec "$0" "$@"'"""
+
+
+def heat_after(steps):
+    """What the solver should come to, worked out with neither Sheaf nor MPI."""
+    x, y, z = np.indices((96, 80, 64)) + 2
+    t = ((7 * x**2 + 11 * y**2 + 13 * z**2) % 101).astype(float)
+    for _ in range(steps):
+        p, inner = np.pad(t, 1), slice(1, -1)
+        along_x = p[:-2, inner, inner] + p[2:, inner, inner]
+        along_y = p[inner, :-2, inner] + p[inner, 2:, inner]
+        along_z = p[inner, inner, :-2] + p[inner, inner, 2:]
+        t = ((along_x + along_y) + (along_z + t)) / 7
+    return np.int64(steps).tobytes() + t.tobytes(order="F")
+
+
+class Compiled(ClusterTest):
+    def survives_a_kill(self, mpiexec):
+        # Two jobs at once must not be taken for one.
+        with ThreadPoolExecutor() as pool:
+            lines = [f"{mpiexec} -n 2 ./heat unbroken 40", f"{mpiexec} -n 2 ./heat broken 10"]
+            self.assertEqual(list(pool.map(self.succeeds, lines))[1], "saved step 10\n")
+        self.succeeds(f"{mpiexec} -n 8 ./heat broken 20")
+
+        killed = self.attempt(f"{mpiexec} -n 4 {DOOMED} ./heat broken 40")
+        self.assertNotEqual(killed.returncode, 0)
+        self.assertEqual(len(list(self.folder.glob("*.sprung"))), 1, killed)
+        self.assertEqual(self.newest("broken")["number"], 20)
+
+        said = self.succeeds(f"{mpiexec} -n 3 ./heat broken 40")
+        self.assertEqual(said, "restarted from step 20\nsaved step 30\nsaved step 40\n")
+        self.assertTrue(self.exported("broken") == self.exported("unbroken") == heat_after(40))
+        self.assertIn("temperature: float64(96, 80, 64)", self.succeeds("sheaf ls"))
+
+    def test_heat_under_mpich_built_with_pkg_config(self):
+        self.succeeds(f"mpif90.mpich {FLAGS} {HEAT}/heat.f90 {LIBRARY} -o heat")
+        self.survives_a_kill("mpiexec.mpich")
+
+    def test_heat_under_open_mpi_built_with_cmake(self):
+        options = f"-DCMAKE_PREFIX_PATH={PREFIX} -DMPI_Fortran_COMPILER=mpif90.openmpi"
+        self.succeeds(f"cmake -S {HEAT} -B . {options} && cmake --build .")
+        # Launchers that start at the same moment race to make a folder that they would share.
+        self.survives_a_kill("TMPDIR=$(mktemp -d -p $PWD) mpiexec.openmpi --allow-run-as-root --oversubscribe")
+
+    def test_the_module_keeps_its_contract(self):
+        source = REPOSITORY / "bindings/tests/contract.f90"
+        self.succeeds(f"gfortran {FLAGS} {source} {LIBRARY} -o contract")
+        self.assertEqual(self.succeeds("sheaf run -n 3 --nodes 2 -- ./contract"), "")
+        listed = [(one["name"], one["element"], one["shape"]) for one in self.newest("f")["arrays"]]
+        scalars = ["complex128", "complex64", "float32", "float64", "int64"]
+        expected = [(name, name, []) for name in scalars] + [("u", "int32", [2, 3]), ("v", "int32", [3, 2])]
+        self.assertEqual(listed, expected)
+
+    def test_the_c_example_builds_with_pkg_config(self):
+        self.succeeds(f"cc {REPOSITORY}/examples/arrays.c $(pkg-config --cflags --libs sheaf)")
+        self.assertEqual(self.succeeds("mpiexec.mpich -n 2 ./a.out"), "saved step 3\n")
+
+    def test_the_rust_example_carries_on_where_it_stopped(self):
+        for ranks, line in (4, "step 1, at a height of 0.5"), (3, "step 2, at a height of 1"):
+            said = self.succeeds(f"sheaf run -n {ranks} -- {PREFIX.parent}/debug/examples/arrays")
+            self.assertEqual(said, f"saved {line}\n" * ranks)

@@ -1,0 +1,123 @@
+"""The Python package."""
+
+import io
+import json
+import os
+import sys
+import tracemalloc
+import weakref
+from unittest import mock
+
+import h5py
+import numpy as np
+import sheaf
+from numpy.testing import assert_array_equal
+from rig import REPOSITORY, ClusterTest
+
+TYPES = "i1 i2 i4 i8 u1 u2 u4 u8 f4 f8 c8 c16".split()
+
+
+class Python(ClusterTest):
+    def setUp(self):
+        super().setUp()
+        self.enterContext(mock.patch.dict(os.environ, SHEAF_CLUSTER=str(self.cluster)))
+        self.job = self.enterContext(sheaf.Job.alone())
+
+    def write(self, number, content):
+        self.job.write("f", number, len(content), [(0, len(content))], content)
+
+    def test_the_example_restarts_on_another_number_of_ranks(self):
+        example = f"{sys.executable} {REPOSITORY}/examples/arrays.py"
+        self.assertEqual(self.succeeds(f"sheaf run -n 4 --nodes 2 -- {example}"), "saved step 1\n")
+        self.assertEqual(self.succeeds(f"mpiexec.mpich -n 3 {example}"), "saved step 2\n")
+        assert_array_equal(sheaf.load("pond")["height"], 2.0 * np.indices((60, 100))[0], strict=True)
+
+    def test_arrays_come_back_as_they_were(self):
+        arrays = {type: np.arange(24).astype(type).reshape(2, 3, 4) for type in TYPES}
+        arrays |= {"fortran": arrays["f8"].T, "scalar": np.float32(2.5), "empty": np.zeros((0, 3))}
+        sheaf.save("f", 1, arrays)
+        loaded = sheaf.load("f")
+        self.assertEqual(loaded.keys(), arrays.keys())
+        for name, array in arrays.items():
+            assert_array_equal(loaded[name], array, strict=True)
+        self.assertTrue(loaded["fortran"].flags.f_contiguous)
+        self.assertEqual(list(sheaf.load("f", 1, ["i2"])), ["i2"])
+
+    def test_a_block_is_loaded_inside_its_halo(self):
+        whole, mine = np.asfortranarray(np.arange(30).reshape(5, 6)), np.full((4, 5), -1, order="F")
+        self.job.save("f", 1, {"a": whole})
+        self.job.load_into("f", {"a": sheaf.Block(mine, (5, 6), (1, 2), [(1, 0), (0, 2)], "F")})
+        assert_array_equal(mine, np.pad(whole[1:4, 2:5], [(1, 0), (0, 2)], constant_values=-1))
+
+    def test_numpy_makes_no_copy(self):
+        arrays = {"c": np.ones((1000, 1000)), "fortran": np.ones((1000, 1000), order="F")}
+        tracemalloc.start()
+        self.addCleanup(tracemalloc.stop)
+        self.job.save("f", 1, arrays)
+        self.job.load_into("f", arrays)
+        self.assertLess(tracemalloc.get_traced_memory()[1], 1_000_000)
+
+    def test_the_background_keeps_what_it_is_lent_and_copies_the_rest(self):
+        cells = np.ones(1 << 20)
+        lent, saving = weakref.ref(cells), self.job.begin_save("f", 1, {"a": cells}, snapshot=False)
+        del cells
+        self.assertIsNotNone(lent())
+        cells = np.full(1 << 20, 2.0)
+        second = self.job.begin_save("f", 2, {"a": cells})
+        cells[:] = -1
+        self.assertTrue(saving.test())
+        saving.wait()
+        second.wait()
+        self.assertEqual([set(sheaf.load("f", number)["a"]) for number in (1, 2)], [{1}, {2}])
+
+    def test_statuses_are_exceptions(self):
+        self.assertRaises(sheaf.NotCommitted, sheaf.open, "f")
+        for number in 1, 2, 3:
+            self.job.save("f", number, {"a": np.int8(number)})
+        self.assertRaises(sheaf.Expired, sheaf.load, "f", 1)
+        self.assertRaises(sheaf.Conflict, self.job.begin_save("f", 3, {}).wait)
+        self.assertRaises(sheaf.Invalid, self.job.save, "f", -1, {})
+        self.assertRaisesRegex(sheaf.Invalid, "asks for b", sheaf.load, "f", names=["b"])
+        self.assertRaisesRegex(sheaf.Invalid, "read-only", self.job.load_into, "f", {"a": np.int8(0)})
+        (self.folder / "keyless.toml").write_text(self.cluster.read_text())
+        self.assertRaises(sheaf.Denied, sheaf.Job.alone, self.folder / "keyless.toml")
+        self.job.leave()
+        self.assertRaisesRegex(sheaf.Invalid, "has been left", self.job.find, "f")
+
+    def test_all_ranks_are_told_of_one_ranks_mistake(self):
+        self.succeeds(f"sheaf run -n 3 --nodes 2 -- {sys.executable} {REPOSITORY}/bindings/tests/mistakes.py")
+        told = [json.loads((self.folder / f"told-{rank}").read_text()) for rank in range(3)]
+        self.assertTrue(told[0] and told[0] == told[1] == told[2])
+        for words, message in told[0]:
+            self.assertTrue(any(some in message for some in words.split("|")), (words, message))
+            self.assertIn("rank 1", message)
+
+    def test_h5py_reads_a_file_while_it_is_saved_again(self):
+        rain, image = np.random.default_rng(1).random((900, 700)), io.BytesIO()
+        with h5py.File(image, "w") as made:
+            made.create_dataset("days/rain", data=rain, chunks=(100, 100), compression="gzip")
+            made["plain"] = rain
+        self.write(1, image.getvalue())
+        with sheaf.open("f") as file, h5py.File(file) as opened:
+            self.write(2, b"something else")
+            assert_array_equal(opened["days/rain"], rain)
+            self.write(3, b"and the first is reclaimed")
+            self.assertRaises(sheaf.Expired, lambda: opened["plain"][:])
+
+    def test_a_file_never_gives_the_bytes_of_its_successor(self):
+        content = os.urandom(1 << 20)
+        self.write(1, content)
+        with sheaf.open("f") as file:
+            self.assertEqual((file.checkpoint.number, file.read(), file.read(1)), (1, content, b""))
+            self.assertEqual((file.seek(-3, io.SEEK_END), file.read(9)), (len(content) - 3, content[-3:]))
+            self.assertFalse(file.writable())
+            self.succeeds("sheaf rm f")
+            self.write(1, bytes(1 << 20))
+            file.seek(0)
+            self.assertRaises(sheaf.Expired, file.read, 1)
+
+    def test_a_file_outlives_its_job(self):
+        self.write(1, b"still here")
+        with sheaf.open("f") as file:
+            with mock.patch.object(file.raw._job, "read", side_effect=sheaf.PeerLost):
+                self.assertEqual(file.read(), b"still here")
