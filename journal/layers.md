@@ -61,6 +61,13 @@ that in mind showed three ways to fold without limit, which we did not measure a
 
 One checkpoint with its parity is 2.42 GB, and two are kept.
 
+## The worst update
+
+The median is 18% of a full save, but one update in seven misses the 25%, most of them at 35 to 50%.
+The slow ones do no more folding than the rest. They come about every three seconds, at 256 MB too, which
+is how often the keeper frees space, and this disk stalls while it discards. So since `53f7521` the
+servers take turns at deleting. **That cause is inferred, and the remedy has not been timed yet.**
+
 ## Other updates
 
 At `b53a678`, as shares of that run's full save.
