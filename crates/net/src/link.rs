@@ -28,6 +28,8 @@ use crate::{Buffer, Bulk, Frame, Host, Permit, Pipe, Receiver, Sender, Service, 
 const TICKS: u32 = 8;
 /// The most requests that one link may have unanswered. No honest peer comes near it.
 const MAX_UNANSWERED: usize = 1 << 14;
+/// And the most bytes of head that those may have between them.
+const MAX_UNANSWERED_BYTES: usize = 4 * crate::MAX_HEAD;
 /// Frames are sent together until they reach this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -109,8 +111,9 @@ struct State {
     outbox: VecDeque<Outgoing>,
     /// Our requests that have no reply yet.
     asking: BTreeMap<u64, oneshot::Sender<(Vec<u8>, Bytes)>>,
-    /// Theirs.
+    /// Theirs, and the bytes of head that those came with.
     answering: BTreeMap<u64, AbortHandle>,
+    answering_bytes: usize,
     vigils: usize,
     /// Whether anything was sent since the last tick.
     spoke: bool,
@@ -304,7 +307,8 @@ impl Link {
             }
             match label {
                 Label::Request { id, kind } => {
-                    self.start_answer(id, service.answer(kind, &head, bulk, self.clone())?)?;
+                    let answer = service.answer(kind, &head, bulk, self.clone())?;
+                    self.start_answer(id, head.len(), answer)?;
                 }
                 Label::Reply { id } => {
                     let asker = self.0.state.lock().asking.remove(&id);
@@ -349,11 +353,18 @@ impl Link {
         buffer
     }
 
-    fn start_answer(&self, id: u64, answer: crate::service::Answering) -> Result<(), Malformed> {
+    fn start_answer(
+        &self,
+        id: u64,
+        bytes: usize,
+        answer: crate::service::Answering,
+    ) -> Result<(), Malformed> {
         let (abort, registration) = AbortHandle::new_pair();
         {
             let mut state = self.0.state.lock();
+            state.answering_bytes += bytes;
             if state.closed
+                || state.answering_bytes > MAX_UNANSWERED_BYTES
                 || state.answering.len() + state.outbox.len() >= MAX_UNANSWERED
                 || state.answering.insert(id, abort).is_some()
             {
@@ -369,7 +380,12 @@ impl Link {
             }
             link.0.state.lock().answering.remove(&id);
         };
-        self.0.host.spawn(Abortable::new(answering, registration).map(drop).boxed());
+        let link = self.clone();
+        let repay = move |_| {
+            let mut state = link.0.state.lock();
+            state.answering_bytes = state.answering_bytes.saturating_sub(bytes);
+        };
+        self.0.host.spawn(Abortable::new(answering, registration).map(repay).boxed());
         Ok(())
     }
 
