@@ -112,7 +112,7 @@ its own address when it starts.
 telling anyone an attempt's id, an id issued by the catalog is of no use. So an attempt is named by its
 run and the number of the call, which every rank knows in advance.
 
-**One record a run, not one an attempt.** We began with a key for each attempt, and could find no safe
+**One record a run, not one an attempt.** We first sketched a key for each attempt, and could find no safe
 moment to delete it: a swap that timed out may land later and bring it back. But a call is decided only
 once every rank has entered it, and so has returned from the one before. One outcome is therefore enough
 to keep. Giving up sets a flag in the same record, so "committed" and "lost" race on one key. Reads and

@@ -18,8 +18,8 @@ Both, for what each is good at.
   `net::Host`. The compiler makes the state machines.
 
 So the simulator runs everything from a rank's table to the server's folder, links and pings included. It
-does 350 to 970 seeds a second on a busy 32-core machine, where a whole tokio runtime for each host would
-have cost seconds a seed. The stripe is a field of the cluster rather than a constant for the same reason:
+does 350 to 970 seeds a second on a busy 32-core machine. To keep it so quick, the stripe is a field of the
+cluster rather than a constant:
 at 64 bytes, a file of a few KB has many windows, cells and segments.
 
 ## The price

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{AttemptId, Epoch, Failure, FileName, Outcome, Report, ServerId, Status};
@@ -26,12 +29,24 @@ pub struct Attempt<'a> {
     /// Servers that answer, but have kept failing to make this attempt's objects durable.
     pub shunned: BTreeSet<ServerId>,
     pub report: Report,
+    /// Until when the catalog last seemed to be out of reach.
+    pub cut_off_until: Arc<Mutex<Duration>>,
 }
 
 impl<'a> Attempt<'a> {
     pub fn new(context: &'a Context, crew: &'a Crew, id: AttemptId, silence: Duration) -> Self {
-        let (last_epoch, shunned, report) = Default::default();
-        Self { context, crew, id, silence, yielding: None, last_epoch, shunned, report }
+        let (last_epoch, shunned, report, cut_off_until) = Default::default();
+        Self {
+            context,
+            crew,
+            id,
+            silence,
+            yielding: None,
+            last_epoch,
+            shunned,
+            report,
+            cut_off_until,
+        }
     }
 
     /// Longer than the silence, so that a run's own ranks are the first to give up on it.
@@ -42,6 +57,12 @@ impl<'a> Attempt<'a> {
     /// How long trouble with servers or aggregators may last before the attempt is refused.
     pub fn patience(&self) -> Duration {
         self.context.cluster.suspicion() * 3
+    }
+
+    /// Whether trouble that has outlasted the patience is the cluster's. If the catalog has lately
+    /// been out of reach too, it may be this node that is cut off, which is for the job to judge.
+    pub fn may_refuse(&self) -> bool {
+        self.context.host.now() >= self.cut_off_until.lock().saturating_add(self.patience())
     }
 
     /// Opens the attempt, and gives the checkpoints that it holds.
@@ -55,7 +76,8 @@ impl<'a> Attempt<'a> {
 
     /// What keeps the attempt open while work goes on.
     pub fn lease_holder(&self) -> Lease<'a> {
-        Lease { context: self.context, id: self.id, every: self.lease() / 6 }
+        let cut_off_until = self.cut_off_until.clone();
+        Lease { context: self.context, id: self.id, every: self.lease() / 6, cut_off_until }
     }
 
     /// Servers that nothing may be written to.
@@ -69,7 +91,7 @@ impl<'a> Attempt<'a> {
         let (deadline, mut backoff) =
             (host.now() + self.patience(), Backoff::up_to(self.patience() / 12));
         loop {
-            let is_last_try = host.now() >= deadline;
+            let is_last_try = host.now() >= deadline && self.may_refuse();
             match reader.manifest(root).await {
                 Err(failure) if failure.status == Status::Unavailable && !is_last_try => {
                     backoff.wait(host).await
@@ -98,6 +120,7 @@ pub struct Lease<'a> {
     context: &'a Context,
     id: AttemptId,
     every: Duration,
+    cut_off_until: Arc<Mutex<Duration>>,
 }
 
 impl Lease<'_> {
@@ -114,9 +137,20 @@ impl Lease<'_> {
     }
 
     async fn renew(&self) -> Result<Infallible, Failure> {
+        let (Context { host, cluster, ledger, .. }, no_fences) = (self.context, BTreeSet::new());
         loop {
-            self.context.host.sleep(self.every).await;
-            if !self.context.ledger.renew(self.id, &BTreeSet::new()).await {
+            host.sleep(self.every.min(cluster.suspicion())).await;
+            let mut renewal = pin!(ledger.renew(self.id, &no_fences));
+            let is_open = match host.timeout(cluster.suspicion(), &mut renewal).await {
+                Some(is_open) => is_open,
+                None => {
+                    *self.cut_off_until.lock() = Duration::MAX;
+                    let is_open = renewal.await;
+                    *self.cut_off_until.lock() = host.now();
+                    is_open
+                }
+            };
+            if !is_open {
                 return Err(Status::PeerLost.because(format!("attempt {} was given up", self.id)));
             }
         }

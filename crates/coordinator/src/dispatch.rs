@@ -210,7 +210,7 @@ impl Round<'_, '_> {
         self.revoke(revoked);
         let Drought { length, blames_a_node, .. } = self.lengthen_drought(now, &trouble);
         let extra = if blames_a_node { self.attempt.silence } else { Duration::ZERO };
-        match length > self.attempt.patience() + extra {
+        match length > self.attempt.patience() + extra && self.attempt.may_refuse() {
             true => Err(trouble.into_failure()),
             false => Ok(()),
         }

@@ -63,6 +63,7 @@ impl Attempt<'_> {
             rounds += 1;
             if host.now() > *first_failure.get_or_insert(host.now()) + self.patience()
                 && rounds >= LEAST_ROUNDS
+                && self.may_refuse()
             {
                 return Err(failure);
             }
