@@ -119,8 +119,6 @@ pub enum Harm {
     Delay,
     /// Lose the run, since a rank may have been silent or late for too long.
     Silence,
-    /// That, or have a call refused meanwhile, since a node has had no cluster within its reach.
-    Isolation,
     /// Lose the run, which the other ranks must learn in time.
     Death,
     /// Have any call refused, or any run lost, while it lasts.

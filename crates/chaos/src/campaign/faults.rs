@@ -267,7 +267,7 @@ impl Stage {
             Blow::Crawl => Harm::Delay,
             // After a cut, TCP may take as long again to resend.
             Blow::Cut(..) if length <= self.silence() / 4 => Harm::Delay,
-            Blow::Cut(..) => Harm::Isolation,
+            Blow::Cut(..) => Harm::Silence,
             _ if length <= self.silence() * 3 / 5 => Harm::Delay,
             _ => Harm::Silence,
         };
