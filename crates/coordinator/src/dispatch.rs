@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
+use sheaf_core::codec::scramble;
 use sheaf_core::message::aggregator::{Done, Task, Trouble, Work};
 use sheaf_core::plan::{Domains, Grant, Schedule, Tally, deal};
 use sheaf_core::{ByteRange, Epoch, Failure, Status};
@@ -92,8 +93,10 @@ impl Attempt<'_> {
         if up.is_empty() {
             up.clone_from(&down);
         }
-        // Ties go to the first, who should not be the same in every round of every job.
-        let turn = self.context.host.random() as usize % up.len().max(1);
+        // Ties go to the first, who should differ from job to job and from one round of mending to
+        // the next. But a layout that is repeated should meet the aggregators that remember it.
+        let turn =
+            scramble(self.id.run.0 ^ u64::from(self.last_epoch.0)) as usize % up.len().max(1);
         up.rotate_left(turn);
         let tallies: Vec<_> = chores.iter().map(|chore| &chore.tally).collect();
         let homes: Vec<_> = up.iter().map(|worker| workers[*worker].home).collect();
