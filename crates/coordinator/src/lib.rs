@@ -14,7 +14,7 @@ mod secure;
 use std::sync::Arc;
 
 pub use call::{Coordinator, Surveyor};
-pub use keeper::{Keeper, Verdict};
+pub use keeper::{Draft, Keeper, Opening, Verdict};
 use sheaf_catalog::Ledger;
 use sheaf_core::records::Fate;
 use sheaf_core::{Cluster, RunId};

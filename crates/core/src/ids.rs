@@ -78,6 +78,9 @@ impl fmt::Display for ObjectId {
     }
 }
 
+/// How the name of a draft begins.
+const DRAFTS: &str = "../drafts/";
+
 /// The name of a checkpoint file. It is only ever a key in the catalog, never a path.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
@@ -104,6 +107,16 @@ impl FileName {
         Err(Status::Invalid.because(format!("the file name {shown:?} {flaw}")))
     }
 
+    /// The name of the draft that `owner` keeps. [`Self::new`] refuses it, so no application can.
+    pub fn of_draft(owner: RunId) -> Self {
+        Self(format!("{DRAFTS}{owner}"))
+    }
+
+    /// The run that keeps this file, if it is a draft.
+    pub fn draft_owner(&self) -> Option<RunId> {
+        self.0.strip_prefix(DRAFTS)?.parse().ok().map(RunId)
+    }
+
     /// The name as text.
     pub fn as_str(&self) -> &str {
         &self.0
@@ -114,7 +127,8 @@ impl TryFrom<String> for FileName {
     type Error = Failure;
 
     fn try_from(name: String) -> Result<Self, Failure> {
-        Self::new(&name)
+        let name = Self(name);
+        name.draft_owner().map_or_else(|| Self::new(&name.0), |owner| Ok(Self::of_draft(owner)))
     }
 }
 

@@ -116,6 +116,8 @@ pub enum Purpose {
     Load(Option<Checkpoint>),
     /// To check, or to give full redundancy back to, every kept checkpoint.
     Repair,
+    /// To keep a draft, and in the end to commit it as the next checkpoint.
+    Draft,
 }
 
 /// A committed checkpoint that is still kept.
@@ -171,13 +173,17 @@ impl File {
     /// The checkpoints that an attempt must hold, or why it cannot begin.
     pub fn begin(&self, name: &FileName, purpose: Purpose) -> Result<Vec<Kept>, Failure> {
         match (purpose, self.kept.last()) {
+            (_, None) if name.draft_owner().is_some() => Err(Status::PeerLost
+                .because("the draft is gone: it was closed, or its owner was silent for too long")),
             (Purpose::Save(number), Some(newest)) if number <= newest.number => {
                 Err(Status::Conflict.because(format!(
                     "checkpoint {number} of {name} is not above the newest, which is {}",
                     newest.number
                 )))
             }
-            (Purpose::Save(_), newest) => Ok(newest.cloned().into_iter().collect()),
+            (Purpose::Save(_) | Purpose::Draft, newest) => {
+                Ok(newest.cloned().into_iter().collect())
+            }
             (_, None) => Err(Status::NotCommitted.because(format!("{name} has no checkpoint"))),
             (Purpose::Load(None), Some(newest)) => Ok(vec![newest.clone()]),
             (Purpose::Load(Some(number)), _) => Ok(vec![self.find(name, number)?.clone()]),

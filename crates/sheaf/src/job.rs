@@ -28,14 +28,7 @@ impl Job {
 
     /// Joins the job that `settings` describe, and waits for all its other ranks.
     pub fn join_with(settings: &Settings) -> Result<Self, Failure> {
-        let site = Site::load(&settings.cluster)?;
-        let runtime = Runtime::new(&site, 1).map_err(|error| {
-            Status::Unavailable
-                .because(format!("cannot start a thread: {error}; see ulimit -u and -n"))
-        })?;
-        let host = runtime.host();
-        let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));
-        let context = Context::new(&host, site.cluster.clone(), ledger);
+        let (site, runtime, context) = connect(&settings.cluster)?;
         let member = runtime.block_on(Member::join(context, settings, site.keys.authority()))?;
         let (member, runtime) = (Arc::new(Mutex::new(member)), Arc::new(runtime));
         Ok(Self { background: Background::default(), member, runtime, settings: settings.clone() })
@@ -164,6 +157,18 @@ pub(crate) async unsafe fn call(
         return member.refuse(Status::Invalid.because(why)).await;
     }
     member.call(request, pieces, Arc::new(Borrowed { start })).await
+}
+
+/// Reads a cluster file, and starts a thread from which to reach that cluster.
+pub(crate) fn connect(cluster: &std::path::Path) -> Result<(Site, Runtime, Context), Failure> {
+    let site = Site::load(cluster)?;
+    let runtime = Runtime::new(&site, 1).map_err(|error| {
+        Status::Unavailable.because(format!("cannot start a thread: {error}; see ulimit -u and -n"))
+    })?;
+    let host = runtime.host();
+    let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));
+    let context = Context::new(&host, site.cluster.clone(), ledger);
+    Ok((site, runtime, context))
 }
 
 /// What a panic becomes.

@@ -22,6 +22,7 @@
 
 mod arrays;
 mod background;
+pub mod drafts;
 mod ffi;
 mod job;
 mod leader;

@@ -58,6 +58,8 @@ pub enum Request<'a> {
     },
     /// Read this very checkpoint.
     LoadPinned(&'a Pinned),
+    /// Save to a draft, or read from one. The library has made the arguments itself.
+    Draft(&'a Intent),
 }
 
 impl Request<'_> {
@@ -86,6 +88,7 @@ impl Request<'_> {
                 number: Some(*number),
                 saved_by: *saved_by,
             }),
+            Self::Draft(intent) => Ok(intent.clone()),
         }
     }
 }
@@ -177,8 +180,7 @@ impl Member {
             Ok(described) => described,
             Err(failure) => return self.enter(Some(Err(failure))).await,
         };
-        let (lender, is_load) =
-            (self.lender.clone(), matches!(request, Request::Load { .. } | Request::LoadPinned(_)));
+        let (lender, is_load) = (self.lender.clone(), matches!(demand.intent, Intent::Load { .. }));
         let term = lender.lend(self.next_attempt(), table.clone(), memory.clone(), is_load);
         let outcome = self.enter(Some(Ok(demand))).await;
         drop(term);

@@ -43,6 +43,10 @@ const LAUNCHERS: [(&str, &str, &[&str]); 3] = [
     ("SLURM_PROCID", "SLURM_NTASKS", &["SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_RESTART_COUNT"]),
 ];
 
+fn environment(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
 fn invalid(message: String) -> Failure {
     Status::Invalid.because(message)
 }
@@ -65,7 +69,17 @@ impl Settings {
 
     /// The settings that this process's environment gives.
     pub fn from_env() -> Result<Self, Failure> {
-        Self::from_variables(&|name| std::env::var(name).ok().filter(|value| !value.is_empty()))
+        Self::from_variables(&environment)
+    }
+
+    /// As [`Self::from_env`], for a job of this process alone, whatever launched it.
+    pub(crate) fn alone() -> Result<Self, Failure> {
+        Self::from_variables(&|name| match name {
+            "SHEAF_JOB" => Some("alone".into()),
+            "SHEAF_RANK" => Some("0".into()),
+            "SHEAF_SIZE" => Some("1".into()),
+            _ => environment(name),
+        })
     }
 
     fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, Failure> {

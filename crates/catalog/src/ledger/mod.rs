@@ -12,6 +12,7 @@
 //! A method that returns [`Unknown`] tries once. The others wait, logging why, until the catalog
 //! has answered: not knowing is never turned into an outcome.
 
+mod draft;
 mod transaction;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -138,7 +138,7 @@ impl Transaction {
     }
 
     pub fn files(&self) -> Result<BTreeMap<FileName, File>, Unknown> {
-        self.under(FILES, |name| FileName::new(name).ok()).collect()
+        self.under(FILES, |name| FileName::try_from(name.to_owned()).ok()).collect()
     }
 
     pub fn runs(&self) -> Result<Vec<(RunId, Run)>, Unknown> {

@@ -84,7 +84,8 @@ impl Keeper {
             ages = open.iter().map(|open| (key(open), age(open))).collect();
             let (lapsed, live): (Vec<_>, Vec<_>) =
                 open.iter().partition(|open| ages[&key(open)] > open.lease);
-            busy.store(live.iter().any(|open| open.purpose != Purpose::Repair), Relaxed);
+            let is_idle = |purpose| matches!(purpose, Purpose::Repair | Purpose::Draft);
+            busy.store(live.iter().any(|open| !is_idle(open.purpose)), Relaxed);
             for OpenAttempt { id, lease, .. } in lapsed {
                 let reason = format!("the coordinator of attempt {id} was silent for {lease:?}");
                 if ledger.give_up(id.run, &reason, servers.roll_call().await).await.is_ok() {

@@ -3,6 +3,7 @@
 //! Every server runs a keeper, and one of them is on duty. Nothing rests on there being only one:
 //! each change is a compare-and-swap in the catalog, or removes what can never be needed again.
 
+mod draft;
 mod duty;
 mod forget;
 mod inspect;
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use draft::{Draft, Opening};
 pub use inspect::Verdict;
 use sheaf_catalog::{Ledger, Snapshot, Unknown, refuse_rollback};
 use sheaf_core::records::File;
@@ -40,9 +42,18 @@ impl Keeper {
         Self { crew: Arc::new(Crew::new(&context, Vec::new())), context }
     }
 
-    /// Every file, with its kept checkpoints.
+    /// A keeper of the servers and aggregators that the cluster file has now.
+    pub async fn up_to_date(&self) -> Self {
+        let Context { host, cluster, ledger, .. } = &self.context;
+        let latest = host.latest_cluster().await.filter(|latest| latest != cluster);
+        latest.map_or_else(|| self.clone(), |latest| Self::new(host, latest, ledger.clone()))
+    }
+
+    /// Every file, with its kept checkpoints. Drafts are left out.
     pub async fn files(&self) -> Result<BTreeMap<FileName, File>, Failure> {
-        Ok(self.snapshot().await?.files)
+        let mut files = self.snapshot().await?.files;
+        files.retain(|name, _| name.draft_owner().is_none());
+        Ok(files)
     }
 
     /// Removes a file, and frees the space that no attempt in progress still needs.
@@ -78,7 +89,12 @@ impl Keeper {
     async fn begin(&self) -> Result<Attempt<'_>, Failure> {
         let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
         self.persistently(|| self.context.ledger.start_run(JOB, id.run, None)).await?;
-        Ok(Attempt::new(&self.context, &self.crew, id, self.context.cluster.suspicion() * 5))
+        Ok(self.resume(id))
+    }
+
+    /// The attempt of such a run.
+    fn resume(&self, id: AttemptId) -> Attempt<'_> {
+        Attempt::new(&self.context, &self.crew, id, self.context.cluster.suspicion() * 5)
     }
 
     /// Ends such a run. Nobody else will ask for its outcome, so its record can go.

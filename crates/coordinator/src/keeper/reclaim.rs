@@ -30,6 +30,7 @@ impl Keeper {
             join_all(cluster.servers.iter().map(|server| self.inventory(server.id))).await;
         let mut dead: BTreeSet<_> = listings.into_iter().flatten().collect();
         let snapshot = self.snapshot().await?;
+        self.remove_abandoned_drafts(&snapshot).await?;
 
         let open: BTreeSet<_> = snapshot.open.iter().map(|open| open.id).collect();
         dead.retain(|(_, object)| !open.contains(&object.attempt));

@@ -1,0 +1,67 @@
+//! The records of a draft: an ordinary file, named after the open attempt that owns it.
+//!
+//! A draft's record is made only while that attempt is open. So a draft whose owner has no open
+//! attempt is abandoned for good, and anyone may remove it.
+
+use sheaf_core::records::{File, Kept, Purpose};
+use sheaf_core::{AttemptId, Failure, FileName, RunId, Status};
+
+use super::Ledger;
+use super::transaction::Key;
+
+fn given_up(owner: AttemptId) -> Failure {
+    Status::PeerLost.because(format!("the draft was given up, because attempt {owner} was silent"))
+}
+
+impl Ledger {
+    /// Makes the draft of an open attempt, with `first` as its only checkpoint.
+    pub async fn start_draft(&self, owner: AttemptId, first: &Kept) -> Result<(), Failure> {
+        let name = FileName::of_draft(owner.run);
+        self.change(&Self::keys_of(owner.run, Some(&name)), |transaction| {
+            if transaction.get(&Key::open(owner.run))?.is_none() {
+                return Ok(Err(given_up(owner)));
+            }
+            if transaction.get(&Key::file(&name))?.is_none() {
+                let mut file = File::default();
+                file.kept.push(first.clone());
+                transaction.put_file(&name, &file)?;
+            }
+            Ok(Ok(()))
+        })
+        .await
+    }
+
+    /// A draft as it now stands.
+    pub async fn draft(&self, owner: RunId) -> Result<Kept, Failure> {
+        let name = FileName::of_draft(owner);
+        let key = Key::file(&name);
+        let look = || async { self.look(&[key.clone().into()]).await?.get(&key) };
+        let file = self.insist(look).await.unwrap_or_default();
+        Ok(file.begin(&name, Purpose::Load(None))?.remove(0))
+    }
+
+    /// As [`Self::draft`], and adds it to what its owner holds, since a repair may yet replace it.
+    pub async fn hold_draft(&self, owner: AttemptId) -> Result<Kept, Failure> {
+        let name = FileName::of_draft(owner.run);
+        self.change(&Self::keys_of(owner.run, Some(&name)), |transaction| {
+            let newest = transaction.get(&Key::file(&name))?.and_then(|mut file| file.kept.pop());
+            let open = transaction.get(&Key::open(owner.run))?;
+            let Some((newest, mut open)) = newest.zip(open) else {
+                return Ok(Err(given_up(owner)));
+            };
+            if !open.holds.contains(&newest) {
+                open.holds.push(newest.clone());
+                transaction.put(&Key::open(owner.run), &open);
+            }
+            Ok(Ok(newest))
+        })
+        .await
+    }
+
+    /// Whether an attempt is saving to a draft. Only a hint: of two that do, the second conflicts.
+    pub async fn is_draft_busy(&self, owner: RunId) -> bool {
+        let name = FileName::of_draft(owner);
+        let open = self.insist(|| self.activity()).await.open;
+        open.iter().any(|open| open.file == name && matches!(open.purpose, Purpose::Save(_)))
+    }
+}

@@ -1,0 +1,133 @@
+//! Building one checkpoint out of many writes, for interfaces that open, write and close.
+//!
+//! One process owns a [`Draft`], and tells the others its [`Draft::owner`]. Any job can then write
+//! to it and read from it. Each write is an ordinary save, so of two at once the second conflicts.
+//! Nothing shows in the real file until the owner commits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_coordinator::{Context, Keeper};
+pub use sheaf_coordinator::{Draft, Opening};
+use sheaf_core::summary::Intent;
+use sheaf_core::table::Table;
+pub use sheaf_core::{FileName, MAX_FILE_SIZE, RunId};
+use sheaf_net::Backoff;
+use sheaf_net::os::{Runtime, Site};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{Checkpoint, Failure, Member, Memory, Outcome, Piece, Rank, Request, Settings};
+
+/// A piece, and its position in a [`Memory`].
+pub type Span = (Piece, u64);
+
+/// One state of a draft.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Revision {
+    /// One more with every write.
+    pub number: u64,
+    /// The size of the file.
+    pub size: u64,
+}
+
+/// A process's connection to a cluster, which any number of jobs and drafts share.
+pub struct Session {
+    keeper: Keeper,
+    context: Context,
+    site: Site,
+    settings: Settings,
+    // Declared last, so that it is dropped last.
+    runtime: Runtime,
+}
+
+impl Session {
+    /// Connects to the cluster that the environment names, and logs to standard error unless the
+    /// program has a subscriber. The environment's job, rank and size are not used.
+    pub fn from_env() -> Result<Self, Failure> {
+        crate::log_to_stderr();
+        let settings = Settings::alone()?;
+        let (site, runtime, context) = crate::job::connect(&settings.cluster)?;
+        let keeper = Keeper::new(&context.host, site.cluster.clone(), context.ledger.clone());
+        Ok(Self { keeper, context, site, settings, runtime })
+    }
+
+    /// Waits for one of the library's own futures, such as [`Draft::commit`].
+    pub fn wait<T>(&self, future: impl Future<Output = T>) -> T {
+        self.runtime.block_on(future)
+    }
+
+    /// What begins drafts, and removes files.
+    pub fn keeper(&self) -> Keeper {
+        self.wait(self.keeper.up_to_date())
+    }
+
+    /// A number for [`Self::join`] that no other job has.
+    pub fn fresh_job(&self) -> u64 {
+        self.context.host.random()
+    }
+
+    /// Joins a job, and waits for all its other ranks.
+    pub fn join(&self, job: u64, rank: Rank, size: u32) -> Result<Member, Failure> {
+        let settings = Settings { job: format!("{job:016x}"), rank, size, ..self.settings.clone() };
+        self.wait(Member::join(self.context.clone(), &settings, self.site.keys.authority()))
+    }
+
+    /// The newest revision of a draft.
+    pub fn revision(&self, draft: RunId) -> Result<Revision, Failure> {
+        let newest = self.wait(self.context.ledger.draft(draft))?;
+        Ok(Revision { number: newest.number.0, size: newest.size })
+    }
+
+    /// Waits until nobody seems to be writing to a draft, which makes a conflict unlikely.
+    pub fn await_turn(&self, draft: RunId) {
+        let mut backoff = Backoff::up_to(Duration::from_millis(250));
+        while self.wait(self.context.ledger.is_draft_busy(draft)) {
+            self.wait(backoff.wait(&self.context.host));
+        }
+    }
+
+    /// A collective call that makes revision `next`. It conflicts if another job has made that.
+    pub fn write(
+        &self,
+        member: &mut Member,
+        (draft, next): (RunId, Revision),
+        spans: &[Span],
+        memory: Arc<dyn Memory>,
+    ) -> Outcome {
+        let (file, number) = (FileName::of_draft(draft), Checkpoint(next.number));
+        let (size, arrays) = (next.size, Default::default());
+        self.call(
+            member,
+            &Intent::Save { file, number, size, inherit: true, arrays },
+            spans,
+            memory,
+        )
+    }
+
+    /// A collective call that reads from the newest revision.
+    pub fn read(
+        &self,
+        member: &mut Member,
+        draft: RunId,
+        spans: &[Span],
+        memory: Arc<dyn Memory>,
+    ) -> Outcome {
+        let intent = Intent::Load { file: FileName::of_draft(draft), number: None, saved_by: None };
+        self.call(member, &intent, spans, memory)
+    }
+
+    fn call(
+        &self,
+        member: &mut Member,
+        intent: &Intent,
+        spans: &[Span],
+        memory: Arc<dyn Memory>,
+    ) -> Outcome {
+        let mut digest = Xxh3::new();
+        for (piece, position) in spans {
+            digest.update(bytemuck::bytes_of(&[piece.offset, piece.length, *position]));
+        }
+        let build = |size, overlaps| Table::new(spans.iter().copied(), spans.len(), size, overlaps);
+        self.wait(member.call_with(Request::Draft(intent), digest.digest128(), build, memory))
+    }
+}
