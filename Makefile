@@ -11,7 +11,7 @@ build:
 # Everything that must hold before a change is merged.
 test: lint
 	$(CARGO) test --workspace --no-fail-fast
-	$(MAKE) test-bindings
+	$(MAKE) test-bindings test-mpiio
 
 lint: tools
 	$(CARGO) fmt --all --check
@@ -24,6 +24,7 @@ clean:
 	$(CARGO) clean
 
 include bindings/bindings.mk
+include bindings/mpiio/mpiio.mk
 
 # Runs each fuzz target for FUZZ_SECONDS, with overflow checks. Needs nightly Rust and cargo-fuzz.
 FUZZ_SECONDS ?= 60

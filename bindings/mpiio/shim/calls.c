@@ -1,0 +1,142 @@
+/* What can be done with an open file. */
+#include "shim.h"
+
+#include <inttypes.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+static const char BUFFER_HINT[] = "sheaf_buffer_size";
+
+static int transfer(struct file *file, struct transfer kind, const int64_t *offset,
+                    const void *buffer, MPI_Count count, MPI_Datatype datatype,
+                    MPI_Status *status) {
+    uint64_t moved = 0;
+    int outcome =
+        core_transfer(file->core, kind, offset, buffer, count, MPI_Type_c2f(datatype), &moved);
+    if (status && status != MPI_STATUS_IGNORE) {
+        PMPI_Status_set_elements_x(status, MPI_BYTE, moved);
+        PMPI_Status_set_cancelled(status, false);
+    }
+    return mpi_class(outcome);
+}
+
+#define AT_POINTER(name, Count, Buffer, writes, together)                                          \
+    TAKE_OVER(                                                                                     \
+        name,                                                                                      \
+        (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type, MPI_Status *status),     \
+        (handle, buffer, count, type, status),                                                     \
+        transfer(file, (struct transfer){writes, together}, NULL, buffer, count, type, status))
+
+#define AT_OFFSET(name, Count, Buffer, writes, together)                                           \
+    TAKE_OVER(name,                                                                                \
+              (MPI_File handle, MPI_Offset offset, Buffer buffer, Count count, MPI_Datatype type,  \
+               MPI_Status *status),                                                               \
+              (handle, offset, buffer, count, type, status),                                       \
+              transfer(file, (struct transfer){writes, together}, &(int64_t){offset}, buffer,      \
+                       count, type, status))
+
+COUNTED(AT_POINTER, read, void *, false, false)
+COUNTED(AT_POINTER, read_all, void *, false, true)
+COUNTED(AT_POINTER, write, const void *, true, false)
+COUNTED(AT_POINTER, write_all, const void *, true, true)
+COUNTED(AT_OFFSET, read_at, void *, false, false)
+COUNTED(AT_OFFSET, read_at_all, void *, false, true)
+COUNTED(AT_OFFSET, write_at, const void *, true, false)
+COUNTED(AT_OFFSET, write_at_all, const void *, true, true)
+
+TAKE_OVER(sync, (MPI_File handle), (handle), mpi_class(core_sync(file->core)))
+
+/* Hints. */
+
+void take_hints(struct file *file, MPI_Info info) {
+    char text[24], *end;
+    int is_given = false;
+    if (info != MPI_INFO_NULL) PMPI_Info_get(info, BUFFER_HINT, sizeof text - 1, text, &is_given);
+    if (!is_given || text[0] < '0' || text[0] > '9') return;
+    uint64_t capacity = strtoull(text, &end, 10);
+    if (*end == '\0') core_capacity(file->core, &capacity);
+}
+
+static int get_info(struct file *file, MPI_Info *info) {
+    char text[24];
+    snprintf(text, sizeof text, "%" PRIu64, core_capacity(file->core, NULL));
+    PMPI_Info_create(info);
+    return PMPI_Info_set(*info, BUFFER_HINT, text);
+}
+
+TAKE_OVER(set_info, (MPI_File handle, MPI_Info info), (handle, info),
+          (take_hints(file, info), MPI_SUCCESS))
+TAKE_OVER(get_info, (MPI_File handle, MPI_Info *info), (handle, info), get_info(file, info))
+
+/* Views. */
+
+static int set_view(struct file *file, MPI_Offset displacement, MPI_Datatype elementary,
+                    MPI_Datatype tile, const char *representation, MPI_Info info) {
+    bool is_native = representation && (strcasecmp(representation, "native") == 0 ||
+                                        strcasecmp(representation, "internal") == 0);
+    int outcome = core_set_view(file->core, displacement, MPI_Type_c2f(elementary),
+                                MPI_Type_c2f(tile), is_native);
+    if (outcome != 0) return mpi_class(outcome);
+    drop_type(file->elementary);
+    drop_type(file->tile);
+    file->displacement = displacement;
+    file->elementary = keep_type(elementary);
+    file->tile = keep_type(tile);
+    take_hints(file, info);
+    return MPI_SUCCESS;
+}
+
+static int get_view(struct file *file, MPI_Offset *displacement, MPI_Datatype *elementary,
+                    MPI_Datatype *tile, char *representation) {
+    *displacement = file->displacement;
+    *elementary = keep_type(file->elementary);
+    *tile = keep_type(file->tile);
+    strcpy(representation, "native");
+    return MPI_SUCCESS;
+}
+
+TAKE_OVER(set_view,
+          (MPI_File handle, MPI_Offset displacement, MPI_Datatype elementary, MPI_Datatype tile,
+           const char *representation, MPI_Info info),
+          (handle, displacement, elementary, tile, representation, info),
+          set_view(file, displacement, elementary, tile, representation, info))
+TAKE_OVER(get_view,
+          (MPI_File handle, MPI_Offset *displacement, MPI_Datatype *elementary, MPI_Datatype *tile,
+           char *representation),
+          (handle, displacement, elementary, tile, representation),
+          get_view(file, displacement, elementary, tile, representation))
+
+/* The file pointer. */
+
+static int seek(struct file *file, MPI_Offset offset, int whence) {
+    switch (whence) {
+    case MPI_SEEK_SET: return mpi_class(core_seek(file->core, offset, FROM_START));
+    case MPI_SEEK_CUR: return mpi_class(core_seek(file->core, offset, FROM_POINTER));
+    case MPI_SEEK_END: return mpi_class(core_seek(file->core, offset, FROM_END));
+    default: return MPI_ERR_ARG;
+    }
+}
+
+TAKE_OVER(seek, (MPI_File handle, MPI_Offset offset, int whence), (handle, offset, whence),
+          seek(file, offset, whence))
+TAKE_OVER(get_position, (MPI_File handle, MPI_Offset *offset), (handle, offset),
+          (*offset = core_position(file->core), MPI_SUCCESS))
+TAKE_OVER(get_byte_offset, (MPI_File handle, MPI_Offset offset, MPI_Offset *byte),
+          (handle, offset, byte), mpi_class(core_byte_offset(file->core, offset, (int64_t *)byte)))
+
+/* Sizes, and what else there is to ask. */
+
+TAKE_OVER(get_size, (MPI_File handle, MPI_Offset *size), (handle, size),
+          mpi_class(core_size(file->core, (int64_t *)size)))
+TAKE_OVER(set_size, (MPI_File handle, MPI_Offset size), (handle, size),
+          mpi_class(core_resize(file->core, size, false)))
+TAKE_OVER(preallocate, (MPI_File handle, MPI_Offset size), (handle, size),
+          mpi_class(core_resize(file->core, size, true)))
+TAKE_OVER(get_amode, (MPI_File handle, int *mode), (handle, mode),
+          (*mode = file->mode, MPI_SUCCESS))
+TAKE_OVER(get_group, (MPI_File handle, MPI_Group *group), (handle, group),
+          PMPI_Comm_group(file->comm, group))
+TAKE_OVER(set_atomicity, (MPI_File handle, int is_atomic), (handle, is_atomic),
+          is_atomic ? refuse("atomic mode") : MPI_SUCCESS)
+/* The stand-in has the right answers to MPI_File_get_atomicity and MPI_File_get_type_extent. */

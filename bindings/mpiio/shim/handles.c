@@ -1,0 +1,179 @@
+/* Opening, closing and deleting, and the list of the files that are open. */
+#include "shim.h"
+
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+_Thread_local enum creation next_creation;
+
+/* The oldest first, so that ranks list the files that they share in the same order. */
+static struct file *files;
+static pthread_rwlock_t files_lock = PTHREAD_RWLOCK_INITIALIZER;
+
+const char *sheaf_name(const char *path) {
+    static const char prefix[] = "sheaf:";
+    return path && strncmp(path, prefix, strlen(prefix)) == 0 ? path + strlen(prefix) : NULL;
+}
+
+/* The link to a handle's file, or else the one at the end. The caller holds the lock. */
+static struct file **link_to(MPI_File handle) {
+    struct file **link = &files;
+    while (*link && (*link)->handle != handle) link = &(*link)->next;
+    return link;
+}
+
+struct file *find_file(MPI_File handle) {
+    pthread_rwlock_rdlock(&files_lock);
+    struct file *file = *link_to(handle);
+    pthread_rwlock_unlock(&files_lock);
+    return file;
+}
+
+static void set_link(MPI_File handle, struct file *const *to) {
+    pthread_rwlock_wrlock(&files_lock);
+    *link_to(handle) = *to;
+    pthread_rwlock_unlock(&files_lock);
+}
+
+int mpi_class(int outcome) {
+    /* In the order of src/error.rs. */
+    static const int classes[] = {
+        MPI_SUCCESS,         MPI_ERR_ARG,         MPI_ERR_COUNT,
+        MPI_ERR_TYPE,        MPI_ERR_AMODE,       MPI_ERR_BAD_FILE,
+        MPI_ERR_NO_SUCH_FILE, MPI_ERR_FILE_EXISTS, MPI_ERR_FILE_IN_USE,
+        MPI_ERR_ACCESS,      MPI_ERR_READ_ONLY,   MPI_ERR_NO_SPACE,
+        MPI_ERR_IO,          MPI_ERR_UNSUPPORTED_DATAREP, MPI_ERR_INTERN,
+    };
+    return classes[outcome];
+}
+
+int conclude(MPI_File handle, int class) {
+    if (class != MPI_SUCCESS && handle != MPI_FILE_NULL) PMPI_File_call_errhandler(handle, class);
+    return class;
+}
+
+int refuse(const char *function) {
+    fprintf(stderr, "sheaf: %s is not supported on a file in Sheaf\n", function);
+    return MPI_ERR_UNSUPPORTED_OPERATION;
+}
+
+/* Has the default error handler for files. Null if it cannot be made. */
+static MPI_File open_stand_in(void) {
+    const char *folder = getenv("TMPDIR");
+    char path[4096];
+    snprintf(path, sizeof path, "%s/sheaf-XXXXXX", folder && *folder ? folder : "/tmp");
+    MPI_File handle = MPI_FILE_NULL;
+    int descriptor = mkstemp(path);
+    if (descriptor < 0) {
+        fprintf(stderr, "sheaf: cannot make %s: %m; see TMPDIR\n", path);
+        return handle;
+    }
+    NATIVE(File_open)(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
+    close(descriptor);
+    unlink(path);
+    return handle;
+}
+
+static int conclude_and_close(MPI_File stand_in, int class) {
+    conclude(stand_in, class);
+    if (stand_in != MPI_FILE_NULL) NATIVE(File_close)(&stand_in);
+    return class;
+}
+
+static struct mode read_mode(int bits) {
+    int access = bits & (MPI_MODE_RDONLY | MPI_MODE_WRONLY | MPI_MODE_RDWR);
+    bool is_valid = access == MPI_MODE_WRONLY || access == MPI_MODE_RDWR ||
+                    (access == MPI_MODE_RDONLY && !(bits & (MPI_MODE_CREATE | MPI_MODE_EXCL)));
+    return (struct mode){
+        .is_valid = is_valid && !(bits & MPI_MODE_SEQUENTIAL),
+        .reads = access != MPI_MODE_WRONLY,
+        .writes = access != MPI_MODE_RDONLY,
+        .create = bits & MPI_MODE_CREATE,
+        .exclusive = (bits & MPI_MODE_CREATE && bits & MPI_MODE_EXCL) || next_creation == NEW,
+        .truncate = next_creation == EMPTIED,
+        .append = bits & MPI_MODE_APPEND,
+        .delete_on_close = bits & MPI_MODE_DELETE_ON_CLOSE,
+    };
+}
+
+static bool on_all_ranks(MPI_Comm comm, int holds) {
+    PMPI_Allreduce(MPI_IN_PLACE, &holds, 1, MPI_INT, MPI_LAND, comm);
+    return holds;
+}
+
+/* Fills in a file that has its communicator and its stand-in. */
+static int open_core(struct file *file, const char *name) {
+    int rank, size, threads;
+    PMPI_Comm_rank(file->comm, &rank);
+    PMPI_Comm_size(file->comm, &size);
+    PMPI_Query_thread(&threads);
+    file->is_orderly = on_all_ranks(file->comm, threads != MPI_THREAD_MULTIPLE);
+    struct comm comm = {MPI_Comm_c2f(file->comm), rank, size};
+    return mpi_class(core_open(comm, name, read_mode(file->mode), &file->core));
+}
+
+static bool is_intracommunicator(MPI_Comm comm) {
+    int is_inter = comm == MPI_COMM_NULL;
+    if (!is_inter) PMPI_Comm_test_inter(comm, &is_inter);
+    return !is_inter;
+}
+
+EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle)) {
+    if (!sheaf_name(path)) return NATIVE(File_open)(comm, path, mode, info, handle);
+    *handle = MPI_FILE_NULL;
+    struct file opened = {.mode = mode, .elementary = MPI_BYTE, .tile = MPI_BYTE};
+    opened.handle = open_stand_in();
+    if (!is_intracommunicator(comm)) return conclude_and_close(opened.handle, MPI_ERR_COMM);
+
+    PMPI_Comm_dup(comm, &opened.comm);
+    PMPI_Comm_set_errhandler(opened.comm, MPI_ERRORS_ARE_FATAL);
+    struct file *file = malloc(sizeof *file);
+    bool is_ready = on_all_ranks(opened.comm, file && opened.handle != MPI_FILE_NULL);
+    int class = is_ready ? open_core(&opened, sheaf_name(path)) : MPI_ERR_IO;
+    if (class != MPI_SUCCESS) {
+        free(file);
+        PMPI_Comm_free(&opened.comm);
+        return conclude_and_close(opened.handle, class);
+    }
+    *file = opened;
+    take_hints(file, info);
+    set_link(file->handle, &file);
+    *handle = file->handle;
+    return MPI_SUCCESS;
+}
+
+EXPORT(File_close, (MPI_File *handle)) {
+    struct file *file = handle ? find_file(*handle) : NULL;
+    if (!file) return NATIVE(File_close)(handle);
+    set_link(file->handle, &file->next);
+    int class = conclude_and_close(file->handle, mpi_class(core_close(file->core)));
+    PMPI_Comm_free(&file->comm);
+    drop_type(file->elementary);
+    drop_type(file->tile);
+    free(file);
+    *handle = MPI_FILE_NULL;
+    return class;
+}
+
+EXPORT(File_delete, (const char *path, MPI_Info info)) {
+    if (!sheaf_name(path)) return NATIVE(File_delete)(path, info);
+    int class = mpi_class(core_delete(sheaf_name(path)));
+    return class == MPI_SUCCESS ? class : conclude_and_close(open_stand_in(), class);
+}
+
+/* MPI promises that one rank sees another's writes only after a sync. HDF5 makes do with a
+ * barrier, as a POSIX file system lets it, so no write may still be pending after one. */
+EXPORT(Barrier, (MPI_Comm comm)) {
+    pthread_rwlock_rdlock(&files_lock);
+    for (struct file *file = files; file && comm != MPI_COMM_NULL; file = file->next) {
+        if (file->mode & MPI_MODE_RDONLY) continue;
+        int likeness;
+        PMPI_Comm_compare(comm, file->comm, &likeness);
+        core_settle(file->core, file->is_orderly && likeness != MPI_UNEQUAL);
+    }
+    pthread_rwlock_unlock(&files_lock);
+    return NATIVE(Barrier)(comm);
+}

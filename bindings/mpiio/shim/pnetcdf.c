@@ -1,0 +1,47 @@
+/* The two functions in which PnetCDF goes round MPI-IO, and asks the local file system instead. */
+#include "shim.h"
+
+#include <string.h>
+
+/* From pnetcdf.h, which need not be installed. */
+enum { NC_NOERR = 0, NC_EFILE = -204, NC_ENOENT = -220, NC_NOCLOBBER = 4, NC_FORMAT_UNKNOWN = -1 };
+
+/* PnetCDF's own function. If a plug-in brought the library, only the caller's scope has it. */
+static void *in_pnetcdf(const char *name, void *caller) {
+    void *function = dlsym(RTLD_NEXT, name), *scope;
+    Dl_info place;
+    if (!function && dladdr(caller, &place) &&
+        (scope = dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD))) {
+        function = dlsym(scope, name);
+        dlclose(scope);
+    }
+    return function;
+}
+
+/* Whether the file exists, and emptying it, are left to the opening of its draft. */
+int ncmpi_create(MPI_Comm comm, const char *path, int mode, MPI_Info info, int *id) {
+    __typeof__(ncmpi_create) *create = in_pnetcdf(__func__, __builtin_return_address(0));
+    if (!create) return NC_EFILE;
+    next_creation = mode & NC_NOCLOBBER ? NEW : EMPTIED;
+    int status = create(comm, path, mode, info, id);
+    next_creation = AS_THE_MODE_SAYS;
+    return status;
+}
+
+/* ncmpi_open begins with this. A file starts with "CDF" and the number of its format. */
+int ncmpi_inq_file_format(const char *path, int *format) {
+    if (!sheaf_name(path)) {
+        __typeof__(ncmpi_inq_file_format) *inquire =
+            in_pnetcdf(__func__, __builtin_return_address(0));
+        return inquire ? inquire(path, format) : NC_EFILE;
+    }
+    MPI_File handle;
+    char start[4] = {0};
+    int class = PMPI_File_open(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
+    if (class != MPI_SUCCESS) return class == MPI_ERR_NO_SUCH_FILE ? NC_ENOENT : NC_EFILE;
+    class = PMPI_File_read_at(handle, 0, start, sizeof start, MPI_BYTE, MPI_STATUS_IGNORE);
+    PMPI_File_close(&handle);
+    bool is_known = memcmp(start, "CDF", 3) == 0 && memchr("\1\2\5", start[3], 3);
+    if (format) *format = is_known ? start[3] : NC_FORMAT_UNKNOWN;
+    return class == MPI_SUCCESS ? NC_NOERR : NC_EFILE;
+}

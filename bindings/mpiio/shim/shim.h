@@ -1,0 +1,74 @@
+/* Taking over MPI's functions.
+ *
+ * The handle of a file in Sheaf is a real one of MPI's, a stand-in that is open on an empty file.
+ * So Fortran's handles and error handlers work as they are. Every other function that takes a
+ * handle must be taken over, if only to refuse it, or it would act on the stand-in. */
+#ifndef SHEAF_MPIIO_SHIM_H
+#define SHEAF_MPIIO_SHIM_H
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <mpi.h>
+
+#include "core.h"
+
+struct file {
+    MPI_File handle;
+    struct core_file *core;
+    MPI_Comm comm;
+    int mode;
+    /* Whether a barrier of its ranks can be trusted not to race with another call on the file. */
+    bool is_orderly;
+    MPI_Offset displacement;
+    MPI_Datatype elementary, tile;
+    struct file *next;
+};
+
+/* The name within Sheaf, or null if the path is not Sheaf's. */
+const char *sheaf_name(const char *path);
+/* Null if the handle is not Sheaf's. */
+struct file *find_file(MPI_File handle);
+/* MPI's class for what a function of core.h returned. */
+int mpi_class(int outcome);
+/* Has the error handler called, if `class` is an error, and gives it back. */
+int conclude(MPI_File handle, int class);
+/* Says on standard error that a function is not supported, and gives the class for that. */
+int refuse(const char *function);
+void take_hints(struct file *file, MPI_Info info);
+/* A datatype that outlasts the application's, and how to be rid of it. */
+MPI_Datatype keep_type(MPI_Datatype datatype);
+void drop_type(MPI_Datatype datatype);
+
+/* What the next file that this thread opens must be, besides what its mode says. */
+enum creation { AS_THE_MODE_SAYS, EMPTIED, NEW };
+extern _Thread_local enum creation next_creation;
+
+/* MPI's own function. */
+#define NATIVE(name)                                                                              \
+    ({                                                                                            \
+        static __typeof__(PMPI_##name) *_Atomic native;                                           \
+        if (!native) native = dlsym(RTLD_NEXT, "PMPI_" #name);                                    \
+        native;                                                                                   \
+    })
+
+/* Begins a function that has both its names. Open MPI's Fortran calls only the second. */
+#define EXPORT(name, parameters)                                                                  \
+    int MPI_##name parameters __attribute__((alias("PMPI_" #name)));                              \
+    int PMPI_##name parameters
+
+/* Takes over a function with a `handle`. If that is Sheaf's, `action` is done with its `file`. */
+#define TAKE_OVER(name, parameters, arguments, action)                                            \
+    EXPORT(File_##name, parameters) {                                                             \
+        struct file *file = find_file(handle);                                                    \
+        return file ? conclude(handle, action) : NATIVE(File_##name) arguments;                   \
+    }
+
+/* MPI 4 has a second function wherever there is a count, for counts past an int. */
+#if MPI_VERSION >= 4
+#define COUNTED(define, name, ...)                                                                \
+    define(name, int, __VA_ARGS__) define(name##_c, MPI_Count, __VA_ARGS__)
+#else
+#define COUNTED(define, name, ...) define(name, int, __VA_ARGS__)
+#endif
+
+#endif

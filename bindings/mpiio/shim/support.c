@@ -1,0 +1,141 @@
+/* What src/mpi.rs asks of MPI. */
+#include "shim.h"
+
+#include <stdlib.h>
+
+const int64_t shim_order_c = MPI_ORDER_C;
+const int64_t shim_distribute_none = MPI_DISTRIBUTE_NONE;
+const int64_t shim_distribute_block = MPI_DISTRIBUTE_BLOCK;
+
+uint64_t shim_reduce(int comm, uint64_t value, bool adds) {
+    /* The bias makes signed numbers compare as the unsigned ones would, on any MPI. */
+    uint64_t bias = adds ? 0 : UINT64_C(1) << 63;
+    value ^= bias;
+    PMPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_INT64_T, adds ? MPI_SUM : MPI_MAX,
+                   MPI_Comm_f2c(comm));
+    return value ^ bias;
+}
+
+void shim_broadcast(int comm, void *bytes, size_t length) {
+    PMPI_Bcast(bytes, length, MPI_BYTE, 0, MPI_Comm_f2c(comm));
+}
+
+void shim_gather(int comm, const void *mine, size_t length, void *all) {
+    PMPI_Allgather(mine, length, MPI_BYTE, all, length, MPI_BYTE, MPI_Comm_f2c(comm));
+}
+
+/* How many arguments of each kind a datatype's constructor took. Only MPI 4 has large counts. */
+struct envelope {
+    int combiner;
+    MPI_Count integers, addresses, counts, types;
+};
+
+static struct envelope envelope_of(MPI_Datatype type) {
+    struct envelope it;
+#if MPI_VERSION >= 4
+    PMPI_Type_get_envelope_c(type, &it.integers, &it.addresses, &it.counts, &it.types,
+                             &it.combiner);
+#else
+    int combiner, integers, addresses, types;
+    PMPI_Type_get_envelope(type, &integers, &addresses, &types, &combiner);
+    it = (struct envelope){combiner, integers, addresses, 0, types};
+#endif
+    return it;
+}
+
+static enum constructor constructor_of(MPI_Datatype type) {
+    if (type == MPI_DATATYPE_NULL) return UNKNOWN;
+    switch (envelope_of(type).combiner) {
+    case MPI_COMBINER_NAMED:
+    case MPI_COMBINER_F90_INTEGER:
+    case MPI_COMBINER_F90_REAL:
+    case MPI_COMBINER_F90_COMPLEX: return PREDEFINED;
+    case MPI_COMBINER_DUP:
+    case MPI_COMBINER_RESIZED: return SAME;
+    case MPI_COMBINER_CONTIGUOUS: return CONTIGUOUS;
+    case MPI_COMBINER_VECTOR: return VECTOR;
+    case MPI_COMBINER_HVECTOR: return BYTE_VECTOR;
+    case MPI_COMBINER_INDEXED: return INDEXED;
+    case MPI_COMBINER_HINDEXED: return BYTE_INDEXED;
+    case MPI_COMBINER_INDEXED_BLOCK: return INDEXED_BLOCK;
+    case MPI_COMBINER_HINDEXED_BLOCK: return BYTE_INDEXED_BLOCK;
+    case MPI_COMBINER_STRUCT: return STRUCT;
+    case MPI_COMBINER_SUBARRAY: return SUBARRAY;
+    case MPI_COMBINER_DARRAY: return DISTRIBUTED_ARRAY;
+    default: return UNKNOWN;
+    }
+}
+
+MPI_Datatype keep_type(MPI_Datatype type) {
+    if (constructor_of(type) != PREDEFINED) PMPI_Type_dup(type, &type);
+    return type;
+}
+
+void drop_type(MPI_Datatype type) {
+    if (constructor_of(type) != PREDEFINED) PMPI_Type_free(&type);
+}
+
+/* Never null: like MPI's own, a constructor that finds no memory for its arguments is fatal. */
+static void *allocate(size_t count, size_t size) {
+    void *memory = calloc(count + 1, size);
+    if (!memory) PMPI_Abort(MPI_COMM_WORLD, MPI_ERR_NO_MEM);
+    return memory;
+}
+
+/* MPI sorts a constructor's arguments by kind. This puts them back in order. */
+static void read_arguments(MPI_Datatype type, struct envelope has, struct description *into) {
+    int *integers = allocate(has.integers, sizeof *integers);
+    MPI_Aint *addresses = allocate(has.addresses, sizeof *addresses);
+    MPI_Count *counts = allocate(has.counts, sizeof *counts);
+    MPI_Datatype *types = allocate(has.types, sizeof *types);
+#if MPI_VERSION >= 4
+    PMPI_Type_get_contents_c(type, has.integers, has.addresses, has.counts, has.types, integers,
+                             addresses, counts, types);
+#else
+    PMPI_Type_get_contents(type, has.integers, has.addresses, has.types, integers, addresses,
+                           types);
+#endif
+    int before_counts = into->constructor == SUBARRAY            ? 1
+                        : into->constructor == DISTRIBUTED_ARRAY ? 3
+                                                                 : 0;
+    int64_t *next = into->numbers;
+    for (MPI_Count i = 0; i < before_counts; i++) *next++ = integers[i];
+    for (MPI_Count i = 0; i < has.counts; i++) *next++ = counts[i];
+    for (MPI_Count i = before_counts; i < has.integers; i++) *next++ = integers[i];
+    for (MPI_Count i = 0; i < has.addresses; i++) *next++ = addresses[i];
+    for (MPI_Count i = 0; i < has.types; i++) into->parts[i] = MPI_Type_c2f(types[i]);
+    free(integers);
+    free(addresses);
+    free(counts);
+    free(types);
+}
+
+void shim_describe(int handle, struct description *into) {
+    MPI_Datatype type = MPI_Type_f2c(handle);
+    enum constructor constructor = constructor_of(type);
+    MPI_Count size = 0, extent = 0, true_extent = 0, lower_bound;
+    if (constructor != UNKNOWN) {
+        PMPI_Type_size_x(type, &size);
+        PMPI_Type_get_extent_x(type, &lower_bound, &extent);
+        PMPI_Type_get_true_extent_x(type, &lower_bound, &true_extent);
+    }
+    bool is_derived = constructor != UNKNOWN && constructor != PREDEFINED;
+    struct envelope has = is_derived ? envelope_of(type) : (struct envelope){0};
+    size_t numbers = has.integers + has.addresses + has.counts;
+    *into = (struct description){constructor,
+                                 size,
+                                 extent,
+                                 true_extent,
+                                 allocate(numbers, sizeof(int64_t)),
+                                 numbers,
+                                 allocate(has.types, sizeof(int)),
+                                 has.types};
+    if (is_derived) read_arguments(type, has, into);
+}
+
+void shim_release(struct description *description) {
+    for (size_t i = 0; i < description->part_count; i++)
+        drop_type(MPI_Type_f2c(description->parts[i]));
+    free(description->numbers);
+    free(description->parts);
+}

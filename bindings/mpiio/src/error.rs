@@ -1,0 +1,60 @@
+//! Why a call fails, in MPI's terms.
+
+use sheaf::{Failure, Status};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// An error class of MPI's. `shim/handles.c` has the number of each, in this order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Class(pub u8);
+
+impl Class {
+    pub const ARGUMENT: Self = Self(1);
+    pub const COUNT: Self = Self(2);
+    pub const TYPE: Self = Self(3);
+    pub const MODE: Self = Self(4);
+    pub const BAD_FILE: Self = Self(5);
+    pub const NO_SUCH_FILE: Self = Self(6);
+    pub const FILE_EXISTS: Self = Self(7);
+    pub const FILE_IN_USE: Self = Self(8);
+    pub const ACCESS: Self = Self(9);
+    pub const READ_ONLY: Self = Self(10);
+    pub const NO_SPACE: Self = Self(11);
+    pub const IO: Self = Self(12);
+    pub const DATA_REPRESENTATION: Self = Self(13);
+    pub const INTERNAL: Self = Self(14);
+
+    pub fn because(self, message: impl Into<String>) -> Error {
+        Error { class: self, message: Some(message.into()) }
+    }
+
+    /// An error that another rank explains, or that needs no explaining.
+    pub fn quietly(self) -> Error {
+        Error { class: self, message: None }
+    }
+
+    pub fn unless(self, holds: bool, message: &str) -> Result<()> {
+        if holds { Ok(()) } else { Err(self.because(message)) }
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct Error {
+    pub class: Class,
+    pub message: Option<String>,
+}
+
+impl From<Failure> for Error {
+    fn from(Failure { status, message }: Failure) -> Self {
+        let class = match status {
+            // Libraries open a file in order to learn whether it exists.
+            Status::NotCommitted => return Class::NO_SUCH_FILE.quietly(),
+            Status::Invalid => Class::ARGUMENT,
+            Status::Conflict => Class::FILE_IN_USE,
+            Status::Denied => Class::ACCESS,
+            Status::NoSpace => Class::NO_SPACE,
+            Status::Expired | Status::PeerLost | Status::Unavailable | Status::Corrupt => Class::IO,
+        };
+        class.because(message)
+    }
+}

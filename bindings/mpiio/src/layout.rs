@@ -1,0 +1,88 @@
+//! Where the bytes of a datatype lie.
+//!
+//! A layout is a tree the size of the type's description, however many runs of bytes that makes.
+//! It is never flattened: any run can be found from its position in the packed data.
+
+use std::sync::Arc;
+
+#[derive(Debug, Clone, Default)]
+pub struct Layout {
+    displacement: i64,
+    size: u64,
+    shape: Shape,
+}
+
+#[derive(Debug, Clone, Default)]
+enum Shape {
+    /// One run.
+    #[default]
+    Dense,
+    /// Copies of a part that is not empty, a stride apart.
+    Repeat(Arc<Layout>, i64),
+    /// Parts that are not empty, each with the size of those before it.
+    Sequence(Arc<[(u64, Layout)]>),
+}
+
+impl Layout {
+    pub fn dense(size: u64) -> Self {
+        Self { size, ..Self::default() }
+    }
+
+    /// The bytes of the `parts`, one part after another.
+    pub fn sequence(parts: impl IntoIterator<Item = Self>) -> Self {
+        let (mut listed, mut size) = (Vec::<(u64, Self)>::new(), 0);
+        for part in parts.into_iter().filter(|part| part.size > 0) {
+            let before = size;
+            size += part.size;
+            match listed.last_mut() {
+                Some((_, last)) if last.runs_into(&part) => last.size += part.size,
+                _ => listed.push((before, part)),
+            }
+        }
+        match listed.len() {
+            0 | 1 => listed.pop().unwrap_or_default().1,
+            _ => Self { displacement: 0, size, shape: Shape::Sequence(listed.into()) },
+        }
+    }
+
+    fn runs_into(&self, next: &Self) -> bool {
+        matches!((&self.shape, &next.shape), (Shape::Dense, Shape::Dense))
+            && self.displacement + self.size as i64 == next.displacement
+    }
+
+    pub fn repeat(&self, count: i64, stride: i64) -> Self {
+        let size = self.size * count as u64;
+        match self.shape {
+            _ if size == 0 => Self::default(),
+            _ if count == 1 => self.clone(),
+            Shape::Dense if stride == self.size as i64 => Self { size, ..self.clone() },
+            _ => Self { displacement: 0, size, shape: Shape::Repeat(self.clone().into(), stride) },
+        }
+    }
+
+    pub fn shift(self, by: i64) -> Self {
+        Self { displacement: self.displacement + by, ..self }
+    }
+
+    /// How many bytes it has, not counting gaps.
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// Where the byte at `position` lies, and how many lie in a row from there. The caller keeps
+    /// `position` below the size.
+    pub fn run_at(&self, position: u64) -> (i64, u64) {
+        let (within, length) = match &self.shape {
+            Shape::Dense => (position as i64, self.size - position),
+            Shape::Repeat(part, stride) => {
+                let (within, length) = part.run_at(position % part.size);
+                ((position / part.size) as i64 * stride + within, length)
+            }
+            Shape::Sequence(parts) => {
+                let index = parts.partition_point(|(before, _)| *before <= position) - 1;
+                parts[index].1.run_at(position - parts[index].0)
+            }
+        };
+        (self.displacement + within, length)
+    }
+}

@@ -1,0 +1,29 @@
+//! MPI-IO on Sheaf. An open file is a draft, and closing it commits the draft.
+//!
+//! This crate is the same for every MPI. The C files in `shim/` are compiled once for each: they
+//! export the `MPI_File_` functions and call [`ffi`], and lend this crate what is in [`mpi`].
+//!
+//! The path of a write: [`datatype`] turns its types into [`layout`]s, and the [`view`] pairs them
+//! into spans. A small independent write waits in [`pending`], within the process's [`share`] of
+//! the draft. Everything else is saved at once by a [`team`]. [`file`] ties those together.
+
+mod datatype;
+mod error;
+mod ffi;
+mod file;
+mod layout;
+mod mpi;
+mod pending;
+mod share;
+mod team;
+mod view;
+
+use std::sync::LazyLock;
+
+use sheaf::drafts::Session;
+
+/// The process's connection, made when it first meets a path of Sheaf's.
+fn session() -> error::Result<&'static Session> {
+    static SESSION: LazyLock<Result<Session, sheaf::Failure>> = LazyLock::new(Session::from_env);
+    SESSION.as_ref().map_err(|failure| failure.clone().into())
+}

@@ -1,0 +1,89 @@
+//! One process's part in a draft, common to all its handles on that draft.
+//!
+//! What is pending is saved before anything else is read or written, so a process sees its own
+//! writes in order. Once a write has been lost, the draft can no longer be committed.
+
+use std::sync::Arc;
+
+use sheaf::Memory;
+
+use crate::error::{Error, Result};
+use crate::pending::Pending;
+use crate::team::Team;
+use crate::view::Access;
+
+pub struct Share {
+    pending: Pending,
+    /// How many bytes may be pending.
+    pub capacity: u64,
+    /// How many bytes this process has written.
+    pub declared: u64,
+    loss: Option<Error>,
+}
+
+impl Share {
+    pub fn new() -> Self {
+        Self { pending: Pending::default(), capacity: 2 << 20, declared: 0, loss: None }
+    }
+
+    /// Fails if any write has.
+    pub fn check(&self) -> Result<()> {
+        self.loss.clone().map_or(Ok(()), Err)
+    }
+
+    /// The size of the file, as this process knows it.
+    pub fn size(&self, team: &Team) -> Result<u64> {
+        Ok(team.size()?.max(self.pending.end()))
+    }
+
+    /// Saves what is pending on all of the `team`.
+    pub fn flush(&mut self, team: &mut Team) -> Result<()> {
+        let pending = Arc::new(std::mem::take(&mut self.pending));
+        self.or_lose(team.write(pending.spans(), pending.clone()))
+    }
+
+    pub fn resize(&mut self, team: &mut Team, resize: impl Fn(u64) -> u64) -> Result<()> {
+        self.flush(team)?;
+        self.or_lose(team.resize(resize))
+    }
+
+    pub fn read(
+        &mut self,
+        team: &mut Team,
+        access: &Access,
+        memory: Arc<dyn Memory>,
+    ) -> Result<u64> {
+        self.flush(team)?;
+        team.read(access.spans(), memory)
+    }
+
+    pub fn write(
+        &mut self,
+        team: &mut Team,
+        access: &Access,
+        memory: Arc<dyn Memory>,
+    ) -> Result<u64> {
+        self.declared += access.length;
+        if team.comm.size == 1 && access.length <= self.capacity {
+            self.keep(team, access, &*memory)?;
+        } else {
+            self.flush(team)?;
+            self.or_lose(team.write(access.spans(), memory))?;
+        }
+        Ok(access.length)
+    }
+
+    fn keep(&mut self, team: &mut Team, access: &Access, memory: &dyn Memory) -> Result<()> {
+        for (piece, address) in access.spans() {
+            if !self.pending.has_room(piece.length, self.capacity) {
+                self.flush(team)?;
+            }
+            memory.read(address, self.pending.add(piece));
+        }
+        Ok(())
+    }
+
+    fn or_lose(&mut self, result: Result<()>) -> Result<()> {
+        result.inspect_err(|error| _ = self.loss.get_or_insert_with(|| error.clone()))
+    }
+}

@@ -1,0 +1,168 @@
+//! The ranks that move bytes together: a file's communicator, or one process alone.
+//!
+//! Every method is collective, and has the same result on all of them.
+
+use std::sync::Arc;
+
+use sheaf::drafts::{Revision, RunId, Span};
+use sheaf::{Failure, Member, Memory, Piece, Rank};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::error::{Class, Error, Result};
+use crate::mpi::Comm;
+use crate::pending::Pending;
+use crate::session;
+
+/// The most spans that a rank brings to one save or load. An access with more takes several.
+const BATCH: usize = 1 << 17;
+
+pub struct Team {
+    pub comm: Comm,
+    draft: RunId,
+    /// Its job, once it has had something to move.
+    member: Option<Member>,
+}
+
+impl Team {
+    pub fn new(comm: Comm, draft: RunId) -> Self {
+        Self { comm, draft, member: None }
+    }
+
+    /// The size of the draft.
+    pub fn size(&self) -> Result<u64> {
+        self.comm.lead(|| Ok(session()?.revision(self.draft)?.size))
+    }
+
+    /// Gives the draft the size that `resize` makes of its present one.
+    pub fn resize(&mut self, resize: impl Fn(u64) -> u64) -> Result<()> {
+        self.save(&[], &(Arc::new(Pending::default()) as _), resize)
+    }
+
+    /// Saves `spans`. Where those of several ranks overlap, each byte is that of one of them.
+    pub fn write(
+        &mut self,
+        mut spans: impl Iterator<Item = Span>,
+        memory: Arc<dyn Memory>,
+    ) -> Result<()> {
+        while let Some(batch) = self.next_batch(&mut spans) {
+            match self.extend(&batch, &memory) {
+                Err(overlap) if overlap.class == Class::ARGUMENT && self.comm.size > 1 => {
+                    let batch = if self.repeats_a_lower_rank(&batch) { &[][..] } else { &batch };
+                    self.write_in_turns(batch, &memory, 0, 1)?
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Loads as much of `spans` as lies within the draft, and says how many bytes that was.
+    pub fn read(
+        &mut self,
+        spans: impl Iterator<Item = Span>,
+        memory: Arc<dyn Memory>,
+    ) -> Result<u64> {
+        let (size, draft, mut moved) = (self.size()?, self.draft, 0);
+        let cut = |(Piece { offset, length }, position)| {
+            (offset < size).then(|| (Piece { offset, length: length.min(size - offset) }, position))
+        };
+        let mut spans = spans.map_while(cut).fuse();
+        while let Some(batch) = self.next_batch(&mut spans) {
+            let outcome = session()?.read(self.member()?, draft, &batch, memory.clone());
+            self.told_once(outcome)?;
+            moved += batch.iter().map(|(piece, _)| piece.length).sum::<u64>();
+        }
+        Ok(moved)
+    }
+
+    /// This rank's next spans, for as long as any rank has some.
+    fn next_batch(&self, spans: &mut impl Iterator<Item = Span>) -> Option<Vec<Span>> {
+        let batch: Vec<_> = spans.take(BATCH).collect();
+        (self.comm.max(batch.len() as u64) > 0).then_some(batch)
+    }
+
+    /// The usual overlap is that many ranks write the very same bytes, and one is enough.
+    fn repeats_a_lower_rank(&self, batch: &[Span]) -> bool {
+        let mut digest = Xxh3::new();
+        batch.iter().for_each(|(piece, _)| digest.update(bytemuck::bytes_of(piece)));
+        let mine = digest.digest128();
+        self.comm.gather(mine)[..self.comm.rank as usize].contains(&mine)
+    }
+
+    /// Saves for every `stride`th rank from the `first`. If they overlap, every other goes first.
+    fn write_in_turns(
+        &mut self,
+        batch: &[Span],
+        memory: &Arc<dyn Memory>,
+        first: u32,
+        stride: u32,
+    ) -> Result<()> {
+        let mine = if self.comm.rank % stride == first { batch } else { &[] };
+        match self.extend(mine, memory) {
+            Err(overlap) if overlap.class == Class::ARGUMENT && first + stride < self.comm.size => {
+                self.write_in_turns(batch, memory, first, stride * 2)?;
+                self.write_in_turns(batch, memory, first + stride, stride * 2)
+            }
+            result => result,
+        }
+    }
+
+    /// Saves a batch, making the draft as long as that needs.
+    fn extend(&mut self, batch: &[Span], memory: &Arc<dyn Memory>) -> Result<()> {
+        let ends = batch.iter().map(|(piece, _)| piece.offset.saturating_add(piece.length));
+        match self.comm.max(ends.max().unwrap_or(0)) {
+            0 => Ok(()),
+            end => self.save(batch, memory, |size| size.max(end)),
+        }
+    }
+
+    /// Makes the next revision. A conflict means that another team has, so someone always gets on.
+    fn save(
+        &mut self,
+        batch: &[Span],
+        memory: &Arc<dyn Memory>,
+        resize: impl Fn(u64) -> u64,
+    ) -> Result<()> {
+        let (session, draft, comm) = (session()?, self.draft, self.comm);
+        loop {
+            let member = self.member()?;
+            let [number, size] = comm.lead(|| {
+                session.await_turn(draft);
+                let Revision { number, size } = session.revision(draft)?;
+                Ok([number + 1, resize(size)])
+            })?;
+            let next = (draft, Revision { number, size });
+            let outcome = session.write(member, next, batch, memory.clone());
+            match self.told_once(outcome) {
+                Err(conflict) if conflict.class == Class::FILE_IN_USE => {}
+                result => return result.map(drop),
+            }
+        }
+    }
+
+    fn member(&mut self) -> Result<&mut Member> {
+        let (session, Comm { rank, size, .. }) = (session()?, self.comm);
+        let member = match self.member.take() {
+            Some(member) => member,
+            None => {
+                let job = self.comm.lead(|| Ok(session.fresh_job()))?;
+                self.comm.agree(session.join(job, Rank(rank), size).map_err(Error::from))?
+            }
+        };
+        Ok(self.member.insert(member))
+    }
+
+    /// All ranks have the same failure, so only the first keeps its message.
+    fn told_once<T>(&self, outcome: Result<T, Failure>) -> Result<T> {
+        let tell = |error: Error| if self.comm.rank == 0 { error } else { error.class.quietly() };
+        outcome.map_err(|failure| tell(failure.into()))
+    }
+}
+
+impl Drop for Team {
+    fn drop(&mut self) {
+        if let (Some(member), Ok(session)) = (self.member.take(), session()) {
+            session.wait(member.leave());
+        }
+    }
+}

@@ -1,0 +1,112 @@
+"""A cluster to test against, and MPI jobs that use it."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+CLIENTS = Path(__file__).resolve().parent / "clients"
+BUILD = Path(os.environ["SHEAF_BUILD"]).resolve()
+MPIS = ["openmpi", "mpich"]
+# Only there so that a test which would hang fails instead.
+PATIENCE = 300
+
+LAUNCH = {
+    "openmpi": "mpiexec.openmpi --allow-run-as-root --oversubscribe --bind-to none"
+    " --mca mpi_yield_when_idle 1 --mca btl self,vader".split(),
+    "mpich": ["mpiexec.mpich"],
+}
+
+
+def library(mpi):
+    return BUILD / f"libsheaf_mpiio_{mpi}.so"
+
+
+class Rig(unittest.TestCase):
+    """Each test has a cluster, and works in its folder."""
+
+    def setUp(self):
+        self.dir = Path(tempfile.mkdtemp(prefix="mpiio-", dir=BUILD))
+        self.env = {**os.environ, "SHEAF_CLUSTER": str(self.dir / "cluster.toml")}
+        self.addCleanup(shutil.rmtree, self.dir)
+        self.addCleanup(self.sheaf, "down", ".")
+        self.sheaf("up", ".", "--servers", "5", "--aggregators", "2")
+
+    def start(self, *command):
+        words, pipe = [str(word) for word in command], subprocess.PIPE
+        process = subprocess.Popen(
+            words, cwd=self.dir, env=self.env, text=True, stdin=pipe, stdout=pipe, stderr=pipe
+        )
+        self.addCleanup(process.__exit__, None, None, None)
+        self.addCleanup(process.terminate)
+        return process
+
+    def finish(self, process):
+        """What a process that must succeed prints."""
+        output, errors = process.communicate(timeout=PATIENCE)
+        self.assertEqual(process.returncode, 0, f"{process.args}:\n{output}\n{errors}")
+        return output
+
+    def succeeds(self, *command):
+        return self.finish(self.start(*command))
+
+    def sheaf(self, *arguments):
+        return self.succeeds(BUILD / "sheaf", *arguments)
+
+    def compile(self, compiler, source, *flags):
+        self.succeeds(compiler, "-Wall", "-Werror", CLIENTS / source, *flags, "-o", "client")
+        return "./client"
+
+    def launch(self, mpi, ranks, *command, preload=True):
+        """Starts a job on two nodes. The library is preloaded, as it would be in a batch script."""
+        script = 'SHEAF_NODE=n$((${OMPI_COMM_WORLD_RANK:-$PMI_RANK} % 2)) LD_PRELOAD=$0 exec "$@"'
+        preloaded = library(mpi) if preload else ""
+        return self.start(*LAUNCH[mpi], "-n", ranks, "sh", "-c", script, preloaded, *command)
+
+    def job(self, mpi, ranks, *command, preload=True):
+        return self.finish(self.launch(mpi, ranks, *command, preload=preload))
+
+    def checkpoints(self):
+        """The numbers that are kept of each file."""
+        files = json.loads(self.sheaf("ls", "--json"))["files"]
+        return {file["name"]: [it["number"] for it in file["checkpoints"]] for file in files}
+
+    def export(self, name):
+        """A copy of what Sheaf has, which must be the only place that the file went."""
+        self.assertEqual(list(self.dir.glob(f"sheaf:{name}*")) + list(self.dir.glob(name)), [])
+        copy = self.dir / f"exported-{name}"
+        copy.unlink(missing_ok=True)
+        self.sheaf("export", name, copy)
+        return copy
+
+    def assert_same_bytes(self, name, native):
+        self.succeeds("cmp", self.export(name), native)
+
+    def servers(self):
+        processes = json.loads(self.sheaf("status", "--json"))["processes"]
+        return [process for process in processes if process["role"] == "server"]
+
+    def destroy(self, server):
+        """Kills a server, and removes its disk."""
+        os.kill(server["pid"], signal.SIGKILL)
+        shutil.rmtree(self.dir / server["dir"])
+
+    def stored_bytes(self):
+        total = 0
+        for path in self.dir.glob("data/server-*/*"):
+            try:
+                total += path.stat().st_blocks * 512
+            except FileNotFoundError:
+                pass
+        return total
+
+    def eventually(self, what, holds):
+        deadline = time.monotonic() + PATIENCE
+        while not holds():
+            self.assertLess(time.monotonic(), deadline, f"it never happened that {what}")
+            time.sleep(0.2)

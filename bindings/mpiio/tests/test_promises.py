@@ -1,0 +1,89 @@
+"""What a close promises, with mpi4py as the client. Debian builds that for Open MPI only."""
+
+import os
+import re
+import signal
+import sys
+
+from clients.writer import RANKS, block
+from rig import CLIENTS, Rig
+
+MIB = 1 << 20
+
+
+class Promises(Rig):
+    def begin(self, seed, blocks):
+        """Has a job write `blocks` MiB a rank, sync, and wait. Gives it, and its last rank's id."""
+        job = self.launch("openmpi", RANKS, sys.executable, CLIENTS / "writer.py", seed, blocks)
+        line = job.stdout.readline()
+        self.assertTrue(line.startswith("synced"), line or job.stderr.read())
+        return job, int(line.split()[1])
+
+    def close(self, job):
+        """Lets the job close. Gives each rank's error class, and the most that any rank grew by."""
+        job.stdin.write("close\n")
+        *classes, growth = self.finish(job).split()
+        return classes, int(growth)
+
+    def commit(self, job):
+        classes, growth = self.close(job)
+        self.assertEqual(classes, ["success"] * RANKS)
+        return growth
+
+    def expect(self, numbers, seed, blocks):
+        self.assertEqual(self.checkpoints(), {"state": numbers})
+        with self.export("state").open("rb") as copy:
+            for index in range(blocks * RANKS):
+                self.assertTrue(copy.read(MIB) == block(seed, index), f"block {index} differs")
+            self.assertEqual(copy.read(), b"")
+
+    def test_a_crash_before_the_close_leaves_the_previous_checkpoint_and_nothing_else(self):
+        self.commit(self.begin(1, 2)[0])
+        before = self.stored_bytes()
+        job, victim = self.begin(2, 16)
+        self.assertGreater(self.stored_bytes(), 16 * RANKS * MIB)
+        self.expect([1], 1, 2)
+        os.kill(victim, signal.SIGKILL)
+        self.assertNotEqual(job.wait(), 0)
+        self.expect([1], 1, 2)
+        self.commit(self.begin(3, 2)[0])
+        self.eventually("the draft was reclaimed", lambda: self.stored_bytes() <= 3 * before)
+        self.expect([1, 2], 3, 2)
+
+    def test_a_server_lost_before_the_close_is_made_good_by_it(self):
+        servers = self.servers()
+        job, _ = self.begin(1, 8)
+        self.destroy(servers[1])
+        self.commit(job)
+        self.destroy(servers[2])
+        self.expect([1], 1, 8)
+
+    def test_a_file_stays_open_while_the_cluster_grows(self):
+        whole, known = (self.dir / "cluster.toml").read_text(), self.dir / "known.toml"
+        known.write_text(re.sub(r"\[\[servers]]\nid = 4\n[^[]*", "", whole))
+        self.assertNotEqual(known.read_text(), whole)
+        self.env["SHEAF_CLUSTER"] = str(known)
+        job, _ = self.begin(1, 8)
+        known.write_text(whole)
+        job.stdin.write("write again\n")
+        self.commit(job)
+        self.expect([1], 1, 8)
+
+    def test_a_close_that_cannot_keep_the_promise_fails_on_all_ranks(self):
+        servers = self.servers()
+        job, _ = self.begin(1, 8)
+        for server in servers[1:3]:
+            self.destroy(server)
+        self.assertEqual(self.close(job)[0], ["io"] * RANKS)
+        self.assertEqual(self.checkpoints(), {})
+
+    def test_of_two_jobs_that_have_a_file_open_the_second_to_close_fails(self):
+        (first, _), (second, _) = self.begin(1, 2), self.begin(2, 2)
+        self.commit(second)
+        self.assertEqual(self.close(first)[0], ["in-use"] * RANKS)
+        self.expect([1], 2, 2)
+
+    def test_memory_does_not_grow_with_what_is_written(self):
+        blocks = 256
+        self.assertLess(self.commit(self.begin(1, blocks)[0]), blocks * MIB // 4)
+        self.expect([1], 1, blocks)
