@@ -4,7 +4,7 @@
 //! bounds its connections and the parts of a segment, and still leaves it a choice. Within it the
 //! writer takes the servers that it expects to answer soonest, one from each failure domain.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::codec::scramble;
@@ -17,7 +17,7 @@ const HALF_LIFE: Duration = Duration::from_secs(15);
 #[derive(Debug, Clone, Default)]
 struct Candidate {
     id: ServerId,
-    /// The lowest-numbered server in its failure domain.
+    /// The server that stands for its failure domain.
     domain: ServerId,
     retired: bool,
     in_flight: u32,
@@ -59,12 +59,11 @@ impl Placement {
         let (servers, writers) = (&cluster.servers, writers.max(1));
         let mut steps: Vec<_> = (0..servers.len()).collect();
         steps.sort_by_key(|step| scramble(*step as u64));
+        let named = servers.iter().filter_map(|s| Some((s.failure_domain.as_ref()?, s.id)));
+        let domains: BTreeMap<_, _> = named.collect();
         let candidates = steps.into_iter().map(|step| {
             let server = &servers[(writer * servers.len() / writers + step) % servers.len()];
-            let shares_domain = |other: &&crate::cluster::Server| {
-                server.failure_domain.is_some() && other.failure_domain == server.failure_domain
-            };
-            let domain = servers.iter().find(shares_domain).unwrap_or(server).id;
+            let domain = server.failure_domain.as_ref().map_or(server.id, |name| domains[name]);
             Candidate { id: server.id, domain, retired: server.retired, ..Candidate::default() }
         });
         let group = cluster.width() + usize::from(cluster.parity);
