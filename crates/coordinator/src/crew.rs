@@ -1,17 +1,24 @@
 //! A coordinator's links to the aggregators.
 
 use sheaf_core::NodeId;
+use sheaf_core::codec::encode;
 use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble};
 use sheaf_core::message::job::Node;
-use sheaf_net::{Link, LinkError, Peer};
+use sheaf_net::{Budget, Link, LinkError, Peer};
 use tokio::sync::Mutex;
 
 use crate::Context;
+
+/// The bytes that introductions may take. For 6,250 nodes and half as many aggregators they come to
+/// 600 MB.
+const INTRODUCING: usize = 8 << 20;
 
 /// Every aggregator of the cluster, in the order of the cluster file.
 pub struct Crew {
     pub workers: Vec<Worker>,
     introduction: Introduce,
+    /// How many may be on their way at once, since each is a copy of its own.
+    introducing: Budget,
 }
 
 pub struct Worker {
@@ -42,7 +49,8 @@ impl Crew {
             introduced_on: Mutex::default(),
         };
         let workers = context.cluster.aggregators.iter().map(worker).collect();
-        Self { workers, introduction: Introduce(nodes) }
+        let introducing = Budget::new((INTRODUCING / encode(&nodes).len()).max(1));
+        Self { workers, introduction: Introduce(nodes), introducing }
     }
 
     /// The nodes of the run.
@@ -65,6 +73,7 @@ impl Crew {
         let link = worker.peer.link().await?;
         let mut introduced_on = worker.introduced_on.lock().await;
         if introduced_on.as_ref() != Some(&link) {
+            let _turn = self.introducing.reserve(1).await;
             link.call(&self.introduction).await?;
             *introduced_on = Some(link.clone());
         }
