@@ -62,14 +62,7 @@ impl Aggregator {
 impl Walker {
     /// A walk over the nodes' pieces and, in a save, over the layers that it folds.
     pub fn walk(&self, overlaps: Overlaps) -> Walk {
-        let cluster = &self.aggregator.cluster;
-        let extents = (cluster.stripe as usize / 16).max(8);
-        let limits = Limits {
-            bytes: cluster.group_bytes(),
-            extents,
-            pieces: 4 * extents,
-            lookahead: extents / 2,
-        };
+        let limits = Limits::of(&self.aggregator.cluster);
         let layers = if overlaps == Overlaps::Refuse { self.image.depth() } else { 0 };
         Walk::new(self.range, self.holders.len() + layers, overlaps, limits)
     }

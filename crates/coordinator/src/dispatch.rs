@@ -87,7 +87,7 @@ impl Attempt<'_> {
 
     /// Deals the chores to the aggregators that are up. The others may still come and take some.
     fn schedule(&self, chores: &[Chore], domains: Domains) -> Schedule {
-        let (workers, group) = (&self.crew.workers, self.context.cluster.group_bytes());
+        let workers = &self.crew.workers;
         let (down, mut up): (Vec<_>, Vec<_>) =
             (0..workers.len()).partition(|w| workers[*w].peer.is_down());
         if up.is_empty() {
@@ -105,11 +105,7 @@ impl Attempt<'_> {
             .zip(deal(domains, &tallies, &homes))
             .for_each(|(w, queue)| queues[w] = queue);
 
-        let work: Vec<_> = tallies.iter().map(|tally| tally.work().max(group / 2)).collect();
-        let usual = work.iter().sum::<u64>() / work.len().max(1) as u64;
-        // Enough tasks at once to fill an aggregator's windows, and to hide the start of each.
-        let depth = (8 * group).div_ceil(usual.max(1)).clamp(2, 6) as usize;
-        let mut schedule = Schedule::new(&work, queues, depth, self.last_epoch);
+        let mut schedule = Schedule::of(&self.context.cluster, &tallies, queues, self.last_epoch);
         down.into_iter().for_each(|worker| schedule.distrust(worker, self.context.host.now()));
         schedule
     }

@@ -13,6 +13,8 @@ use crate::records::Fate;
 use crate::summary::Summary;
 use crate::{AttemptId, ByteRange, Call, Failure, NodeId, Outcome, Rank, RunId, requests};
 
+/// The most leaders that one leader has as children. Seats are filled level by level.
+pub const FAN_IN: u32 = 32;
 /// The most ranks that one node may have.
 pub const MAX_NODE_RANKS: usize = 1 << 14;
 

@@ -10,7 +10,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::Epoch;
+use super::Tally;
+use crate::{Cluster, Epoch};
 
 /// How long a worker rests after a first failure. It doubles with each further one.
 const FIRST_REST: Duration = Duration::from_millis(100);
@@ -68,6 +69,21 @@ pub struct Schedule {
 }
 
 impl Schedule {
+    /// The schedule of tasks with these `tallies`, of which `queues` has each worker's.
+    pub fn of(
+        cluster: &Cluster,
+        tallies: &[&Tally],
+        queues: Vec<Vec<usize>>,
+        last_epoch: Epoch,
+    ) -> Self {
+        let group = cluster.group_bytes();
+        let work: Vec<_> = tallies.iter().map(|tally| tally.work().max(group / 2)).collect();
+        let usual = work.iter().sum::<u64>() / work.len().max(1) as u64;
+        // Enough tasks at once to fill an aggregator's windows, and to hide the start of each.
+        let depth = (8 * group).div_ceil(usual.max(1)).clamp(2, 6) as usize;
+        Self::new(&work, queues, depth, last_epoch)
+    }
+
     /// `work` has the size of each task, and `queues` the numbers of each worker's tasks.
     pub fn new(work: &[u64], queues: Vec<Vec<usize>>, depth: usize, last_epoch: Epoch) -> Self {
         let worker = |queue: Vec<_>| Worker { queue: queue.into(), ..Worker::default() };

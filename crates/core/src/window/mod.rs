@@ -19,7 +19,7 @@ pub use parcel::Parcel;
 pub use walk::{Next, Walk};
 
 use crate::extents::Extents;
-use crate::{ByteRange, Rank};
+use crate::{ByteRange, Cluster, Rank};
 
 /// The bounds of a walk.
 #[derive(Debug, Clone, Copy)]
@@ -32,6 +32,14 @@ pub struct Limits {
     pub pieces: usize,
     /// Pieces to ask for at a time, from all sources together.
     pub lookahead: usize,
+}
+
+impl Limits {
+    /// Those that keep an aggregator of `cluster` within its memory.
+    pub fn of(cluster: &Cluster) -> Self {
+        let extents = (cluster.stripe as usize / 16).max(8);
+        Self { bytes: cluster.group_bytes(), extents, pieces: 4 * extents, lookahead: extents / 2 }
+    }
 }
 
 /// At most a group's worth of a cell, and where each of its bytes comes from or goes to.

@@ -13,15 +13,13 @@ use sheaf_catalog::Unknown;
 use sheaf_coordinator::Context;
 use sheaf_core::codec::encode;
 use sheaf_core::message::aggregator::MAX_NODES;
-use sheaf_core::message::job::{Arrive, Attach, Enlist, Greet, MAX_NODE_RANKS, Node, Seat};
+use sheaf_core::message::job::{Arrive, Attach, Enlist, FAN_IN, Greet, MAX_NODE_RANKS, Node, Seat};
 use sheaf_core::records::Rendezvous;
 use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
 use sheaf_net::{Address, Backoff, Incoming, Link, LinkError, MAX_HEAD, Peer};
 
 use super::{Leader, State};
 
-/// The most leaders that one leader has as children.
-const FAN_IN: usize = 32;
 /// The bytes of names and addresses that fit in the message that introduces a run.
 const MAX_NAMES: usize = MAX_HEAD - 1024;
 /// After a rank with bad settings, the rest get this long to arrive and be told.
@@ -49,7 +47,7 @@ impl Roll {
         });
         Seat {
             node: NodeId(number as u32),
-            parent: self.nodes[number.saturating_sub(1) / FAN_IN].1.clone(),
+            parent: self.nodes[number.saturating_sub(1) / FAN_IN as usize].1.clone(),
         }
     }
 
