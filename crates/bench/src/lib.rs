@@ -29,6 +29,7 @@ use sheaf_net::os::Site;
 
 pub use self::args::Args;
 use self::load::Load;
+pub use self::load::{Pattern, Placement, Tile, shuffle};
 use self::series::Driver;
 
 /// Runs the benchmark. An error in any call, or one wrong byte, is an error.

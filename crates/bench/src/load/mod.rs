@@ -20,9 +20,10 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::codec::scramble;
 use sheaf_core::{ByteRange, Checkpoint, Rank};
 
-use self::cuts::{Cuts, draw, shuffle};
-pub use self::pattern::Pattern;
-use self::pattern::{CELLS, HOLES, Tile};
+pub use self::cuts::shuffle;
+use self::cuts::{Cuts, draw};
+use self::pattern::{CELLS, HOLES};
+pub use self::pattern::{Pattern, Tile};
 use self::workload::Description;
 pub use self::workload::Workload;
 

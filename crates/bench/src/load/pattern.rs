@@ -41,14 +41,18 @@ const CRUMBLED: u64 = 64;
 /// One rank's place in one tiling.
 #[derive(Debug, Clone, Copy)]
 pub struct Tile {
+    /// The size of the file.
     pub file_size: u64,
+    /// Which of the places it is.
     pub place: u64,
+    /// How many there are.
     pub places: u64,
+    /// Chooses the tiling.
     pub seed: u64,
 }
 
 impl Pattern {
-    pub fn has_holes(self) -> bool {
+    pub(crate) fn has_holes(self) -> bool {
         matches!(self, Self::Holes | Self::Mixed)
     }
 
