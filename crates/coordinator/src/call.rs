@@ -118,6 +118,7 @@ impl Conduct<'_> {
         };
         let cells = self.survey(demand, &old, size).await;
         let folds = plan_folds(&self.attempt.context.cluster, &old, &cells);
+        drop(cells);
         let chore = |Fold { range, mut tally, absorbed: image, .. }| {
             tally.bytes = tally.bytes.max(image.estimated_bytes());
             let cell = Cell { range, nodes: std::mem::take(&mut tally.nodes), image };
@@ -131,6 +132,7 @@ impl Conduct<'_> {
         // If nothing was written, the top layer is an old one, and no chore can make it again.
         let redoable = if written.peek().is_some() { &chores[..] } else { &[] };
         let manifest = stack(&old, &folds, written);
+        drop((old, folds));
         let mut roots = self.attempt.secure(vec![manifest], Fallback::Redo(redoable)).await?;
         self.attempt.report.phases.sync = self.end_phase();
         self.attempt.context.host.step(Step::Confirmed).await;

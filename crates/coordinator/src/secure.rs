@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use sheaf_core::image::{Lost, Manifest, Part, Root, Segment, Slice, any_lost};
+use sheaf_core::image::{Lost, Manifest, Part, Root, Segment, Slice, any_lost, distinct_parts};
 use sheaf_core::message::aggregator::Work;
 use sheaf_core::message::server::Refusal;
 use sheaf_core::plan::{Domains, Tally};
@@ -100,12 +100,12 @@ impl Attempt<'_> {
     /// Syncs what is new, and only then has everything confirmed.
     async fn vouch_for(&self, draft: &Draft<'_>, roots: &[Root]) -> Lacking {
         let crate::Context { host, cluster, servers, .. } = self.context;
-        let mut parts: BTreeSet<_> = draft.manifests.iter().flat_map(Manifest::parts).collect();
-        parts.extend(roots.iter().flat_map(|root| &root.parts));
+        let mut parts = distinct_parts(&draft.manifests, roots);
         parts.retain(|part| !draft.forgiven.contains(part));
         let new: Vec<_> =
             parts.iter().copied().filter(|part| part.object.attempt == self.id).collect();
         if host.flawed(Flaw::CommitBeforeSync) {
+            let new: Vec<_> = new.into_iter().copied().collect();
             let (servers, delay) = (servers.clone(), host.sleep(cluster.suspicion() / 4));
             let seal_too_late = async move {
                 delay.await;
@@ -114,18 +114,18 @@ impl Attempt<'_> {
             host.task(seal_too_late).detach();
             return Lacking::new();
         }
-        let mut lacking = servers.seal(new.into_iter()).await;
+        let mut lacking = servers.seal(new.into_iter().copied()).await;
         host.step(Step::Sealed).await;
         // What is known to be lacking need not be waited for again.
         parts.retain(|part| !lacking.contains_key(&(part.server, part.object)));
         let is_retired =
-            |part: &&Part| cluster.server(part.server).is_some_and(|server| server.retired);
+            |part: &&&Part| cluster.server(part.server).is_some_and(|server| server.retired);
         if matches!(draft.fallback, Fallback::Leave) {
             lacking.extend(
                 parts.iter().filter(is_retired).map(|part| ((part.server, part.object), None)),
             );
         }
-        lacking.extend(servers.confirm(parts.into_iter()).await);
+        lacking.extend(servers.confirm(parts.into_iter().copied()).await);
         if host.flawed(Flaw::NoRewrite) { Lacking::new() } else { lacking }
     }
 

@@ -261,6 +261,16 @@ impl Manifest {
     }
 }
 
+/// The parts of `manifests` and of their `roots`, each once and in order. A large checkpoint has
+/// tens of megabytes of them, so they are not copied.
+pub fn distinct_parts<'a>(manifests: &'a [Manifest], roots: &'a [Root]) -> Vec<&'a Part> {
+    let named = manifests.iter().flat_map(Manifest::slices).flat_map(|slice| &slice.segment.parts);
+    let mut parts: Vec<_> = named.chain(roots.iter().flat_map(|root| &root.parts)).collect();
+    parts.sort_unstable();
+    parts.dedup();
+    parts
+}
+
 /// The slices of one layer that meet `range`, cut to it.
 pub fn slices_within(layer: &[Slice], range: ByteRange) -> impl Iterator<Item = Slice> + '_ {
     let first = layer.partition_point(|slice| slice.range.end <= range.start);

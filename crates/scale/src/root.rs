@@ -2,13 +2,13 @@
 //!
 //! The aggregators' answers are made up, with as many segments and parts as real ones have.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use sheaf_core::codec::{decode, encode, scramble};
-use sheaf_core::image::{Blob, Group, Index, Manifest, Part, Segment, Stripe};
+use sheaf_core::image::{Blob, Group, Index, Manifest, Part, Segment, Stripe, distinct_parts};
 use sheaf_core::layers::{plan_folds, stack};
 use sheaf_core::message::aggregator::{Cell, Introduce};
 use sheaf_core::message::server::Confirm;
@@ -118,11 +118,11 @@ impl Plan {
 
     fn secure(&mut self, manifest: &Manifest) {
         self.manifest_size = encode(manifest).len();
-        let parts: BTreeSet<_> = [manifest].into_iter().flat_map(Manifest::parts).collect();
-        let new: Vec<_> = parts.iter().copied().collect();
+        let parts = distinct_parts(std::slice::from_ref(manifest), &[]);
+        let new = parts.clone();
         let of_servers = new.chunk_by(|a, b| a.server == b.server);
-        let held: Vec<_> =
-            of_servers.map(|parts| (parts.to_vec(), Confirm(parts.to_vec()))).collect();
+        let copy = |parts: &[&Part]| parts.iter().copied().copied().collect::<Vec<_>>();
+        let held: Vec<_> = of_servers.map(|parts| (copy(parts), Confirm(copy(parts)))).collect();
         drop(Vec::from_iter(held.iter().map(|(_, request)| encode(request))));
     }
 }
