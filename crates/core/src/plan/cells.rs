@@ -7,7 +7,7 @@ use crate::{ByteRange, Cluster};
 /// Cells for each aggregator, in a large call. More balance better and lose less to a failure;
 /// fewer mean fewer objects and a shorter manifest.
 const CELLS_AN_AGGREGATOR: u64 = 32;
-const MAX_CELLS: u64 = 1 << 13;
+const MAX_CELLS: u64 = 1 << 14;
 /// The most old slices that may start in one cell, which bounds the message that grants it.
 const MAX_SLICES: u64 = 48;
 
