@@ -71,9 +71,11 @@ def bench(folder, ranks, nodes, size):
     shape = ["--ranks", str(ranks), "--nodes", str(nodes), "--bytes", size, "--saves", "3"]
     with counting():
         run = subprocess.run([SHEAF, "bench", "--json", "--cluster", folder, *shape], capture_output=True)
-        calls = json.loads(run.stdout)["calls"] if run.returncode == 0 else []
-        print(f"{ranks} ranks, {nodes} nodes, {size}:", run.stderr[-200:] if not calls else "")
-        for call in calls:
+        if run.returncode != 0:
+            sys.exit(run.stderr[-400:])
+        series = json.loads(run.stdout)
+        print(f"{ranks} ranks, {nodes} nodes, {size}: joined in {series['join_seconds']:.1f} s")
+        for call in series["calls"]:
             phases = (f"{phase['secs'] + phase['nanos'] / 1e9:.1f}" for phase in call["report"]["phases"].values())
             print(f"  {call['seconds']:.2f} ({'+'.join(phases)}, revoked {call['report']['revoked']})", end="")
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use memmap2::MmapMut;
 use sheaf::Job;
 use sheaf_core::{ByteRange, Checkpoint, Piece, Report};
-use sheaf_net::os::{memory_figure, processor_time, start_lean};
+use sheaf_net::os::{memory_figure, processor_time};
 
 use crate::load::{Reading, content};
 use crate::orders::{Call, Channel, Method, Order, Plan, Reply, Visit};
@@ -64,7 +64,7 @@ impl Application {
     fn join(plan: Plan) -> Result<Self> {
         let route = match plan.method {
             // As `sheaf_join` does for the shared library. This program too is mostly Sheaf.
-            Method::TwoPhase => Route::Library(Box::new(start_lean(Job::join)?)),
+            Method::TwoPhase => Route::Library(Box::new(Job::join_lean()?)),
             _ => Route::Yardstick(Box::new(Yardstick::new(&plan)?)),
         };
         Ok(Self { plan, route, pieces: Vec::new(), holes: 0, buffer: Memory::new(0, None)? })

@@ -12,7 +12,6 @@ use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Status};
-use sheaf_net::os::start_lean;
 use tracing::level_filters::LevelFilter;
 
 use crate::job::{internal_error, tell};
@@ -106,8 +105,8 @@ unsafe extern "C" fn sheaf_join(job: *mut *mut Job) -> c_int {
         let place = unsafe { job.as_mut() }
             .ok_or_else(|| Status::Invalid.because("no place for the job"))?;
         *place = std::ptr::null_mut();
-        let job = start_lean(Job::join)
-            .inspect_err(|failure| tracing::error!("cannot join: {failure}"))?;
+        let job =
+            Job::join_lean().inspect_err(|failure| tracing::error!("cannot join: {failure}"))?;
         *place = Box::into_raw(Box::new(job));
         Ok(())
     })
