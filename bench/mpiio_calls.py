@@ -25,7 +25,8 @@ before = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
 for call, count, length in CASES:
     world.Barrier()
     began = MPI.Wtime()
-    file = MPI.File.Open(world, sys.argv[1], MPI.MODE_CREATE | MPI.MODE_RDWR)
+    mode = MPI.MODE_RDONLY if call.startswith("Read") else MPI.MODE_CREATE | MPI.MODE_RDWR
+    file = MPI.File.Open(world, sys.argv[1], mode)
     for index in range(count):
         getattr(file, call)((world.rank * count + index) * length, data[:length])
     file.Close()

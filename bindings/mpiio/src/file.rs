@@ -207,7 +207,7 @@ impl Drop for File {
 
 impl Common {
     fn new(name: FileName, draft: RunId, mode: Mode) -> Arc<Self> {
-        let state = Mutex::new((Share::new(), Team::new(Comm::ALONE, draft)));
+        let state = Mutex::new((Share::new(mode.writes), Team::new(Comm::ALONE, draft)));
         let common = Arc::new(Self { name, draft, state });
         WRITING.lock().extend(mode.writes.then(|| common.clone()));
         common

@@ -5,8 +5,10 @@
 //!
 //! The path of a write: [`datatype`] turns its types into [`layout`]s, and the [`view`] pairs them
 //! into spans. A small independent write waits in [`pending`], within the process's [`share`] of
-//! the draft. Everything else is saved at once by a [`team`]. [`file`] ties those together.
+//! the draft. Everything else is saved at once by a [`team`]. [`file`](mod@file) ties those together.
+//! A read takes the same path, but a small one may be answered from [`ahead`].
 
+mod ahead;
 mod datatype;
 mod error;
 mod ffi;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use sheaf::Memory;
 
+use crate::ahead::{Ahead, BLOCK};
 use crate::error::{Error, Result};
 use crate::pending::Pending;
 use crate::team::Team;
@@ -14,6 +15,8 @@ use crate::view::Access;
 
 pub struct Share {
     pending: Pending,
+    /// If the file is open for reading only.
+    ahead: Option<Ahead>,
     /// How many bytes may be pending.
     pub capacity: u64,
     /// How many bytes this process has written.
@@ -22,8 +25,9 @@ pub struct Share {
 }
 
 impl Share {
-    pub fn new() -> Self {
-        Self { pending: Pending::default(), capacity: 2 << 20, declared: 0, loss: None }
+    pub fn new(is_writable: bool) -> Self {
+        let ahead = (!is_writable).then(Ahead::default);
+        Self { pending: Pending::default(), ahead, capacity: 2 << 20, declared: 0, loss: None }
     }
 
     /// Fails if any write has.
@@ -53,6 +57,11 @@ impl Share {
         access: &Access,
         memory: Arc<dyn Memory>,
     ) -> Result<u64> {
+        let is_small = team.comm.size == 1 && access.length < BLOCK;
+        let whole = access.spans().next().filter(|(piece, _)| piece.length == access.length);
+        if let Some((ahead, span)) = self.ahead.as_mut().zip(whole).filter(|_| is_small) {
+            return ahead.read(team, span, &*memory);
+        }
         self.flush(team)?;
         team.read(access.spans(), memory)
     }

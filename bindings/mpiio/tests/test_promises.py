@@ -13,7 +13,7 @@ MIB = 1 << 20
 
 class Promises(Rig):
     def begin(self, seed, blocks):
-        """Has a job write `blocks` MiB a rank, sync, and wait. Gives it, and its last rank's id."""
+        """Has a job write `blocks` MiB a rank, sync, and wait. Gives it, and rank 0's process."""
         job = self.launch("openmpi", RANKS, sys.executable, CLIENTS / "writer.py", seed, blocks)
         line = job.stdout.readline()
         self.assertTrue(line.startswith("synced"), line or job.stderr.read())
@@ -49,6 +49,16 @@ class Promises(Rig):
         self.commit(self.begin(3, 2)[0])
         self.eventually("the draft was reclaimed", lambda: self.stored_bytes() <= 3 * before)
         self.expect([1, 2], 3, 2)
+
+    def test_a_job_that_was_given_up_for_dead_commits_nothing(self):
+        job, owner = self.begin(1, 8)
+        os.kill(owner, signal.SIGSTOP)
+        try:
+            self.eventually("the draft was reclaimed", lambda: self.stored_bytes() < MIB)
+        finally:
+            os.kill(owner, signal.SIGCONT)
+        self.assertEqual(self.close(job)[0], ["io"] * RANKS)
+        self.assertEqual(self.checkpoints(), {})
 
     def test_a_server_lost_before_the_close_is_made_good_by_it(self):
         servers = self.servers()

@@ -1,6 +1,7 @@
 /* types PATH: uses each constructor as a file type and as a memory type, and prints what it reads.
  */
 #include "check.h"
+#include <stdlib.h>
 
 enum { ROOM = 1 << 14 };
 #define INTS(...) ((int[]){__VA_ARGS__})
@@ -127,6 +128,21 @@ static void many_runs(void) {
     OK(memcmp(values, read_back, sizeof values));
 }
 
+/* Reads the file in small steps, forwards and then backwards, and past its end. */
+static void small_reads(const char *path) {
+    MPI_Offset size;
+    MPI_Status status;
+    OK(MPI_File_open(MPI_COMM_WORLD, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &file));
+    OK(MPI_File_get_size(file, &size));
+    MPI_Offset step = ROOM - 7, steps = size / step + 2;
+    for (MPI_Offset i = -steps; i < steps; i++) {
+        MPI_Offset offset = (steps - llabs(i)) * step + rank;
+        OK(MPI_File_read_at(file, offset, target, ROOM, MPI_BYTE, &status));
+        print_digests("small read", &status);
+    }
+    OK(MPI_File_close(&file));
+}
+
 int main(int count, char **arguments) {
     begin();
     for (int i = 0; i < ROOM; i++) source[i] = (i * 2654435761u + rank * 40503u) >> 13;
@@ -155,6 +171,7 @@ int main(int count, char **arguments) {
     exercise("nested", type);
     many_runs();
     OK(MPI_File_close(&file));
+    small_reads(arguments[1]);
 
     if (strncmp(arguments[1], "sheaf:", 6) == 0) rare_types();
     return MPI_Finalize();

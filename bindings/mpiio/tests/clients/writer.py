@@ -39,7 +39,7 @@ def main(seed, blocks):
 
     ids = world.gather(os.getpid())
     if world.rank == 0:
-        print("synced", ids[-1], flush=True)
+        print("synced", ids[0], flush=True)
     if world.bcast(world.rank == 0 and sys.stdin.readline() == "write again\n"):
         file.Write_at_all(index * BLOCK, data)
     try:
