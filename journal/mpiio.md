@@ -1,0 +1,74 @@
+# MPI-IO: many writes, one checkpoint
+
+Sheaf saves a checkpoint in one call, and ranks keep their bytes until it is committed. MPI-IO hands
+bytes over in many calls, takes its buffers back after each, and may read them again before the close.
+So something has to hold bytes that are neither in a rank nor in a checkpoint.
+[docs/mpiio.md](../docs/mpiio.md) says what came of it.
+
+## Where uncommitted writes live
+
+Only the last of these was built. The others were ruled out by reasoning, not by measurement.
+
+| option | verdict |
+| --- | --- |
+| in the ranks, until the close | memory grows with the file |
+| a checkpoint for each write | a crash would leave half a file as the newest |
+| one attempt with many transfers | saves the syncs, but a rank could not write alone, and nothing could be read back or repaired without a second path for each |
+| **a draft: an ordinary file under a reserved name** | each write is a save that has already been verified; the keeper repairs it like any file |
+
+A draft needs an owner that can be seen to have died. An open attempt already is one: it has a lease,
+holds its base against reclaiming, and has exactly one outcome. So the owner is a long attempt on the
+real file, and the close is that attempt's ordinary ending. No message was added, and servers and
+aggregators are unchanged. The catalog has three new rules:
+
+- a draft is made only while its owner is open, so one without an open owner can be removed;
+- a save to a draft that is gone fails, where one to an ordinary file would start it from nothing;
+- the owner holds the draft's newest manifest before securing it, since a repair may replace it.
+
+A file that is only read gets a draft too, which is what keeps it the same while others commit.
+Neither the simulator nor the model has drafts yet. They are tested on real clusters only.
+
+## What real clients do
+
+- **HDF5 orders its metadata with barriers, not syncs.** Ranks take turns at writing an entry, and
+  read what others wrote. MPI does not promise that this works. With a buffer in each rank it does not:
+  with the flush in `MPI_Barrier` taken out, `tests/clients/hdf5.c` fails in `H5Gcreate2`. Without a
+  buffer, each small write would cost what a collective one does below.
+- **Ranks write the same bytes in one call**, which Sheaf refuses. Looking for overlaps beforehand would
+  tax every call, so the layer waits to be refused. Then ranks with a lower rank's very list drop out,
+  and the rest take turns, split by the low bits of their numbers until the saves go through.
+- **PnetCDF opens the file a second time**, on `MPI_COMM_SELF`, for its independent mode. Hence
+  handles that share a draft.
+- **PnetCDF uses POSIX calls** to open and to clobber. We take over its two functions rather than
+  `open` and `access`. We expected that to cover `ncmpidiff`, but Debian links that statically.
+
+## Datatypes
+
+A type becomes a tree in which any run can be found by its position, so a view of a million runs is
+never a list. The tests compare with each MPI's own MPI-IO, which proved less of a reference than we
+assumed. `MPI_SHORT_INT` aborted Open MPI's ROMIO and read differently in MPICH's, so it is checked
+against `MPI_Pack`. Open MPI's ROMIO also aborted on a type from `MPI_Type_create_f90_real`. Its default,
+OMPIO, wrote the same file as Sheaf, but read stale bytes just after a collective write until the
+test put a barrier there.
+
+## What calls cost
+
+These are from a machine that was heavily loaded with other work, so only their proportions mean
+anything. Each is the time from open to close for 4 ranks, in [results/mpiio.txt](results/mpiio.txt).
+
+| each rank makes | seconds |
+| --- | --- |
+| 1 collective write of 64 MiB | 0.5 to 0.8 |
+| 1 independent write of 64 MiB | 1.1 to 2.2 |
+| 16,384 independent writes of 4 KiB | 11 to 22 |
+| 100 independent writes of 4 KiB | 0.2 to 0.5 |
+| 100 collective writes of 4 KiB | 6 to 18 |
+| 100 independent reads of 4 KiB, each a load | 6.3 and 8.0 |
+| the same, reading ahead | 0.2 |
+
+The last two rows are why files that are only read are read ahead. The third and fifth are what is
+left. A save has a fixed cost, and saves to one draft go one at a time, because each builds on the last.
+Letting them run at once and stack their layers at the commit would help the third. Keeping small
+collective writes in the buffer would help the fifth, but needs to know which of two ranks wrote last.
+
+The largest rank grew by 37 to 41 MiB, with a node's leader in it.
