@@ -42,6 +42,9 @@ class Load:
         return [f"--pattern={pattern}", f"--placement={placement or 'ordered'}",
                 f"--ranks={self.ranks}", f"--bytes={self.bytes}"]
 
+    def crowded(self):
+        return self.ranks > len(os.sched_getaffinity(0))
+
     def run(self, *command):
         """The output of a command. One that takes too long is asked to end, so that it clears up."""
         environment = {key: value for key, value in os.environ.items() if key != "SHEAF_CLUSTER"}
@@ -76,12 +79,9 @@ def disk(load, saves, jobs, depth, fallocate):
 
 def mpi(load, saves, library, mode="new", mca=None, hints=None):
     command = [f"mpiexec.{library}", "-n", load.ranks]
-    crowded = load.ranks > len(os.sched_getaffinity(0))
-    if library == "mpich":
-        command += ["-genv", "MPIR_CVAR_POLLS_BEFORE_YIELD", 1] * crowded
-    else:
+    if library == "openmpi":
         command += ["--oversubscribe"] + ["--allow-run-as-root"] * (os.geteuid() == 0)
-        for name, value in {"mpi_yield_when_idle": int(crowded), **mca}.items():
+        for name, value in {"mpi_yield_when_idle": int(load.crowded()), **mca}.items():
             command += ["--mca", name, value]
     command += [load.scratch / library, load.scratch / "workload", load.scratch / "image", saves]
     command += [mode] + [f"{name}={value}" for name, value in (hints or {}).items()]
@@ -100,19 +100,30 @@ def sheaf(load, saves, program, method):
 
 
 def romio_settings(mode):
-    """ROMIO as both libraries have it, since MPICH crawls with more ranks than processors."""
-    tuned = [{"romio_cb_write": "enable", "cb_config_list": "*:*", "cb_nodes": nodes,
-              "cb_buffer_size": size * MIB} for nodes, size in [(8, 16), (8, 64), (32, 16), (32, 4)]]
+    """ROMIO as both libraries have it, since MPICH crawls with more ranks than processors.
+
+    Its default, a single aggregator on a machine, is not worth a trial.
+    """
+    hints = [{"romio_cb_write": "enable", "cb_config_list": "*:*", "cb_nodes": nodes,
+              "cb_buffer_size": size * MIB} for nodes, size in [(32, 16), (8, 16), (32, 4)]]
+    hints += [{"romio_cb_write": "disable", "romio_ds_write": "disable"}]
     libraries = [{"library": "openmpi", "mca": {"io": "romio321"}}, {"library": "mpich"}]
-    return [{**library, "mode": mode, "hints": hints}
-            for library in libraries for hints in [{}] + tuned]
+    return [{**library, "mode": mode, "hints": each} for library in libraries for each in hints]
 
 
 def ompio_settings():
     tuned = [{"fcoll": fcoll, "io_ompio_num_aggregators": count, "io_ompio_bytes_per_agg": size * MIB}
-             for fcoll, count, size in [("vulcan", 8, 32), ("vulcan", 32, 8), ("dynamic_gen2", 8, 32),
-                                        ("two_phase", 8, 32)]]
-    return [{"library": "openmpi", "mca": {"io": "ompio", **mca}} for mca in [{}] + tuned]
+             for fcoll, count, size in [("vulcan", 32, 8), ("vulcan", 8, 32), ("two_phase", 32, 8)]]
+    return [{"library": "openmpi", "mca": {"io": "ompio", **mca}}
+            for mca in tuned + [{"fcoll": "individual"}, {}]]
+
+
+def hopeless(load, setting):
+    """MPICH spinning on a crowded machine, or a system call for every few bytes."""
+    independent = (setting.get("hints", {}).get("romio_cb_write") == "disable"
+                   or setting.get("mca", {}).get("fcoll") == "individual")
+    return (setting.get("library") == "mpich" and load.crowded()
+            or independent and load.name.startswith("tiny"))
 
 
 def systems(programs):
@@ -132,10 +143,12 @@ def measure(load, system, function, setting, saves, round_number):
     line = {"load": load.name, "ranks": load.ranks, "system": system, "round": round_number,
             "setting": setting}
     os.sync()
+    started = time.monotonic()
     try:
         line.update(function(load, saves, **setting))
     except RuntimeError as error:
         line["error"] = str(error)
+    line["elapsed"] = round(time.monotonic() - started, 1)
     median = statistics.median(line.get("seconds", [float("inf")]))
     print(json.dumps(line), flush=True)
     print(f"{load.name} {load.ranks} round {round_number} {system}: {median:.3f} s",
@@ -145,13 +158,14 @@ def measure(load, system, function, setting, saves, round_number):
 
 def tune(load, system, function, settings):
     """The fastest setting. A trial is cut short once it is far behind the best so far."""
+    settings = [setting for setting in settings if not hopeless(load, setting)]
     best, shortest = settings[0], float("inf")
     for setting in settings if len(settings) > 1 else []:
         started = time.monotonic()
         seconds = measure(load, system, function, setting, saves=1, round_number=0)
         if seconds < shortest:
             best, shortest = setting, seconds
-            load = replace(load, timeout=min(load.timeout, 2 * (time.monotonic() - started) + 3))
+            load = replace(load, timeout=min(load.timeout, 1.5 * (time.monotonic() - started) + 1))
     return best
 
 
