@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Runs the bare disk, ROMIO, OMPIO and Sheaf in turn on one machine, and prints lines of JSON.
 
-Each peer first tries all its settings once on each load, and keeps the fastest. Then come the
-rounds, in each of which every system saves a series. A run that fails or takes too long is
-recorded as such, and left out of the chart.
+Each peer first tries all its settings once on each load, and keeps the fastest, unless --settings
+names earlier results to take it from. Then come the rounds, in each of which every system saves a
+series. A run that fails or takes too long is recorded as such, and left out of the chart.
 
 Needs Debian's fio, mpich, libmpich-dev, openmpi-bin and libopenmpi-dev.
 """
@@ -96,7 +96,8 @@ def sheaf(load, saves, program, method):
                                  f"--saves={saves}", f"--dir={load.scratch}", *load.options()))
     calls = [call for call in series["calls"] if call["kind"] == "save"]
     return {"bytes": calls[0]["bytes"], "seconds": [call["seconds"] for call in calls],
-            "series": series}
+            "phases": [call["phases"] for call in calls],
+            "restart": series["calls"][-1]["seconds"]}
 
 
 def romio_settings(mode):
@@ -169,9 +170,18 @@ def tune(load, system, function, settings):
     return best
 
 
+def saved_settings(path):
+    """What each system ran with in earlier results, by load, ranks and system."""
+    runs = map(json.loads, path.read_text().splitlines()) if path else []
+    return {(run["load"], run["ranks"], run["system"]): run["setting"]
+            for run in runs if run["round"] > 0}
+
+
 def compare(load, contenders, args):
     load.run(args.sheaf, "bench", f"--emit={load.scratch / 'workload'}", *load.options())
-    best = {system: tune(load, system, *contender) for system, contender in contenders.items()}
+    saved = saved_settings(args.settings)
+    best = {system: saved.get((load.name, load.ranks, system)) or tune(load, system, *contender)
+            for system, contender in contenders.items()}
     for round_number in range(1, args.rounds + 1):
         for system, (function, _) in contenders.items():
             measure(load, system, function, best[system], args.saves, round_number)
@@ -186,6 +196,7 @@ def parse_arguments():
     add("--sheaf", default=HERE.parent / "target/release/sheaf", help="the program")
     add("--also", action="append", default=[], metavar="NAME=PROGRAM", help="another version")
     add("--systems", help="only these, such as disk,Sheaf")
+    add("--settings", type=Path, metavar="RESULTS", help="use these again instead of tuning")
     add("--patterns", default=PATTERNS, help="default: %(default)s")
     add("--ranks", default="32,256", help="default: %(default)s")
     add("--mib", type=int, default=2048, help="in a checkpoint, or 16 times less if pieces are tiny")
