@@ -9,6 +9,7 @@
 
 mod listings;
 mod load;
+mod meter;
 mod nodes;
 mod save;
 mod windows;
@@ -19,10 +20,12 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble, Work};
+use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::{AggregatorId, Cluster, Failure, ObjectId, Status, Traffic};
 use sheaf_net::{Address, Budget, Host, Incoming, Link, Router, Step};
 use sheaf_store::{Reader, Servers, Writer};
 
+use crate::meter::Meter;
 use crate::nodes::Nodes;
 
 /// Runs aggregator `id` at its address in the cluster file. Ends only if it cannot start.
@@ -45,9 +48,13 @@ pub async fn run(
         memory: Memory::within(settings.memory_mb, cluster.stripe),
         servers: Servers::new(host, &cluster, position, cluster.aggregators.len()),
         runs: Mutex::default(),
+        meter: Meter::new(host),
         cluster: cluster.clone(),
     };
-    let service = Router::new(Arc::new(aggregator)).on(Aggregator::introduce).on(Aggregator::task);
+    let service = Router::new(Arc::new(aggregator))
+        .on(Aggregator::introduce)
+        .on(Aggregator::task)
+        .on(Aggregator::probe);
     Ok(sheaf_net::serve(host, listener, service.identifying(host).build(), cluster.suspicion())
         .await)
 }
@@ -88,6 +95,7 @@ struct Aggregator {
     servers: Arc<Servers>,
     /// Each coordinator's link, and the nodes of its run.
     runs: Mutex<Vec<(Link, Arc<Nodes>)>>,
+    meter: Meter,
 }
 
 impl Aggregator {
@@ -117,24 +125,35 @@ impl Aggregator {
             .find(|(known, _)| *known == link)
             .map(|(_, nodes)| nodes.clone());
         let nodes = nodes.ok_or_else(|| Trouble::Node("the run was not introduced".into()))?;
+        let stint = self.meter.begin(&task);
         let _permit = self.memory.tasks.reserve(1).await;
         let done = match &*task.work {
-            Work::Save(cell) => save::save(self.walker(&task, cell, nodes), &task).await,
-            Work::Load(cell) => load::load(self.walker(&task, cell, nodes)).await,
+            Work::Save(cell) => {
+                save::save(self.walker(&task, cell, nodes, stint.tap()), &task).await
+            }
+            Work::Load(cell) => load::load(self.walker(&task, cell, nodes, stint.tap())).await,
             Work::Mend(segment, lost) => {
                 let (reader, writer) =
                     (Reader::new(&self.servers, task.avoid.clone()), self.writer(&task, 0));
                 let mended =
                     sheaf_store::mend(segment, lost, &reader, &writer, &self.memory.windows)
-                        .await?;
+                        .await
+                        .inspect(|_| stint.tap().count(segment.bytes));
                 let traffic = Traffic { exchange: 0, storage: reader.traffic() + writer.traffic() };
-                Ok(Done { segments: vec![mended], bytes: 0, traffic })
+                let done = |mended| Done { segments: vec![mended], bytes: 0, traffic };
+                mended.map(done).map_err(Trouble::from)
             }
         };
         self.host.step(Step::TaskDone).await;
-        done.inspect_err(|trouble| {
-            tracing::warn!("epoch {} of {}: {trouble}", task.epoch, task.attempt)
+        stint.end(done.is_ok());
+        let (attempt, epoch) = (task.attempt, task.epoch.0);
+        done.inspect_err(|reason| {
+            tracing::warn!(event = "task_failure", %attempt, epoch, %reason, "a task failed")
         })
+    }
+
+    async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {
+        self.meter.activity()
     }
 
     fn writer(&self, task: &Task, serial: u32) -> Writer {

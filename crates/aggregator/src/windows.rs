@@ -16,6 +16,7 @@ use sheaf_net::{Buffer, Permit};
 use sheaf_store::{Image, Reader};
 
 use crate::Aggregator;
+use crate::meter::Tap;
 use crate::nodes::Nodes;
 
 /// Requests that one window, or one round of listing, has out at a time.
@@ -31,6 +32,7 @@ pub struct Walker {
     pub holders: Vec<NodeId>,
     range: ByteRange,
     done: Mutex<Done>,
+    tap: Tap,
 }
 
 enum Listed {
@@ -44,6 +46,7 @@ impl Aggregator {
         task: &Task,
         cell: &Cell,
         nodes: Arc<Nodes>,
+        tap: Tap,
     ) -> Arc<Walker> {
         // Among more holders than the run has nodes, one is unknown, and that will fail the task.
         let holders = cell.nodes.iter().take(nodes.count() + 1).collect();
@@ -55,6 +58,7 @@ impl Aggregator {
             holders,
             range: cell.range,
             done: Mutex::default(),
+            tap,
         })
     }
 }
@@ -121,6 +125,7 @@ impl Walker {
 
     /// Counts `bytes` of the file, and `overhead`, as exchanged with `node`.
     pub fn count(&self, node: NodeId, bytes: usize, overhead: usize) {
+        self.tap.count(bytes as u64);
         let mut done = self.done.lock();
         done.bytes += bytes as u64;
         if self.nodes.is_remote(node) {

@@ -15,7 +15,7 @@ use sheaf_core::{AggregatorId, Cluster, ServerId};
 use sheaf_local::{Process, Role};
 use sheaf_net::Host;
 use sheaf_net::os::{Runtime, Site};
-use sheaf_server::OsDisk;
+use sheaf_server::{OsDisk, Server};
 
 use crate::options::ClusterOption;
 use crate::sys;
@@ -106,13 +106,23 @@ async fn serve_storage(host: &Host, site: &Site, process: Process) -> Result<Inf
     let (id, dir) = (ServerId(process.id), process.dir(site).expect("a server has a folder"));
     let disk = OsDisk::open(&dir).with_context(|| format!("cannot use {}", dir.display()))?;
     let ledger = Ledger::new(host, sheaf_catalog::connect(host, site));
-    let _keeping = host.task(keep(host.clone(), site.cluster.clone(), ledger.clone(), id));
-    Ok(sheaf_server::run(host, site.cluster.clone(), id, Arc::new(disk), ledger).await?)
+    let cluster = site.cluster.clone();
+    let server = Server::start(host, cluster.clone(), id, Arc::new(disk), ledger.clone()).await?;
+    let _keeping = host.task(keep(host.clone(), cluster, ledger, id, server.clone()));
+    Ok(sheaf_server::listen(server).await?)
 }
 
-async fn keep(host: Host, cluster: Arc<Cluster>, ledger: Ledger, on: ServerId) -> Infallible {
+async fn keep(
+    host: Host,
+    cluster: Arc<Cluster>,
+    ledger: Ledger,
+    on: ServerId,
+    server: Arc<Server>,
+) -> Infallible {
     let keep = |cluster| {
-        let keeper = Keeper::new(&host, cluster, ledger.clone());
+        let server = server.clone();
+        let keeper = Keeper::new(&host, cluster, ledger.clone())
+            .telling(move |bytes| server.note_degraded(bytes));
         async move { keeper.run(on).await }
     };
     with_latest(&host, cluster, keep).await

@@ -15,11 +15,11 @@ use sheaf_core::summary::{Demand, Intent, Summary};
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, Failure, FileName, Outcome, Status};
 use sheaf_net::Step;
 
-use crate::Context;
 use crate::attempt::Attempt;
 use crate::crew::Crew;
 use crate::dispatch::Chore;
 use crate::secure::Fallback;
+use crate::{Context, events};
 
 /// The job's tree, as far as the coordinator needs it.
 pub trait Surveyor: Sync {
@@ -59,7 +59,7 @@ impl Coordinator {
             Err(failure) => ledger.decide(id, Err(servers.explain(failure))).await,
         };
         host.step(Step::Decided).await;
-        outcome
+        outcome.inspect_err(|failure| events::refused(id, failure))
     }
 
     /// A call has one list of servers and aggregators throughout: that in the file as it begins.
@@ -101,7 +101,8 @@ impl Conduct<'_> {
                 let kept = self.hold(&file, number, saved_by).await?;
                 lease.during(self.load(demand, &kept)).await?;
                 let Attempt { context, id, report, .. } = self.attempt;
-                Ok(context.ledger.decide(id, Ok(report)).await)
+                let outcome = context.ledger.decide(id, Ok(report)).await;
+                Ok(outcome.inspect(|report| events::succeeded("load", id, &file, report)))
             }
         }
     }
@@ -154,6 +155,7 @@ impl Conduct<'_> {
         self.attempt
             .commit(file, |record| record.commit(file, base, new.clone(), context.cluster.keep))
             .await
+            .inspect(|report| events::succeeded("commit", *id, file, report))
     }
 
     /// Opens a read. A checkpoint that is known by its attempt was committed once, so if it is

@@ -15,6 +15,7 @@ use sheaf_core::{ByteRange, Epoch, Failure, Status};
 
 use crate::attempt::Attempt;
 use crate::crew::Setback;
+use crate::events;
 
 /// Something to be done, and who holds its bytes.
 #[derive(Clone)]
@@ -58,6 +59,8 @@ struct Round<'r, 'a> {
     /// For each worker, its bytes and when it last finished some.
     output: BTreeMap<usize, (u64, Duration)>,
     started: Duration,
+    /// What those who watch are told that it comes to.
+    goal: u64,
 }
 
 impl Attempt<'_> {
@@ -73,6 +76,7 @@ impl Attempt<'_> {
         let mut round = Round {
             schedule: self.schedule(chores, domains),
             started: self.context.host.now(),
+            goal: self.goal(chores),
             attempt: self,
             chores,
             results: chores.iter().map(|_| None).collect(),
@@ -83,6 +87,14 @@ impl Attempt<'_> {
         };
         round.run().await?;
         Ok(round.finish())
+    }
+
+    /// The bytes to be mended, or else those that the ranks declared.
+    fn goal(&self, chores: &[Chore]) -> u64 {
+        match chores.first().and_then(Chore::cell) {
+            Some(_) => self.report.bytes,
+            None => chores.iter().map(|chore| chore.tally.bytes).sum(),
+        }
     }
 
     /// Deals the chores to the aggregators that are up. The others may still come and take some.
@@ -160,6 +172,7 @@ impl Round<'_, '_> {
                 epoch: grant.epoch,
                 avoid: self.attempt.avoid(),
                 work,
+                goal: self.goal,
             },
         ))
     }
@@ -194,7 +207,7 @@ impl Round<'_, '_> {
             (*bytes, *last) = (*bytes + done.bytes, now);
         }
         (self.results[grant.task], self.drought) = (Some(result), None);
-        self.revoke(rivals);
+        self.revoke(rivals, None);
     }
 
     fn failed(&mut self, grant: Grant, trouble: Trouble, was_sent: bool) -> Result<(), Failure> {
@@ -203,10 +216,7 @@ impl Round<'_, '_> {
         let (unsent, revoked): (Vec<_>, _) =
             revoked.into_iter().partition(|g| !was_sent && *g == grant);
         unsent.into_iter().for_each(|grant| self.schedule.fenced(grant));
-        if was_sent {
-            tracing::warn!("handing on the work of epoch {}: {trouble}", grant.epoch);
-        }
-        self.revoke(revoked);
+        self.revoke(revoked, Some(&trouble));
         let Drought { length, blames_a_node, .. } = self.lengthen_drought(now, &trouble);
         let extra = if blames_a_node { self.attempt.silence } else { Duration::ZERO };
         match length > self.attempt.patience() + extra && self.attempt.may_refuse() {
@@ -230,7 +240,7 @@ impl Round<'_, '_> {
     }
 
     /// Withdraws grants, and fences them: first in the catalog, and then at the servers.
-    fn revoke(&mut self, grants: Vec<Grant>) {
+    fn revoke(&mut self, grants: Vec<Grant>, trouble: Option<&Trouble>) {
         let Some(first) = grants.first() else { return };
         let writes = !matches!(*self.chores[first.task].work, Work::Load(_));
         let epochs: std::collections::BTreeSet<_> =
@@ -241,6 +251,9 @@ impl Round<'_, '_> {
             .for_each(|task| task.abort());
         self.attempt.report.revoked += grants.len() as u32;
         let (context, id) = (self.attempt.context.clone(), self.attempt.id);
+        for Grant { epoch, worker, .. } in &grants {
+            events::revoked(id, *epoch, context.cluster.aggregators[*worker].id, trouble);
+        }
         self.fences.push(self.attempt.context.host.task(async move {
             if writes && context.ledger.renew(id, &epochs).await {
                 context.servers.fence(id, epochs).await;

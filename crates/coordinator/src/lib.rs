@@ -8,6 +8,7 @@ mod attempt;
 mod call;
 mod crew;
 mod dispatch;
+mod events;
 mod keeper;
 mod secure;
 
@@ -44,7 +45,7 @@ impl Context {
 
     /// Declares a run lost, and waits to learn what had become of its calls by then.
     pub async fn give_up(&self, run: RunId, reason: &str) -> Fate {
-        tracing::warn!("giving up, because {reason}");
+        tracing::warn!(event = "loss", run = %format_args!("{:016x}", run.0), reason, "giving up");
         // A silence has already used most of the time that the ranks were promised an outcome in,
         // so silent servers get less than usual.
         let (host, haste) = (&self.host, self.cluster.suspicion() / 3);

@@ -80,7 +80,8 @@ impl Attempt<'_> {
             if *refusal == Some(Refusal::NoSpace) { Status::NoSpace } else { Status::Unavailable };
         let failure =
             status.because(format!("server {server} cannot vouch for what it was given: {why}"));
-        tracing::warn!("mending {} parts: {failure}", lacking.len());
+        let (attempt, parts) = (self.id, lacking.len());
+        tracing::warn!(event = "mend", %attempt, parts, reason = %failure, "mending");
         self.shun_failing_disks(&lacking, &mut draft.warned);
         self.mend(draft, lacking.into_keys().collect()).await?;
         Err(failure)
@@ -193,7 +194,8 @@ impl Attempt<'_> {
                     }
                 }
                 Fallback::Leave if !segment.parts.iter().any(is_new) => {
-                    tracing::error!("segment {} cannot be mended for now: {failure}", segment.id);
+                    let (event, id, reason) = ("unmendable", segment.id, failure);
+                    tracing::error!(event, segment = %id, %reason, "cannot mend for now");
                     draft.forgiven.extend(&segment.parts);
                 }
                 _ => failures.push(failure),

@@ -10,7 +10,7 @@ use sheaf_catalog::{Item, Selector, Swap};
 use sheaf_core::codec::{checksum, decode, encode};
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest};
-use sheaf_core::message::{Identify, Request, aggregator, job, server};
+use sheaf_core::message::{Identify, Request, aggregator, job, server, watch};
 use sheaf_core::placement::Placement;
 use sheaf_core::{Cluster, records};
 use sheaf_net::os::{FrameReader, Protection, Unseal};
@@ -85,7 +85,8 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         job::Greet, job::Enlist, job::Attach, job::Arrive, job::Describe, job::Enter, job::Stir,
         job::Survey, job::Mourn, job::Leave, job::List, job::Pull, job::Deliver,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
-        server::Witness, server::Inventory, server::Delete, server::Probe, Swap;
+        server::Witness, server::Inventory, server::Delete, server::Probe, Swap,
+        watch::ProbeAggregator, watch::ProbeCatalog;
     values: Extents, Manifest, Vec<Entry>, Item, Selector, Stamp, Trailer,
         records::Rendezvous, records::Run, records::OpenAttempt, records::Duty, records::File
 };

@@ -46,9 +46,14 @@ pub async fn run(
     disk: Arc<dyn Disk>,
     ledger: Ledger,
 ) -> Result<Infallible, Failure> {
+    listen(Server::start(host, cluster, id, disk, ledger).await?).await
+}
+
+/// As [`run`], for a server that has already started.
+pub async fn listen(server: Arc<Server>) -> Result<Infallible, Failure> {
+    let Server { host, cluster, id, .. } = &*server;
     let unknown = || Status::Invalid.because(format!("the cluster file has no server {id}"));
-    let address = Address::Network(cluster.server(id).ok_or_else(unknown)?.address.clone());
-    let server = Server::start(host, cluster, id, disk, ledger).await?;
+    let address = Address::Network(cluster.server(*id).ok_or_else(unknown)?.address.clone());
     let listener = host.listen(&address).map_err(|error| {
         Status::Unavailable.because(format!("server {id} cannot listen on {address}: {error}"))
     })?;

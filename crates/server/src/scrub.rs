@@ -111,7 +111,8 @@ impl Server {
             State::Sealed { .. } => return why,
         };
         drop(state);
-        tracing::warn!(server = %self.id, object = %id, "giving up on an object: {error}");
+        let (event, server) = ("damage", self.id.0);
+        tracing::warn!(event, server, object = %id, reason = %error, "giving up on an object");
         if let Err(error) = record(self, id) {
             tracing::warn!(server = %self.id, object = %id, "cannot record that: {error}");
         }

@@ -52,6 +52,7 @@ pub struct Server {
     pub(crate) scratch: Budget,
     pub(crate) counters: Mutex<Counters>,
     pub(crate) damage_found: AtomicU64,
+    degraded_bytes: Mutex<Option<u64>>,
     witness: Witness,
     disk_turns: Budget,
     waiting: Semaphore,
@@ -92,6 +93,7 @@ impl Server {
             scratch: stripes(SCRATCH_STRIPES),
             counters: Mutex::default(),
             damage_found: AtomicU64::new(0),
+            degraded_bytes: Mutex::default(),
             witness,
             disk_turns: Budget::new(DISK_DEPTH),
             waiting: Semaphore::new(MAX_WAITING),
@@ -140,11 +142,17 @@ impl Server {
             .build()
     }
 
+    /// Takes what the keeper in the same process has counted, to pass on to whoever probes.
+    pub fn note_degraded(&self, bytes: Option<u64>) {
+        *self.degraded_bytes.lock() = bytes;
+    }
+
     fn health(&self) -> Health {
         Health {
             boot: self.boot,
             commits: self.witness.highest(),
             damage_found: self.damage_found.load(SeqCst),
+            degraded_bytes: *self.degraded_bytes.lock(),
             counters: *self.counters.lock(),
         }
     }

@@ -213,7 +213,8 @@ impl Writer {
                     );
                 }
                 Ok((Err(refusal), _)) => {
-                    tracing::warn!("server {server} refused a stripe: {refusal}");
+                    let (event, reason) = ("stripe_refusal", &refusal);
+                    tracing::warn!(event, server = server.0, %reason, "a stripe was refused");
                     self.note(server, |sent| sent.refusal = Some(refusal));
                 }
                 Err(error) => tracing::debug!("server {server} did not take a stripe: {error}"),

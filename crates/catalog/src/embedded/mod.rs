@@ -17,6 +17,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{at_most, decode, encode};
+use sheaf_core::message::watch::{ProbeCatalog, Usage};
 use sheaf_core::requests;
 use sheaf_net::{Address, Answer, Host, Incoming, LinkError, MAX_BULK, Peer, Router};
 
@@ -65,8 +66,10 @@ pub async fn serve(
     catalog: Arc<dyn Catalog>,
 ) -> io::Result<Infallible> {
     let listener = host.listen(&Address::Network(address.to_owned()))?;
-    let server = Arc::new(Server { host: host.clone(), catalog, unsent: Mutex::default() });
-    let router = Router::new(server).on(Server::read).on(Server::redeem).on(Server::swap);
+    let (unsent, usage) = Default::default();
+    let server = Arc::new(Server { host: host.clone(), catalog, unsent, usage });
+    let router =
+        Router::new(server).on(Server::read).on(Server::redeem).on(Server::swap).on(Server::probe);
     Ok(sheaf_net::serve(host, listener, router.identifying(host).build(), SILENCE).await)
 }
 
@@ -75,6 +78,7 @@ struct Server {
     catalog: Arc<dyn Catalog>,
     /// The rest of each answer that is being fetched.
     unsent: Mutex<BTreeMap<Ticket, Bytes>>,
+    usage: Mutex<Usage>,
 }
 
 impl Server {
@@ -83,6 +87,7 @@ impl Server {
             return Err(Unknown::Unreachable("the read asks for the same keys many times".into()))
                 .into();
         }
+        self.usage.lock().reads += 1;
         match self.catalog.read(&incoming.request.0).await {
             Ok(items) => self.first_page(encode(&items).into()),
             Err(unknown) => Err(unknown).into(),
@@ -98,7 +103,20 @@ impl Server {
     }
 
     async fn swap(self: Arc<Self>, incoming: Incoming<Swap>) -> Result<bool, Unknown> {
-        self.catalog.swap(&incoming.request).await
+        let began = self.host.now();
+        let swapped = self.catalog.swap(&incoming.request).await;
+        let mut usage = self.usage.lock();
+        usage.swapping += self.host.now() - began;
+        match swapped {
+            Ok(true) => usage.applied += 1,
+            Ok(false) => usage.conflicts += 1,
+            Err(_) => usage.failed += 1,
+        }
+        swapped
+    }
+
+    async fn probe(self: Arc<Self>, _: Incoming<ProbeCatalog>) -> Usage {
+        *self.usage.lock()
     }
 
     fn first_page(self: Arc<Self>, mut answer: Bytes) -> Answer<Paged> {

@@ -31,8 +31,9 @@ impl Keeper {
         let busy = AtomicBool::new(false);
         let reclaim = || self.reclaim_over(self.tick() * 2);
         loop {
+            (self.tell)(None);
             self.stand_by(on).await;
-            tracing::info!("server {on} is now the keeper");
+            tracing::info!(event = "duty", server = on.0, "this server is now the keeper");
             tokio::select! {
                 biased;
                 () = self.hold_duty(on) => {}
@@ -89,7 +90,8 @@ impl Keeper {
             for OpenAttempt { id, lease, .. } in lapsed {
                 let reason = format!("the coordinator of attempt {id} was silent for {lease:?}");
                 if ledger.give_up(id.run, &reason, servers.roll_call().await).await.is_ok() {
-                    tracing::warn!("{reason}");
+                    let run = format!("{:016x}", id.run.0);
+                    tracing::warn!(event = "loss", run, reason, "giving up");
                 }
             }
         }

@@ -33,13 +33,19 @@ const JOB: &str = "(keeper)";
 pub struct Keeper {
     context: Context,
     crew: Arc<Crew>,
+    tell: Arc<dyn Fn(Option<u64>) + Send + Sync>,
 }
 
 impl Keeper {
     /// A keeper that does nothing until it is asked.
     pub fn new(host: &Host, cluster: Arc<Cluster>, ledger: Ledger) -> Self {
         let context = Context::new(host, cluster, ledger);
-        Self { crew: Arc::new(Crew::new(&context, Vec::new())), context }
+        Self { crew: Arc::new(Crew::new(&context, Vec::new())), context, tell: Arc::new(|_| {}) }
+    }
+
+    /// Has `tell` given the degraded bytes that each round finds, and `None` while off duty.
+    pub fn telling(self, tell: impl Fn(Option<u64>) + Send + Sync + 'static) -> Self {
+        Self { tell: Arc::new(tell), ..self }
     }
 
     /// A keeper of the servers and aggregators that the cluster file has now.

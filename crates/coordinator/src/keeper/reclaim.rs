@@ -57,9 +57,11 @@ impl Keeper {
             let turn = period / cluster.servers.len() as u32;
             let delete_in_turn = |(place, objects)| async move {
                 host.sleep(turn * place).await;
-                self.delete(objects).await;
+                self.delete(objects).await
             };
-            join_all((0u32..).zip(dead.chunk_by(|a, b| a.0 == b.0)).map(delete_in_turn)).await;
+            let deletions = (0u32..).zip(dead.chunk_by(|a, b| a.0 == b.0)).map(delete_in_turn);
+            let objects: usize = join_all(deletions).await.into_iter().sum();
+            tracing::info!(event = "reclaim", objects, "freed what nothing needs");
         }
         Ok(judged_all)
     }
@@ -78,11 +80,15 @@ impl Keeper {
         }
     }
 
-    /// What is not deleted now will be listed again.
-    async fn delete(&self, objects: &[(ServerId, ObjectId)]) {
+    /// Says how many are gone. What is not deleted now will be listed again.
+    async fn delete(&self, objects: &[(ServerId, ObjectId)]) -> usize {
+        let mut gone = 0;
         for batch in objects.chunks(MAX_BATCH) {
             let request = Delete(batch.iter().map(|(_, object)| *object).collect());
-            self.context.servers.ask(batch[0].0, request).await;
+            if let Some(Ok(())) = self.context.servers.ask(batch[0].0, request).await {
+                gone += batch.len();
+            }
         }
+        gone
     }
 }

@@ -22,6 +22,12 @@ struct Damage {
     unknown_bytes: u64,
 }
 
+impl Damage {
+    fn bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.bytes).sum::<u64>() + self.unknown_bytes
+    }
+}
+
 impl Keeper {
     /// How many stored bytes of kept checkpoints no server in service can vouch for just now.
     pub async fn degraded_bytes(&self) -> Result<u64, Failure> {
@@ -31,8 +37,7 @@ impl Keeper {
         for _ in 0..TRIES {
             bytes = 0;
             for file in snapshot.files.values() {
-                let Damage { parts, unknown_bytes } = self.damage(file).await;
-                bytes += parts.iter().map(|part| part.bytes).sum::<u64>() + unknown_bytes;
+                bytes += self.damage(file).await.bytes();
             }
             if bytes == 0
                 || std::mem::replace(&mut snapshot, self.snapshot().await?).commits
@@ -68,10 +73,12 @@ impl Keeper {
         excused: BTreeSet<ServerId>,
         busy: &AtomicBool,
     ) -> Result<bool, Failure> {
-        let mut result = Ok(true);
+        let (mut result, mut degraded) = (Ok(true), 0);
         let down_before = self.context.servers.down();
         for (name, file) in self.snapshot().await?.files {
-            let lacking = self.damage(&file).await.parts;
+            let damage = self.damage(&file).await;
+            degraded += damage.bytes();
+            let lacking = damage.parts;
             if let Err(failure) = self.require_listed(&name, &lacking) {
                 result = Err(failure);
                 continue;
@@ -82,13 +89,15 @@ impl Keeper {
                 .iter()
                 .any(|part| !excused.contains(&part.server) && !just_went_down(part.server))
             {
-                tracing::info!("repairing {name}, which lacks {} parts", lacking.len());
+                (self.tell)(Some(degraded));
+                tracing::info!(event = "degraded", file = %name, parts = lacking.len(), "repairing");
                 let mut attempt = Attempt { yielding: Some(busy), ..self.begin().await? };
                 let repaired = repair_file(&mut attempt, &name).await;
                 result = self.end(&attempt, repaired).await.and(result);
             }
             result = result.map(|nothing_to_do| nothing_to_do && lacking.is_empty());
         }
+        (self.tell)(Some(degraded));
         result
     }
 
@@ -105,6 +114,7 @@ impl Keeper {
 }
 
 async fn repair_file(attempt: &mut Attempt<'_>, name: &FileName) -> Result<(), Failure> {
+    let began = attempt.context.host.now();
     let holds = attempt.open(name, Purpose::Repair).await?;
     let lease = attempt.lease_holder();
     let (mut readable, mut manifests) = (Vec::new(), Vec::new());
@@ -115,10 +125,10 @@ async fn repair_file(attempt: &mut Attempt<'_>, name: &FileName) -> Result<(), F
                     readable.push(kept);
                     manifests.push(manifest);
                 }
-                Err(why) => tracing::error!(
-                    "checkpoint {} of {name} cannot be repaired: {why}",
-                    kept.number
-                ),
+                Err(why) => {
+                    let (event, checkpoint) = ("unmendable", kept.number.0);
+                    tracing::error!(event, file = %name, checkpoint, reason = %why, "cannot repair")
+                }
             }
         }
         attempt.secure(manifests, Fallback::Leave).await
@@ -128,5 +138,8 @@ async fn repair_file(attempt: &mut Attempt<'_>, name: &FileName) -> Result<(), F
         readable.iter().zip(&roots).for_each(|(kept, root)| file.repair(kept, root));
         Ok(())
     };
-    attempt.commit(name, repoint).await.map(drop)
+    let mended = attempt.commit(name, repoint).await?.mended;
+    let (id, seconds) = (attempt.id, (attempt.context.host.now() - began).as_secs_f64());
+    tracing::info!(event = "repair", attempt = %id, file = %name, mended, seconds, "repaired");
+    Ok(())
 }

@@ -31,6 +31,8 @@ pub struct Task {
     pub avoid: BTreeSet<ServerId>,
     /// The work.
     pub work: Arc<Work>,
+    /// The bytes that the attempt has for work of this kind, in all. Only ever shown.
+    pub goal: u64,
 }
 
 /// Something that any aggregator can do, any number of times.

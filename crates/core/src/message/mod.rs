@@ -6,9 +6,10 @@ use serde::de::DeserializeOwned;
 pub mod aggregator;
 pub mod job;
 pub mod server;
+pub mod watch;
 
 /// Raised whenever a message changes. Processes that differ in it refuse each other.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 
 /// A question, and the type of its answer.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {

@@ -97,6 +97,8 @@ pub struct Health {
     pub commits: Commits,
     /// How many times it has found an object damaged or gone since it started.
     pub damage_found: u64,
+    /// The degraded bytes that its keeper last counted, if that is on duty. Only ever shown.
+    pub degraded_bytes: Option<u64>,
     /// What it has done since it started.
     pub counters: Counters,
 }

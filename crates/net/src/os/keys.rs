@@ -79,6 +79,14 @@ impl Keys {
         self.foreign.clone()
     }
 
+    /// For serving other programs that hold this key, and only those. It names no application
+    /// protocol.
+    pub fn server_config(&self) -> Arc<ServerConfig> {
+        let mut config = ServerConfig::clone(&self.listening);
+        config.alpn_protocols.clear();
+        config.into()
+    }
+
     /// The authority's certificate, which differs from cluster to cluster and is never sent.
     pub fn authority(&self) -> &[u8] {
         &self.authority

@@ -1,0 +1,143 @@
+//! Counting tasks and bytes, for those who watch.
+//!
+//! The bytes of a task that fails or is withdrawn stay in the totals, but leave its attempt's
+//! effort, since another task will move them again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sheaf_core::AttemptId;
+use sheaf_core::message::aggregator::{Task, Work};
+use sheaf_core::message::watch::{Activity, Effort, Labour, MAX_EFFORTS, Totals};
+use sheaf_net::Host;
+
+type Key = (AttemptId, Labour);
+
+/// An aggregator's counts.
+#[derive(Clone)]
+pub struct Meter {
+    host: Host,
+    counts: Arc<Mutex<Counts>>,
+}
+
+#[derive(Default)]
+struct Counts {
+    totals: [Totals; 3],
+    /// Each effort, and the moment up to which its busy time has been counted.
+    efforts: BTreeMap<Key, (Effort, Duration)>,
+}
+
+/// One task's counts. Its windows may outlive it by a moment, so they only hold a [`Tap`].
+pub struct Stint {
+    tap: Tap,
+    succeeded: Option<bool>,
+}
+
+/// Counts the bytes of one task.
+#[derive(Clone)]
+pub struct Tap {
+    meter: Meter,
+    key: Key,
+    /// The bytes so far, until the task ends.
+    bytes: Arc<Mutex<Option<u64>>>,
+}
+
+impl Meter {
+    pub fn new(host: &Host) -> Self {
+        Self { host: host.clone(), counts: Arc::default() }
+    }
+
+    pub fn begin(&self, task: &Task) -> Stint {
+        let labour = match *task.work {
+            Work::Save(_) => Labour::Save,
+            Work::Load(_) => Labour::Load,
+            Work::Mend(..) => Labour::Mend,
+        };
+        let key = (task.attempt, labour);
+        self.counts.lock().admit(key, self.host.now());
+        self.update(key, |totals, effort| {
+            totals.running += 1;
+            effort.running += 1;
+            effort.goal = task.goal;
+        });
+        let tap = Tap { meter: self.clone(), key, bytes: Arc::new(Mutex::new(Some(0))) };
+        Stint { tap, succeeded: None }
+    }
+
+    pub fn activity(&self) -> Activity {
+        let (now, counts) = (self.host.now(), self.counts.lock());
+        let efforts = counts.efforts.values().map(|(effort, since)| aged(*effort, *since, now));
+        Activity { totals: counts.totals, efforts: efforts.collect() }
+    }
+
+    /// An effort that there was no room for is changed and forgotten.
+    fn update(&self, key: Key, change: impl FnOnce(&mut Totals, &mut Effort)) {
+        let Counts { totals, efforts } = &mut *self.counts.lock();
+        let now = self.host.now();
+        let mut spare = (fresh(key), now);
+        let (effort, since) = efforts.get_mut(&key).unwrap_or(&mut spare);
+        (*effort, *since) = (aged(*effort, *since, now), now);
+        change(&mut totals[key.1 as usize], effort);
+    }
+}
+
+impl Counts {
+    /// Makes room for an effort, at the cost of the one that has been idle for longest.
+    fn admit(&mut self, key: Key, now: Duration) {
+        if self.efforts.len() == MAX_EFFORTS && !self.efforts.contains_key(&key) {
+            let idle = self.efforts.iter().filter(|(_, (effort, _))| effort.running == 0);
+            let Some((&oldest, _)) = idle.min_by_key(|(_, (_, since))| *since) else { return };
+            self.efforts.remove(&oldest);
+        }
+        self.efforts.entry(key).or_insert((fresh(key), now));
+    }
+}
+
+fn fresh((attempt, labour): Key) -> Effort {
+    Effort { attempt, labour, goal: 0, bytes: 0, running: 0, busy: Duration::ZERO }
+}
+
+fn aged(effort: Effort, since: Duration, now: Duration) -> Effort {
+    let more = if effort.running > 0 { now.saturating_sub(since) } else { Duration::ZERO };
+    Effort { busy: effort.busy + more, ..effort }
+}
+
+impl Tap {
+    pub fn count(&self, bytes: u64) {
+        let Some(own) = &mut *self.bytes.lock() else { return };
+        *own = own.saturating_add(bytes);
+        self.meter.update(self.key, |totals, effort| {
+            totals.bytes = totals.bytes.saturating_add(bytes);
+            effort.bytes = effort.bytes.saturating_add(bytes);
+        });
+    }
+}
+
+impl Stint {
+    pub fn tap(&self) -> Tap {
+        self.tap.clone()
+    }
+
+    /// A stint that is dropped without this was withdrawn.
+    pub fn end(mut self, succeeded: bool) {
+        self.succeeded = Some(succeeded);
+    }
+}
+
+impl Drop for Stint {
+    fn drop(&mut self) {
+        let bytes = self.tap.bytes.lock().take().unwrap_or_default();
+        self.tap.meter.update(self.tap.key, |totals, effort| {
+            totals.running -= 1;
+            effort.running = effort.running.saturating_sub(1);
+            match self.succeeded {
+                Some(true) => return totals.done += 1,
+                Some(false) => totals.failed += 1,
+                None => totals.withdrawn += 1,
+            }
+            effort.bytes = effort.bytes.saturating_sub(bytes);
+        });
+    }
+}

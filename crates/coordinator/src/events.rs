@@ -1,0 +1,48 @@
+//! The log's account of a call. Programs read these fields: `docs/watching.md` lists them.
+
+use sheaf_core::message::aggregator::Trouble;
+use sheaf_core::{AggregatorId, AttemptId, Epoch, Failure, FileName, Report};
+use tracing::field::display;
+
+/// A call has succeeded. The `event` is `commit` or `load`.
+pub fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) {
+    let Report { phases, traffic, slowest, .. } = report;
+    tracing::info!(
+        event,
+        %attempt,
+        %file,
+        checkpoint = report.checkpoint.0,
+        file_size = report.file_size,
+        bytes = report.bytes,
+        pieces = report.pieces,
+        plan_seconds = phases.plan.as_secs_f64(),
+        transfer_seconds = phases.transfer.as_secs_f64(),
+        sync_seconds = phases.sync.as_secs_f64(),
+        exchange_bytes = traffic.exchange,
+        storage_bytes = traffic.storage,
+        revoked = report.revoked,
+        mended = report.mended,
+        slowest_node = slowest.as_ref().map(|(node, _)| node.as_str()),
+        slowest_rate = slowest.as_ref().map(|(_, rate)| rate),
+        "the call succeeded"
+    );
+}
+
+/// Every rank is about to be told the same, so this is no warning.
+pub fn refused(attempt: AttemptId, failure: &Failure) {
+    let (status, reason) = (failure.status, display(failure));
+    tracing::info!(event = "refusal", %attempt, ?status, reason, "the call failed");
+}
+
+/// A grant was taken back: because of `trouble`, or else because a rival finished first.
+pub fn revoked(attempt: AttemptId, epoch: Epoch, from: AggregatorId, trouble: Option<&Trouble>) {
+    let (event, epoch, aggregator) = ("revocation", epoch.0, from.0);
+    match trouble.map(display) {
+        Some(reason) => {
+            tracing::warn!(event, %attempt, epoch, aggregator, reason, "handing work on")
+        }
+        None => {
+            tracing::info!(event, %attempt, epoch, aggregator, reason = "overtaken", "a race ended")
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! What those who watch a cluster ask. Each is answered from memory, and no outcome rests on any.
+//!
+//! A server's counterpart is [`super::server::Probe`].
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::at_most;
+use crate::{AttemptId, requests};
+
+/// The most efforts that an aggregator remembers.
+pub const MAX_EFFORTS: usize = 64;
+
+/// Asks an aggregator what it is doing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ProbeAggregator;
+
+/// What an aggregator has done since it started, and for whom most lately.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activity {
+    /// The totals of each [`Labour`], in the order of [`Labour::ALL`].
+    pub totals: [Totals; 3],
+    /// Some may be for attempts that are over.
+    #[serde(deserialize_with = "at_most::<MAX_EFFORTS, _, _>")]
+    pub efforts: Vec<Effort>,
+}
+
+/// The kinds of work.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Labour {
+    /// From ranks to servers.
+    Save,
+    /// From servers to ranks.
+    Load,
+    /// From servers to other servers.
+    Mend,
+}
+
+impl Labour {
+    /// Every kind.
+    pub const ALL: [Self; 3] = [Self::Save, Self::Load, Self::Mend];
+}
+
+/// An aggregator's tasks of one kind.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// Bytes taken from ranks, given to them, or in segments mended. Wasted ones too.
+    pub bytes: u64,
+    /// Tasks in hand.
+    pub running: u64,
+    /// Tasks done.
+    pub done: u64,
+    /// Tasks that failed.
+    pub failed: u64,
+    /// Tasks that the coordinator took back.
+    pub withdrawn: u64,
+}
+
+/// One aggregator's part in one kind of work for one attempt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Effort {
+    /// The attempt.
+    pub attempt: AttemptId,
+    /// The kind of work.
+    pub labour: Labour,
+    /// The bytes that all the aggregators together are to move.
+    pub goal: u64,
+    /// The bytes of this one's tasks that are done or in hand.
+    pub bytes: u64,
+    /// Tasks in hand.
+    pub running: u64,
+    /// For how long it has had any.
+    pub busy: Duration,
+}
+
+/// Asks the embedded catalog what it has done.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ProbeCatalog;
+
+/// What the embedded catalog has done since it started.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// Reads.
+    pub reads: u64,
+    /// Swaps that were applied.
+    pub applied: u64,
+    /// Swaps that found other versions than they expected.
+    pub conflicts: u64,
+    /// Swaps that the disk failed.
+    pub failed: u64,
+    /// The time that all those swaps took, syncing included.
+    pub swapping: Duration,
+}
+
+requests! {
+    2: ProbeAggregator => Activity;
+    3: ProbeCatalog => Usage;
+}
