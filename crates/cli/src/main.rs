@@ -7,12 +7,14 @@ mod files;
 mod import;
 mod init;
 mod logging;
+mod metrics;
 mod options;
 mod role;
 mod run;
 mod show;
 mod status;
 mod sys;
+mod top;
 mod up;
 
 use std::io;
@@ -51,6 +53,7 @@ enum Command {
     Down(up::Down),
     Run(run::Args),
     Status(status::Args),
+    Top(top::Args),
     Ls(files::List),
     Rm(files::Remove),
     Verify(files::Verify),
@@ -78,6 +81,7 @@ impl Command {
             Self::Down(args) => args.run(),
             Self::Run(args) => args.run(),
             Self::Status(args) => args.run(),
+            Self::Top(args) => args.run(),
             Self::Ls(args) => args.run(),
             Self::Rm(args) => args.run(),
             Self::Verify(args) => args.run(),

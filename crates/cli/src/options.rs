@@ -38,6 +38,10 @@ pub struct Output {
 }
 
 impl Output {
+    pub fn is_json(&self) -> bool {
+        self.json
+    }
+
     /// Prints a result, for a program or for a person.
     pub fn print(&self, value: &impl Serialize, text: impl Display) -> Result<()> {
         if self.json { show::line(serde_json::to_string(value)?) } else { show::line(text) }

@@ -18,7 +18,7 @@ use sheaf_net::os::{Runtime, Site};
 use sheaf_server::{OsDisk, Server};
 
 use crate::options::ClusterOption;
-use crate::sys;
+use crate::{metrics, sys};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,12 +27,15 @@ pub struct Args {
     /// Its number in the cluster file [default: that of the one on this host]
     #[arg(long, value_name = "N")]
     id: Option<u16>,
+    /// Serve Prometheus metrics there, over HTTPS, to those who have the cluster's key
+    #[arg(long, env = "SHEAF_METRICS", value_name = "HOST:PORT")]
+    metrics: Option<String>,
 }
 
 impl Args {
     pub fn run(self, role: Role) -> Result<()> {
         let (site, process) = self.find(role)?;
-        play(&site, process)
+        play(&site, process, self.metrics)
     }
 
     fn find(&self, role: Role) -> Result<(Site, Process)> {
@@ -63,7 +66,7 @@ impl Catalog {
         if self.format {
             sheaf_catalog::format(&site, process.id)?;
         }
-        play(&site, process)
+        play(&site, process, self.member.metrics)
     }
 }
 
@@ -79,11 +82,14 @@ fn only_one_on(host: &str, role: Role, site: &Site) -> Result<Process> {
     }
 }
 
-fn play(site: &Site, process: Process) -> Result<()> {
+fn play(site: &Site, process: Process, metrics: Option<String>) -> Result<()> {
     abort_on_panic();
     sys::return_freed_memory();
     let runtime = Runtime::new(site, threads(process.role, &site.cluster))?;
     tracing::info!(pid = process::id(), "starting {process} of cluster {}", site.cluster.id);
+    if let Some(address) = metrics {
+        runtime.block_on(metrics::start(&runtime.host(), site, process, &address))?;
+    }
     let Err(error) = runtime.block_on(serve(&runtime.host(), site, process));
     // Dropping the runtime would wait for a disk that may be the very thing that has failed.
     std::mem::forget(runtime);

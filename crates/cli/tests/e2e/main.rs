@@ -20,3 +20,4 @@ mod patterns;
 mod rig;
 mod rollback;
 mod strangers;
+mod watching;

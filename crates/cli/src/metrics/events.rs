@@ -1,0 +1,46 @@
+//! Counting the log's events by their `event` field, whether or not they are written out.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+
+use parking_lot::Mutex;
+use tracing::field::{Field, Visit};
+use tracing::{Event, Subscriber};
+use tracing_subscriber::Layer;
+use tracing_subscriber::filter::filter_fn;
+use tracing_subscriber::layer::Context;
+use tracing_subscriber::registry::LookupSpan;
+
+const FIELD: &str = "event";
+
+static COUNTS: Mutex<BTreeMap<String, u64>> = Mutex::new(BTreeMap::new());
+
+/// How often this process has had the event.
+pub fn count(event: &str) -> u64 {
+    COUNTS.lock().get(event).copied().unwrap_or(0)
+}
+
+/// The part of the logger that counts.
+pub struct Counting;
+
+impl Counting {
+    pub fn layer<S: Subscriber + for<'a> LookupSpan<'a>>() -> impl Layer<S> {
+        Self.with_filter(filter_fn(|site| site.fields().field(FIELD).is_some()))
+    }
+}
+
+impl<S: Subscriber> Layer<S> for Counting {
+    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
+        event.record(&mut Self);
+    }
+}
+
+impl Visit for Counting {
+    fn record_str(&mut self, field: &Field, value: &str) {
+        if field.name() == FIELD {
+            *COUNTS.lock().entry(value.to_owned()).or_default() += 1;
+        }
+    }
+
+    fn record_debug(&mut self, _: &Field, _: &dyn Debug) {}
+}

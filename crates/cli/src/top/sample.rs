@@ -1,0 +1,113 @@
+//! Asking everyone at once. Whoever does not answer in time is left out of that sample.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, join3};
+use sheaf_catalog::{Ledger, Snapshot};
+use sheaf_core::message::Request;
+use sheaf_core::message::server::{Health, Probe};
+use sheaf_core::message::watch::{Activity, ProbeAggregator};
+use sheaf_core::records::{File, Kept, OpenAttempt};
+use sheaf_core::{Cluster, Commits, FileName};
+use sheaf_net::os::Site;
+use sheaf_net::{Host, Peer};
+
+use super::view::View;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The files whose newest checkpoints are shown.
+const RECENT_FILES: usize = 5;
+
+/// What a process said, and when, if it answered.
+pub type Reading<T> = Option<(T, Duration)>;
+
+/// The servers and aggregators are in the order of the cluster file.
+pub struct Sample {
+    pub servers: Vec<Reading<Health>>,
+    pub aggregators: Vec<Reading<Activity>>,
+    pub catalog: Result<Records, String>,
+}
+
+#[derive(Clone)]
+pub struct Records {
+    commits: Commits,
+    pub open: Vec<OpenAttempt>,
+    pub recent: Vec<(FileName, Kept)>,
+}
+
+pub struct Sampler {
+    host: Host,
+    cluster: Arc<Cluster>,
+    interval: Duration,
+    ledger: Ledger,
+    servers: Vec<Peer>,
+    aggregators: Vec<Peer>,
+    last: Option<Sample>,
+}
+
+impl Sampler {
+    pub fn new(host: &Host, site: &Site, interval: Duration) -> Self {
+        let (cluster, peer) = (&site.cluster, |address| Peer::new(host, address, 2 * PATIENCE));
+        Self {
+            host: host.clone(),
+            cluster: cluster.clone(),
+            interval,
+            ledger: Ledger::new(host, sheaf_catalog::connect(host, site)),
+            servers: cluster.servers.iter().map(|server| peer(&server.address)).collect(),
+            aggregators: cluster.aggregators.iter().map(|one| peer(&one.address)).collect(),
+            last: None,
+        }
+    }
+
+    /// What happens during the next interval.
+    pub async fn next_view(&mut self) -> View {
+        let before = match self.last.take() {
+            Some(last) => last,
+            None => self.sample(None).await,
+        };
+        self.host.sleep(self.interval).await;
+        let now = self.sample(before.catalog.as_ref().ok()).await;
+        View::between(&self.cluster, &before, self.last.insert(now))
+    }
+
+    async fn sample(&self, known: Option<&Records>) -> Sample {
+        let (servers, aggregators, catalog) = join3(
+            join_all(self.servers.iter().map(|peer| self.ask(peer, Probe))),
+            join_all(self.aggregators.iter().map(|peer| self.ask(peer, ProbeAggregator))),
+            self.host.timeout(PATIENCE, self.records(known)),
+        )
+        .await;
+        let catalog = catalog.unwrap_or_else(|| Err("the catalog does not answer".into()));
+        Sample { servers, aggregators, catalog }
+    }
+
+    async fn ask<R: Request>(&self, peer: &Peer, request: R) -> Reading<R::Reply> {
+        let reply = self.host.timeout(PATIENCE, peer.call(&request)).await?.ok()?;
+        Some((reply, self.host.now()))
+    }
+
+    /// The files are read again only after a commit.
+    async fn records(&self, known: Option<&Records>) -> Result<Records, String> {
+        if let Some(known) = known {
+            let Snapshot { commits, open, .. } =
+                self.ledger.activity().await.map_err(|why| why.to_string())?;
+            if commits == known.commits {
+                return Ok(Records { open, ..known.clone() });
+            }
+        }
+        let Snapshot { commits, files, open, .. } =
+            self.ledger.snapshot().await.map_err(|why| why.to_string())?;
+        Ok(Records { commits, open, recent: newest(&files, RECENT_FILES) })
+    }
+}
+
+/// The newest checkpoint of each of the `most` files that were saved last, the latest first.
+pub fn newest(files: &BTreeMap<FileName, File>, most: usize) -> Vec<(FileName, Kept)> {
+    let mut newest: Vec<_> =
+        files.iter().filter_map(|(name, file)| Some((name, file.kept.last()?))).collect();
+    newest.sort_by_key(|(_, kept)| Reverse(kept.time));
+    newest.into_iter().take(most).map(|(name, kept)| (name.clone(), kept.clone())).collect()
+}

@@ -1,0 +1,137 @@
+//! A view as a person reads it, with what matters most at the top.
+
+use std::fmt::{self, Display, Formatter};
+use std::time::{Duration, SystemTime};
+
+use super::view::{Call, Domain, Saved, Server, Throughput, View};
+use crate::show::{Size, cell, table};
+
+/// The slowest domains of each call that are shown, and the processes that are named as silent.
+const FEW: usize = 5;
+const BAR: usize = 16;
+
+impl Display for View {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        self.heading(out)?;
+        match &self.catalog_unknown {
+            Some(why) => write!(out, "\nCalls are unknown: {why}.")?,
+            None if self.calls.is_empty() => write!(out, "\nNo call or repair is in progress.")?,
+            None => {
+                let heading = ["DOING", "FILE", "PHASE", "PROGRESS", "OF", "RATE"];
+                write!(out, "\n{}", table(heading, self.calls.iter().map(Call::row)))?;
+            }
+        }
+        let domains = self
+            .calls
+            .iter()
+            .flat_map(|call| call.domains.iter().take(FEW).map(move |domain| domain.row(call)));
+        section(out, ["SLOWEST DOMAINS", "NODE", "FILE", "MOVED", "MEAN RATE", "TASKS"], domains)?;
+        section(
+            out,
+            ["LAST SAVED", "CHECKPOINT", "DECLARED", "TOOK", "COMMITTED"],
+            self.recent.iter().map(Saved::row),
+        )?;
+        let is_busy = |server: &&Server| server.write_rate + server.read_rate > 0;
+        section(
+            out,
+            ["SERVER", "WRITING", "READING"],
+            self.servers.iter().filter(is_busy).map(Server::row),
+        )
+    }
+}
+
+impl View {
+    fn heading(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        let Throughput { save, load, mend, server_write, server_read } = self.throughput;
+        let [save, load, mend, write, read] =
+            [save, load, mend, server_write, server_read].map(rate);
+        let aggregators = roll(self.aggregators.iter().map(|one| (one.id.0, one.up)));
+        let servers = roll(self.servers.iter().map(|one| (one.id.0, one.up)));
+        writeln!(out, "Aggregators  {aggregators}: saving {save}, loading {load}")?;
+        writeln!(out, "Servers      {servers}: writing {write}, reading {read}")?;
+        match self.degraded_bytes {
+            Some(0) => {
+                writeln!(out, "Repair       nothing was degraded at the keeper's last count")
+            }
+            Some(bytes) => writeln!(out, "Repair       {} degraded, mending {mend}", Size(bytes)),
+            None => writeln!(out, "Repair       unknown: no keeper has counted"),
+        }
+    }
+}
+
+/// How many are up, and the first few that are not.
+fn roll(each: impl ExactSizeIterator<Item = (u16, bool)>) -> String {
+    let all = each.len();
+    let silent: Vec<_> = each.filter(|(_, up)| !up).map(|(id, _)| id.to_string()).collect();
+    let count = format!("{} of {all} up", all - silent.len());
+    match silent.len() {
+        0 => count,
+        1..=FEW => format!("{count} (not {})", silent.join(", ")),
+        _ => format!("{count} (not {}, ...)", silent[..FEW].join(", ")),
+    }
+}
+
+/// A table, unless it would be empty.
+fn section<const N: usize>(
+    out: &mut Formatter<'_>,
+    heading: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> fmt::Result {
+    let mut rows = rows.peekable();
+    if rows.peek().is_none() { Ok(()) } else { write!(out, "\n\n{}", table(heading, rows)) }
+}
+
+fn rate(bytes: u64) -> String {
+    format!("{}/s", Size(bytes))
+}
+
+impl Call {
+    fn row(&self) -> [String; 6] {
+        let share = (self.total_bytes > 0).then(|| self.bytes as f64 / self.total_bytes as f64);
+        let bar = share.map(|share| {
+            let filled = "#".repeat((share * BAR as f64) as usize);
+            format!("{filled:.<BAR$} {:3}%", (share * 100.0) as u8)
+        });
+        let number = self.checkpoint.map(|number| format!(" {number}")).unwrap_or_default();
+        [
+            format!("{}{number}", self.purpose),
+            self.file.to_string(),
+            self.phase.to_owned(),
+            cell(bar),
+            cell(share.map(|_| Size(self.total_bytes))),
+            rate(self.rate),
+        ]
+    }
+}
+
+impl Domain {
+    fn row(&self, call: &Call) -> [String; 6] {
+        [
+            format!("aggregator {}", self.aggregator),
+            self.node.clone(),
+            call.file.to_string(),
+            Size(self.bytes).to_string(),
+            rate(self.mean_rate),
+            self.tasks.to_string(),
+        ]
+    }
+}
+
+impl Saved {
+    fn row(&self) -> [String; 5] {
+        let committed = SystemTime::UNIX_EPOCH + Duration::from_secs(self.committed);
+        [
+            self.file.to_string(),
+            self.checkpoint.to_string(),
+            Size(self.bytes).to_string(),
+            format!("{:.2} s", self.seconds),
+            humantime::format_rfc3339_seconds(committed).to_string(),
+        ]
+    }
+}
+
+impl Server {
+    fn row(&self) -> [String; 3] {
+        [self.id.to_string(), rate(self.write_rate), rate(self.read_rate)]
+    }
+}

@@ -1,0 +1,212 @@
+//! What two samples say between them. This is also the JSON. Rates are in bytes a second.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use sheaf_core::message::watch::{Activity, Effort, Labour};
+use sheaf_core::records::{Kept, OpenAttempt, Purpose};
+use sheaf_core::{AggregatorId, Checkpoint, Cluster, FileName, Phases, ServerId};
+
+use super::sample::{Reading, Sample};
+
+#[derive(Serialize)]
+pub struct View {
+    pub calls: Vec<Call>,
+    pub throughput: Throughput,
+    pub servers: Vec<Server>,
+    pub aggregators: Vec<Aggregator>,
+    /// As the keeper last counted them, if one that is on duty answers.
+    pub degraded_bytes: Option<u64>,
+    pub recent: Vec<Saved>,
+    /// Why `calls` and `recent` say nothing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub catalog_unknown: Option<String>,
+}
+
+/// A save, a load or a repair in progress.
+#[derive(Serialize)]
+pub struct Call {
+    pub attempt: String,
+    pub purpose: &'static str,
+    pub file: FileName,
+    pub checkpoint: Option<Checkpoint>,
+    pub phase: &'static str,
+    pub bytes: u64,
+    pub total_bytes: u64,
+    pub rate: u64,
+    /// The slowest first.
+    pub domains: Vec<Domain>,
+}
+
+/// One aggregator's part in a call.
+#[derive(Serialize)]
+pub struct Domain {
+    pub aggregator: AggregatorId,
+    pub node: String,
+    pub bytes: u64,
+    /// Over all the time that it has worked on the call.
+    pub mean_rate: u64,
+    pub tasks: u64,
+}
+
+#[derive(Serialize)]
+pub struct Throughput {
+    pub save: u64,
+    pub load: u64,
+    pub mend: u64,
+    pub server_write: u64,
+    pub server_read: u64,
+}
+
+#[derive(Serialize)]
+pub struct Server {
+    pub id: ServerId,
+    pub up: bool,
+    pub write_rate: u64,
+    pub read_rate: u64,
+}
+
+#[derive(Serialize)]
+pub struct Aggregator {
+    pub id: AggregatorId,
+    pub up: bool,
+}
+
+/// The newest checkpoint of a file.
+#[derive(Serialize)]
+pub struct Saved {
+    pub file: FileName,
+    pub checkpoint: Checkpoint,
+    pub bytes: u64,
+    pub seconds: f64,
+    /// In seconds since 1970.
+    pub committed: u64,
+}
+
+pub fn name_of(labour: Labour) -> &'static str {
+    match labour {
+        Labour::Save => "save",
+        Labour::Load => "load",
+        Labour::Mend => "mend",
+    }
+}
+
+/// How long a checkpoint took to save.
+pub fn seconds_of(kept: &Kept) -> f64 {
+    let Phases { plan, transfer, sync } = kept.report.phases;
+    (plan + transfer + sync).as_secs_f64()
+}
+
+impl View {
+    pub fn between(cluster: &Cluster, before: &Sample, now: &Sample) -> Self {
+        let servers = Server::all(cluster, before, now);
+        let moved = |labour| total_rate(before, now, |it| it.totals[labour as usize].bytes);
+        let [save, load, mend] = Labour::ALL.map(moved);
+        let server_write = servers.iter().map(|server| server.write_rate).sum();
+        let server_read = servers.iter().map(|server| server.read_rate).sum();
+        let aggregators = cluster.aggregators.iter().zip(&now.aggregators);
+        let counted = now.servers.iter().flatten().filter_map(|(health, _)| health.degraded_bytes);
+        let open = now.catalog.iter().flat_map(|records| &records.open);
+        Self {
+            calls: open.map(|open| Call::of(open, cluster, before, now)).collect(),
+            throughput: Throughput { save, load, mend, server_write, server_read },
+            servers,
+            aggregators: aggregators
+                .map(|(one, said)| Aggregator { id: one.id, up: said.is_some() })
+                .collect(),
+            degraded_bytes: counted.max(),
+            recent: now.catalog.iter().flat_map(|records| &records.recent).map(Saved::of).collect(),
+            catalog_unknown: now.catalog.as_ref().err().cloned(),
+        }
+    }
+}
+
+impl Call {
+    fn of(open: &OpenAttempt, cluster: &Cluster, before: &Sample, now: &Sample) -> Self {
+        let (purpose, labour, checkpoint) = match open.purpose {
+            Purpose::Save(number) => ("save", Labour::Save, Some(number)),
+            Purpose::Load(_) => ("load", Labour::Load, open.holds.first().map(|kept| kept.number)),
+            Purpose::Repair => ("repair", Labour::Mend, None),
+        };
+        let effort = |activity: &Activity, labour| {
+            activity.efforts.iter().copied().find(|it| (it.attempt, it.labour) == (open.id, labour))
+        };
+        let efforts = |labour| {
+            let each = cluster.aggregators.iter().zip(&now.aggregators);
+            each.filter_map(move |(who, said)| Some((who, effort(&said.as_ref()?.0, labour)?)))
+        };
+        let is_at = |labour| efforts(labour).any(|(_, effort)| effort.running > 0);
+        let mut domains: Vec<_> = efforts(labour).map(Domain::of).collect();
+        domains.sort_by_key(|domain| domain.mean_rate);
+        let total_bytes = efforts(labour).map(|(_, effort)| effort.goal).max().unwrap_or(0);
+        let bytes = domains.iter().map(|domain| domain.bytes).sum::<u64>().min(total_bytes);
+        let phase = match labour {
+            _ if is_at(Labour::Mend) => "mend",
+            _ if is_at(labour) => "transfer",
+            Labour::Mend => "check",
+            _ if domains.is_empty() => "plan",
+            Labour::Save => "sync",
+            Labour::Load => "transfer",
+        };
+        let rate = total_rate(before, now, |it| effort(it, labour).map_or(0, |it| it.bytes));
+        let (attempt, file) = (open.id.to_string(), open.file.clone());
+        Self { attempt, purpose, file, checkpoint, phase, bytes, total_bytes, rate, domains }
+    }
+}
+
+impl Domain {
+    fn of((who, effort): (&sheaf_core::cluster::Aggregator, Effort)) -> Self {
+        let Effort { bytes, running: tasks, busy, .. } = effort;
+        let mean_rate = per_second(bytes, busy);
+        Self { aggregator: who.id, node: who.node.clone(), bytes, mean_rate, tasks }
+    }
+}
+
+impl Server {
+    fn all(cluster: &Cluster, before: &Sample, now: &Sample) -> Vec<Self> {
+        let readings = before.servers.iter().zip(&now.servers);
+        let each = cluster.servers.iter().zip(readings).map(|(server, (before, now))| Self {
+            id: server.id,
+            up: now.is_some(),
+            write_rate: rate(before, now, |health| health.counters.bytes_written),
+            read_rate: rate(before, now, |health| health.counters.bytes_read),
+        });
+        each.collect()
+    }
+}
+
+impl Saved {
+    fn of((file, kept): &(FileName, Kept)) -> Self {
+        let Kept { number: checkpoint, declared: bytes, time: committed, .. } = *kept;
+        Self { file: file.clone(), checkpoint, bytes, seconds: seconds_of(kept), committed }
+    }
+}
+
+/// The sum of the aggregators' rates.
+fn total_rate(before: &Sample, now: &Sample, count: impl Fn(&Activity) -> u64) -> u64 {
+    let each = before.aggregators.iter().zip(&now.aggregators);
+    each.map(|(before, now)| rate(before, now, &count)).sum()
+}
+
+/// Zero for a process that missed a sample, or whose count fell because it started afresh.
+fn rate<T>(before: &Reading<T>, now: &Reading<T>, count: impl Fn(&T) -> u64) -> u64 {
+    let (Some((before, then)), Some((now, at))) = (before, now) else { return 0 };
+    per_second(count(now).saturating_sub(count(before)), *at - *then)
+}
+
+fn per_second(bytes: u64, time: Duration) -> u64 {
+    if time.is_zero() { 0 } else { (bytes as f64 / time.as_secs_f64()) as u64 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rate_needs_two_readings_from_one_life() {
+        let at = |count: u64, seconds| Some((count, Duration::from_secs(seconds)));
+        assert_eq!(rate(&at(100, 1), &at(700, 3), |count| *count), 300);
+        assert_eq!(rate(&at(100, 1), &at(50, 3), |count| *count), 0);
+        assert_eq!(rate(&None, &at(700, 3), |count| *count), 0);
+    }
+}
