@@ -102,7 +102,7 @@ impl Conduct<'_> {
                 lease.during(self.load(demand, &kept)).await?;
                 let Attempt { context, id, report, .. } = self.attempt;
                 let outcome = context.ledger.decide(id, Ok(report)).await;
-                Ok(outcome.inspect(|report| events::succeeded("load", id, &file, report)))
+                Ok(outcome.inspect(|report| events::loaded(id, &file, report)))
             }
         }
     }
@@ -155,7 +155,7 @@ impl Conduct<'_> {
         self.attempt
             .commit(file, |record| record.commit(file, base, new.clone(), context.cluster.keep))
             .await
-            .inspect(|report| events::succeeded("commit", *id, file, report))
+            .inspect(|report| events::committed(*id, file, report))
     }
 
     /// Opens a read. A checkpoint that is known by its attempt was committed once, so if it is

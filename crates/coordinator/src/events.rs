@@ -4,8 +4,17 @@ use sheaf_core::message::aggregator::Trouble;
 use sheaf_core::{AggregatorId, AttemptId, Epoch, Failure, FileName, Report};
 use tracing::field::display;
 
-/// A call has succeeded. The `event` is `commit` or `load`.
-pub fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) {
+/// What is saved to a draft is no checkpoint yet, and so has an event of its own.
+pub fn committed(attempt: AttemptId, file: &FileName, report: &Report) {
+    let event = if file.draft_owner().is_some() { "draft" } else { "commit" };
+    succeeded(event, attempt, file, report);
+}
+
+pub fn loaded(attempt: AttemptId, file: &FileName, report: &Report) {
+    succeeded("load", attempt, file, report);
+}
+
+fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) {
     let Report { phases, traffic, slowest, .. } = report;
     tracing::info!(
         event,

@@ -106,8 +106,9 @@ impl Sampler {
 
 /// The newest checkpoint of each of the `most` files that were saved last, the latest first.
 pub fn newest(files: &BTreeMap<FileName, File>, most: usize) -> Vec<(FileName, Kept)> {
+    let real = files.iter().filter(|(name, _)| name.draft_owner().is_none());
     let mut newest: Vec<_> =
-        files.iter().filter_map(|(name, file)| Some((name, file.kept.last()?))).collect();
+        real.filter_map(|(name, file)| Some((name, file.kept.last()?))).collect();
     newest.sort_by_key(|(_, kept)| Reverse(kept.time));
     newest.into_iter().take(most).map(|(name, kept)| (name.clone(), kept.clone())).collect()
 }

@@ -23,7 +23,7 @@ pub struct View {
     pub catalog_unknown: Option<String>,
 }
 
-/// A save, a load or a repair in progress.
+/// A save, a load, a draft or a repair in progress.
 #[derive(Serialize)]
 pub struct Call {
     pub attempt: String,
@@ -127,6 +127,7 @@ impl Call {
             Purpose::Save(number) => ("save", Labour::Save, Some(number)),
             Purpose::Load(_) => ("load", Labour::Load, open.holds.first().map(|kept| kept.number)),
             Purpose::Repair => ("repair", Labour::Mend, None),
+            Purpose::Draft => ("draft", Labour::Mend, None),
         };
         let effort = |activity: &Activity, labour| {
             activity.efforts.iter().copied().find(|it| (it.attempt, it.labour) == (open.id, labour))
@@ -143,6 +144,7 @@ impl Call {
         let phase = match labour {
             _ if is_at(Labour::Mend) => "mend",
             _ if is_at(labour) => "transfer",
+            _ if open.purpose == Purpose::Draft => "open",
             Labour::Mend => "check",
             _ if domains.is_empty() => "plan",
             Labour::Save => "sync",

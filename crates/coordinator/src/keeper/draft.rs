@@ -15,6 +15,7 @@ use sheaf_net::Task;
 
 use super::Keeper;
 use crate::attempt::Attempt;
+use crate::events;
 use crate::secure::Fallback;
 
 /// How a draft begins.
@@ -139,7 +140,7 @@ impl Draft {
         let new = Kept { number, attempt: self.id, declared, time, report, root, ..newest };
         let base = self.base.as_ref().map(|base| base.attempt);
         let add = |record: &mut File| record.commit(file, base, new.clone(), context.cluster.keep);
-        attempt.commit(file, add).await.map(drop)
+        attempt.commit(file, add).await.map(|report| events::committed(self.id, file, &report))
     }
 
     /// Ends the draft. Whatever the catalog does not take now, the keeper clears up later.
