@@ -9,7 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
-use memmap2::{Advice, MmapMut};
+use memmap2::{MmapMut, MmapOptions};
 use sheaf_core::{Checkpoint, Outcome, Piece, Status};
 
 use crate::arrays::{self, Plan};
@@ -90,12 +90,9 @@ impl Background {
         let memory = match self.snapshot.take().filter(|memory| memory.len() >= bytes) {
             Some(memory) => memory,
             None => {
-                let memory = MmapMut::map_anon(bytes.max(ALIGNMENT)).map_err(|error| {
-                    format!("no memory for a snapshot of {bytes} bytes: {error}")
-                })?;
-                // The first copy then takes a fault for every 2 MiB, and not for every 4 KiB.
-                memory.advise(Advice::HugePage).ok();
-                memory
+                MmapOptions::new().len(bytes.max(ALIGNMENT)).populate().map_anon().map_err(
+                    |error| format!("no memory for a snapshot of {bytes} bytes: {error}"),
+                )?
             }
         };
         Ok(self.snapshot.insert(memory).as_mut_ptr())
