@@ -1,7 +1,7 @@
 """Each rank holds some rows of a field, inside a halo. It restarts on any number of ranks.
 
-    sheaf run -n 4 -- python examples/arrays.py
-    python -c 'import sheaf; print(sheaf.load("pond")["height"].mean())'
+sheaf run -n 4 -- python examples/arrays.py
+python -c 'import sheaf; print(sheaf.load("pond")["height"].mean())'
 """
 
 import numpy as np

@@ -51,7 +51,9 @@ class Compiled(ClusterTest):
         options = f"-DCMAKE_PREFIX_PATH={PREFIX} -DMPI_Fortran_COMPILER=mpif90.openmpi"
         self.succeeds(f"cmake -S {HEAT} -B . {options} && cmake --build .")
         # Launchers that start at the same moment race to make a folder that they would share.
-        self.survives_a_kill("TMPDIR=$(mktemp -d -p $PWD) mpiexec.openmpi --allow-run-as-root --oversubscribe")
+        self.survives_a_kill(
+            "TMPDIR=$(mktemp -d -p $PWD) mpiexec.openmpi --allow-run-as-root --oversubscribe"
+        )
 
     def test_the_module_keeps_its_contract(self):
         source = REPOSITORY / "bindings/tests/contract.f90"
@@ -59,7 +61,10 @@ class Compiled(ClusterTest):
         self.assertEqual(self.succeeds("sheaf run -n 3 --nodes 2 -- ./contract"), "")
         listed = [(one["name"], one["element"], one["shape"]) for one in self.newest("f")["arrays"]]
         scalars = ["complex128", "complex64", "float32", "float64", "int64"]
-        expected = [(name, name, []) for name in scalars] + [("u", "int32", [2, 3]), ("v", "int32", [3, 2])]
+        expected = [(name, name, []) for name in scalars] + [
+            ("u", "int32", [2, 3]),
+            ("v", "int32", [3, 2]),
+        ]
         self.assertEqual(listed, expected)
 
     def test_the_c_example_builds_with_pkg_config(self):

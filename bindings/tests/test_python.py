@@ -30,7 +30,9 @@ class Python(ClusterTest):
         example = f"{sys.executable} {REPOSITORY}/examples/arrays.py"
         self.assertEqual(self.succeeds(f"sheaf run -n 4 --nodes 2 -- {example}"), "saved step 1\n")
         self.assertEqual(self.succeeds(f"mpiexec.mpich -n 3 {example}"), "saved step 2\n")
-        assert_array_equal(sheaf.load("pond")["height"], 2.0 * np.indices((60, 100))[0], strict=True)
+        assert_array_equal(
+            sheaf.load("pond")["height"], 2.0 * np.indices((60, 100))[0], strict=True
+        )
 
     def test_arrays_come_back_as_they_were(self):
         arrays = {type: np.arange(24).astype(type).reshape(2, 3, 4) for type in TYPES}
@@ -78,14 +80,18 @@ class Python(ClusterTest):
         self.assertRaises(sheaf.Conflict, self.job.begin_save("f", 3, {}).wait)
         self.assertRaises(sheaf.Invalid, self.job.save, "f", -1, {})
         self.assertRaisesRegex(sheaf.Invalid, "asks for b", sheaf.load, "f", names=["b"])
-        self.assertRaisesRegex(sheaf.Invalid, "read-only", self.job.load_into, "f", {"a": np.int8(0)})
+        self.assertRaisesRegex(
+            sheaf.Invalid, "read-only", self.job.load_into, "f", {"a": np.int8(0)}
+        )
         (self.folder / "keyless.toml").write_text(self.cluster.read_text())
         self.assertRaises(sheaf.Denied, sheaf.Job.alone, self.folder / "keyless.toml")
         self.job.leave()
         self.assertRaisesRegex(sheaf.Invalid, "has been left", self.job.find, "f")
 
     def test_all_ranks_are_told_of_one_ranks_mistake(self):
-        self.succeeds(f"sheaf run -n 3 --nodes 2 -- {sys.executable} {REPOSITORY}/bindings/tests/mistakes.py")
+        self.succeeds(
+            f"sheaf run -n 3 --nodes 2 -- {sys.executable} {REPOSITORY}/bindings/tests/mistakes.py"
+        )
         told = [json.loads((self.folder / f"told-{rank}").read_text()) for rank in range(3)]
         self.assertTrue(told[0] and told[0] == told[1] == told[2])
         for words, message in told[0]:
@@ -109,12 +115,26 @@ class Python(ClusterTest):
         self.write(1, content)
         with sheaf.open("f") as file:
             self.assertEqual((file.checkpoint.number, file.read(), file.read(1)), (1, content, b""))
-            self.assertEqual((file.seek(-3, io.SEEK_END), file.read(9)), (len(content) - 3, content[-3:]))
+            self.assertEqual(
+                (file.seek(-3, io.SEEK_END), file.read(9)), (len(content) - 3, content[-3:])
+            )
             self.assertFalse(file.writable())
             self.succeeds("sheaf rm f")
             self.write(1, bytes(1 << 20))
             file.seek(0)
             self.assertRaises(sheaf.Expired, file.read, 1)
+
+    def test_a_file_reads_the_same_from_anywhere(self):
+        dice = np.random.default_rng(2)
+        content = dice.bytes(20_000_001)
+        self.write(1, content)
+        with sheaf.open("f") as file:
+            for _ in range(150):
+                start, length = int(dice.integers(21_000_000)), int(2 ** dice.uniform(0, 20))
+                file.seek(start)
+                self.assertTrue(
+                    file.read(length) == content[start : start + length], (start, length)
+                )
 
     def test_a_file_outlives_its_job(self):
         self.write(1, b"still here")

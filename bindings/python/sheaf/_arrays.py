@@ -82,7 +82,9 @@ def _part(name: str, block: Block) -> Described:
 
 def _element(name: str, data: object) -> str:
     if not isinstance(data, np.ndarray | np.generic) or isinstance(data, np.ma.MaskedArray):
-        raise TypeError(f"its array {name} is of type {type(data).__name__}, not a plain numpy array")
+        raise TypeError(
+            f"its array {name} is of type {type(data).__name__}, not a plain numpy array"
+        )
     if not data.dtype.isnative or data.dtype.kind not in "iufc":
         raise TypeError(f"its array {name} cannot hold {data.dtype}")
     return str(data.dtype.name)

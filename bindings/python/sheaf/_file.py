@@ -13,17 +13,19 @@ from ._job import Cluster, Job, as_bytes, cluster_file
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
 
-# A read costs a few round trips however small it is, and HDF5 makes many small ones.
-READ_AHEAD = 1 << 18
+# A read costs a few round trips however small it is, and HDF5 makes many small ones, back
+# and forth. So those are served from the last few blocks.
+BLOCK = 1 << 18
+KEPT_BLOCKS = 64
 
 
-class _Unbuffered(io.RawIOBase):
+class _Raw(io.RawIOBase):
     _job: Job | None = None
 
     def __init__(self, file: str, checkpoint: int | None, cluster: Cluster) -> None:
         self.name, self._cluster, self._position = file, cluster_file(cluster), 0
-        self._job = Job.alone(self._cluster)
-        self.checkpoint = self._job.find(file, checkpoint)
+        self._blocks: dict[int, memoryview] = {}
+        self.checkpoint = self._joined().find(file, checkpoint)
 
     def readable(self) -> bool:
         return True
@@ -40,31 +42,52 @@ class _Unbuffered(io.RawIOBase):
 
     def readinto(self, buffer: "WriteableBuffer") -> int:
         into = as_bytes(buffer)[: self._rest()]
-        if into:
-            try:
-                self._fill(into)
-            except PeerLost:
-                # The job was given up while this process was idle or paused. Any other will do.
-                self._leave()
-                self._fill(into)
+        if len(into) >= BLOCK:
+            self._fill(self._position, into)
+        elif into:
+            index, within = divmod(self._position, BLOCK)
+            cached = self._block(index)[within : within + len(into)]
+            into = into[: len(cached)]
+            into[:] = cached
         self._position += len(into)
         return len(into)
 
     def readall(self) -> bytes:
-        return self.read(self._rest())
+        rest = bytearray(self._rest())
+        self._fill(self._position, memoryview(rest))
+        self._position += len(rest)
+        return bytes(rest)
 
     def close(self) -> None:
         self._leave()
+        self._blocks = {}
         super().close()
 
     def _rest(self) -> int:
         return max(self.checkpoint.size - self._position, 0)
 
-    def _fill(self, into: memoryview) -> None:
+    def _block(self, index: int) -> memoryview:
+        if (block := self._blocks.pop(index, None)) is None:
+            block = memoryview(bytearray(min(BLOCK, self.checkpoint.size - index * BLOCK)))
+            self._fill(index * BLOCK, block)
+        if len(self._blocks) == KEPT_BLOCKS:
+            del self._blocks[next(iter(self._blocks))]
+        self._blocks[index] = block
+        return block
+
+    def _fill(self, offset: int, into: memoryview) -> None:
         if self.closed:
             raise ValueError("the file is closed")
+        try:
+            self._joined().read(self.checkpoint, [(offset, len(into))], into)
+        except PeerLost:
+            # The job was given up while this process was idle or paused. Any other will do.
+            self._leave()
+            self._joined().read(self.checkpoint, [(offset, len(into))], into)
+
+    def _joined(self) -> Job:
         self._job = self._job or Job.alone(self._cluster)
-        self._job.read(self.checkpoint, [(self._position, len(into))], into)
+        return self._job
 
     def _leave(self) -> None:
         job, self._job = self._job, None
@@ -76,6 +99,6 @@ class File(io.BufferedReader):
     """The bytes of `checkpoint`. Once that has been reclaimed or removed, reads raise `Expired`."""
 
     def __init__(self, file: str, checkpoint: int | None = None, cluster: Cluster = None) -> None:
-        unbuffered = _Unbuffered(file, checkpoint, cluster)
-        super().__init__(unbuffered, READ_AHEAD)
-        self.checkpoint = unbuffered.checkpoint
+        raw = _Raw(file, checkpoint, cluster)
+        super().__init__(raw)
+        self.checkpoint = raw.checkpoint

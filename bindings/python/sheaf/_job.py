@@ -77,7 +77,9 @@ class Job:
         """Returns once the arrays are durable. Every rank names every array."""
         self._together(lambda: self._job.save(file, checkpoint, describe(arrays)))
 
-    def begin_save(self, file: str, checkpoint: int, arrays: Arrays, snapshot: bool = True) -> Saving:
+    def begin_save(
+        self, file: str, checkpoint: int, arrays: Arrays, snapshot: bool = True
+    ) -> Saving:
         """Begins to save. Without a snapshot, the arrays must not change until it has ended."""
         try:
             return Saving(self._job.begin_save(file, checkpoint, describe(arrays), snapshot))
