@@ -106,7 +106,7 @@ int sheaf_load(sheaf_job *job, const char *file, uint64_t *checkpoint, const she
 
 /* What a save in the background reads from. */
 enum {
-    SHEAF_LEND,    /* the data, or the pieces and the buffer, which stay as they are until it ends */
+    SHEAF_LEND,    /* the data, or the pieces and the buffer; leave them alone until it ends */
     SHEAF_SNAPSHOT /* a copy of them, in memory that the job keeps for the next time */
 };
 

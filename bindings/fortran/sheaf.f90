@@ -16,7 +16,8 @@ module sheaf
     SHEAF_CORRUPT = 7, SHEAF_CONFLICT = 8, SHEAF_DENIED = 9
 
   integer, parameter :: MAX_AXES = 8, ORDER_C = 0, ORDER_FORTRAN = 1
-  integer, parameter :: INT32 = 3, INT64 = 4, FLOAT32 = 9, FLOAT64 = 10, COMPLEX64 = 11, COMPLEX128 = 12
+  integer, parameter :: INT32 = 3, INT64 = 4, FLOAT32 = 9, FLOAT64 = 10
+  integer, parameter :: COMPLEX64 = 11, COMPLEX128 = 12
 
   type, public :: sheaf_job
     private
@@ -31,7 +32,8 @@ module sheaf
   type, bind(c) :: sheaf_array
     type(c_ptr) :: name = c_null_ptr, data = c_null_ptr
     integer(c_int) :: type = 0, order = ORDER_FORTRAN, axes = 0, replicated = 0
-    integer(c_int64_t), dimension(MAX_AXES) :: shape = 0, start = 0, count = 0, before = 0, after = 0
+    integer(c_int64_t), dimension(MAX_AXES) :: shape = 0, start = 0, count = 0
+    integer(c_int64_t), dimension(MAX_AXES) :: before = 0, after = 0
     type(c_ptr) :: refusal = c_null_ptr
   end type
 
@@ -46,7 +48,8 @@ module sheaf
     logical :: c_order = .false.
     type(variable), allocatable, private :: variables(:)
   contains
-    procedure, private :: add_int32, add_int64, add_float32, add_float64, add_complex64, add_complex128
+    procedure, private :: add_int32, add_int64, add_float32, add_float64
+    procedure, private :: add_complex64, add_complex128
     ! call layout%add(name, data [, shape, start] [, halo] [, halo_after])
     !
     ! `data` is a block, whose first cell inside the halo has the index `start`, counted from 1, in
@@ -188,7 +191,8 @@ contains
     mode = 1
     if (present(snapshot)) mode = merge(1, 0, snapshot)
     ! This fails only without a job, and then so does sheaf_wait.
-    ignored = c_begin_save(job%handle, c_text(file), checkpoint, arrays(layout), length(layout), mode)
+    ignored = c_begin_save(job%handle, c_text(file), checkpoint, arrays(layout), length(layout), &
+      mode)
   end subroutine
 
   ! Whether sheaf_wait would return at once.
@@ -232,7 +236,8 @@ contains
     type(sheaf_piece), intent(in) :: pieces(:)
     type(*), intent(inout) :: buffer(*)
     integer, intent(out) :: status
-    status = c_read_all(job%handle, c_text(file), checkpoint, pieces, size(pieces, kind=c_size_t), buffer)
+    status = c_read_all(job%handle, c_text(file), checkpoint, pieces, &
+      size(pieces, kind=c_size_t), buffer)
   end subroutine
 
   pure function c_text(text)
@@ -255,7 +260,8 @@ contains
     do at = 1, size(arrays)
       arrays(at) = layout%variables(at)%array
       arrays(at)%name = c_loc(layout%variables(at)%name)
-      if (allocated(layout%variables(at)%refusal)) arrays(at)%refusal = c_loc(layout%variables(at)%refusal)
+      if (.not. allocated(layout%variables(at)%refusal)) cycle
+      arrays(at)%refusal = c_loc(layout%variables(at)%refusal)
     end do
   end function
 

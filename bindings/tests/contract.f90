@@ -57,7 +57,7 @@ contains
     a = 0; b = 0; c = 0; d = 0; e = 0; whole = 0; transposed = 0
     call sheaf_load(job, "f", number, loaded, status)
     call expect(status == SHEAF_OK .and. number == 1, "load")
-    call expect(a == 1 .and. all(nint([real(b, real64), c, real(d%im, real64), e%im]) == [2, 3, 5, 7]), "scalars")
+    call expect(all([int(a), nint(b), nint(c), nint(d%im), nint(e%im)] == [1, 2, 3, 5, 7]), "types")
     call expect(all([whole] == [0, 1, 2, 3, 4, 5]) .and. all(transposed == whole), "arrays")
   end subroutine
 

@@ -25,7 +25,7 @@ T = TypeVar("T")
 
 
 class Checkpoint:
-    """One checkpoint, which cannot be mistaken for another that comes to have its name and number."""
+    """One checkpoint, never mistaken for another that comes to have its name and number."""
 
     def __init__(self, pinned: _native.Pinned) -> None:
         self._pinned = pinned

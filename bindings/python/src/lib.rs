@@ -237,7 +237,7 @@ impl Job {
     ) -> PyResult<u64> {
         let bytes = match extent(&buffer, true)? {
             (_, 0) => &mut [],
-            // SAFETY: the buffer is held and can be written, and the caller is told to leave it alone.
+            // SAFETY: it is held and writable, and the caller is told to leave it alone.
             (start, length) => unsafe { std::slice::from_raw_parts_mut(start, length) },
         };
         self.call(py, |joined| number(joined.job.read_pinned(&pinned.0, &pieces(pairs), bytes)))

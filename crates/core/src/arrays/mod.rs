@@ -209,7 +209,8 @@ impl Contents {
             match index.map(|index| placed[index]) {
                 Ok((array, offset)) if array == wanted => Ok(offset),
                 Ok((array, _)) if array.order != wanted.order => Err(format!(
-                    "it asks for {wanted} in {:?} order, but the checkpoint has {array} in {:?} order",
+                    "it asks for {wanted} in {:?} order, but the checkpoint has {array} \
+                     in {:?} order",
                     wanted.order, array.order
                 )),
                 Ok((array, _)) => {

@@ -30,7 +30,7 @@ proptest! {
         prop_assert_eq!(block.memory_bytes(), Ok(2 * held.iter().product::<u64>()));
 
         let cells = count.iter().fold(vec![vec![]], |cells: Vec<Vec<u64>>, count| {
-            let along = |cell: Vec<u64>| (0..*count).map(move |index| [&cell[..], &[index]].concat());
+            let along = |cell: Vec<u64>| (0..*count).map(move |at| [&cell[..], &[at]].concat());
             cells.into_iter().flat_map(along).collect()
         });
         let at = |shape: &[u64], first: &[u64], cell: &[u64]| {
