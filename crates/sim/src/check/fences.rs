@@ -17,7 +17,7 @@ use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{Task, Work};
 use sheaf_core::{AttemptId, ByteRange, Epoch};
 use sheaf_net::Frame;
-use sheaf_server::format::{Kind, Trailer, record};
+use sheaf_server::format::Kind;
 use sheaf_server::{Disk, Stat};
 
 use crate::Promise;
@@ -105,10 +105,7 @@ macro_rules! forward {
 
 impl Disk for WatchedDisk {
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        // A trailer is the server's own, and only describes what it had taken before.
-        if record::decode::<Trailer>(bytes).is_err() {
-            self.world.fences.judge_write(&self.world, name);
-        }
+        self.world.fences.judge_write(&self.world, name);
         self.disk.write(name, offset, bytes)
     }
 
