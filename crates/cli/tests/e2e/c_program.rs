@@ -44,6 +44,19 @@ fn the_interface_keeps_its_contract() {
 }
 
 #[test]
+fn logging_leaves_no_colours_in_a_file_and_survives_a_broken_pipe() {
+    let rig = rig_with("crates/cli/tests/e2e/contract.c");
+    let output = rig.sheaf("run -n 6 --nodes 3 -- ./program").output().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(log.contains("ERROR") && !log.contains('\x1b'), "{log}");
+
+    let rig = rig_with("crates/cli/tests/e2e/contract.c");
+    let (_, unread) = std::io::pipe().unwrap();
+    let status = rig.sheaf("run -n 6 --nodes 3 -- ./program").stderr(unread).status().unwrap();
+    assert!(status.success(), "{status}");
+}
+
+#[test]
 fn the_example_of_arrays_restarts_on_another_grid() {
     let rig = rig_with("examples/arrays.c");
     assert_eq!(succeeds(&mut rig.sheaf("run -n 4 --nodes 2 -- ./program")), "saved step 3\n");

@@ -28,4 +28,4 @@ pub use reader::{FrameReader, Unseal};
 pub use runtime::{Runtime, memory_figure};
 pub use site::Site;
 pub use socket::traffic;
-pub use sys::{block_signals, processor_time, raise_descriptor_limit};
+pub use sys::{GuestStderr, block_signals, processor_time, raise_descriptor_limit};

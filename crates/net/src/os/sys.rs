@@ -53,6 +53,37 @@ pub fn block_signals() {
     }
 }
 
+/// Standard error, for a guest in a program that may die of `SIGPIPE`.
+pub struct GuestStderr;
+
+impl io::Write for GuestStderr {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut sigpipe = MaybeUninit::<libc::sigset_t>::uninit();
+        let mut before = MaybeUninit::<libc::sigset_t>::uninit();
+        // SAFETY: Each set is initialised by the first call that is given it.
+        unsafe {
+            libc::sigemptyset(sigpipe.as_mut_ptr());
+            libc::sigaddset(sigpipe.as_mut_ptr(), libc::SIGPIPE);
+            libc::pthread_sigmask(libc::SIG_BLOCK, sigpipe.as_ptr(), before.as_mut_ptr());
+        }
+        let written = io::stderr().write(bytes);
+        // SAFETY: The calls only read the sets, and the time.
+        unsafe {
+            if written.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+                // The signal is pending, and would strike as soon as it is unblocked.
+                let at_once = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+                libc::sigtimedwait(sigpipe.as_ptr(), ptr::null_mut(), &at_once);
+            }
+            libc::pthread_sigmask(libc::SIG_SETMASK, before.as_ptr(), ptr::null_mut());
+        }
+        written
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// Has TCP retransmit at least once a second, so that it notices at once when a network heals.
 /// Kernels before 6.15 refuse, and back off for as long as two minutes.
 pub fn retransmit_every_second(socket: &impl AsRawFd) {

@@ -9,9 +9,11 @@ mod arrays;
 
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::io::{self, IsTerminal};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Status};
+use sheaf_net::os::GuestStderr;
 use tracing::level_filters::LevelFilter;
 
 use crate::job::{internal_error, tell};
@@ -47,8 +49,8 @@ fn guarded(body: impl FnOnce() -> Result<(), Failure>) -> c_int {
 /// program in another language has none, and must still be told why a rank is waiting.
 pub fn log_to_stderr() {
     let level = std::env::var("SHEAF_LOG").ok().and_then(|level| level.parse().ok());
-    let subscriber =
-        tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+    let subscriber = tracing_subscriber::fmt().with_ansi(io::stderr().is_terminal());
+    let subscriber = subscriber.with_writer(|| GuestStderr).log_internal_errors(false);
     subscriber.with_max_level(level.unwrap_or(LevelFilter::WARN)).try_init().ok();
 }
 
