@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Put a whole job of thousands of ranks on one machine, and count what that takes.
 
-    bench/crowd.py target/release /scratch [few] [many] [idle] [limit] [short]
+    bench/crowd.py target/release /scratch [few] [many] [idle] [limit]
 
 The machine should run nothing else: threads and memory are the whole system's, less what it had
 before. It needs 25,000 process ids and 64 GiB.
@@ -103,7 +103,6 @@ CASES = {
     "many": (32, lambda folder, _: bench(folder, 8192, 512, "8GB")),
     "idle": (32, lambda folder, program: crowd(folder, program, 8192, rest=REST)),
     "limit": (256, lambda folder, program: crowd(folder, program, 1024, descriptors=1024)),
-    "short": (256, lambda folder, program: crowd(folder, program, 1024, descriptors=400)),
 }
 BEFORE = threads_and_memory()
 with tempfile.TemporaryDirectory(dir=SCRATCH) as tools:

@@ -9,8 +9,8 @@
 set -euo pipefail
 export SHEAF_CLUSTER=/etc/sheaf/cluster.toml
 
-# Rank 0 has a connection to every server and two to every aggregator. The library never changes its
-# host's limits, so raise this one here, and have Slurm pass it on.
+# Rank 0 has a connection to every server and two to every aggregator. Raise the limit here, and
+# have Slurm pass it on, so that the model is never the one to find it reached.
 ulimit -n "$(ulimit -Hn)"
 
 # The rank, the size and the job's name come from Slurm. A job that is requeued is a new run, and

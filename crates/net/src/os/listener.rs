@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::handshake::{Hello, greet};
-use super::socket::{self, Stream, explain};
+use super::socket::{self, Stream, explain, with_a_descriptor};
 use super::{Keys, Site, address, sys};
 use crate::{Address, Listener, Pipe};
 
@@ -132,7 +132,8 @@ impl Porter {
     fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<(Socket, SockAddr)>> {
         let Some(door) = &*self.door.lock() else { return Poll::Pending };
         loop {
-            match ready!(door.poll_read_ready(context))?.try_io(|door| door.get_ref().accept()) {
+            let accept = |door: &AsyncFd<Socket>| with_a_descriptor(|| door.get_ref().accept());
+            match ready!(door.poll_read_ready(context))?.try_io(accept) {
                 Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Ok(arrival) => return Poll::Ready(arrival),
                 Err(_would_block) => {}

@@ -147,7 +147,19 @@ impl AsyncRead for Stream {
 
 /// A socket for `place` that never blocks, and closes on `exec`.
 pub fn open(place: &SockAddr) -> io::Result<Socket> {
-    Socket::new(place.domain(), Type::STREAM.nonblocking(), None)
+    with_a_descriptor(|| Socket::new(place.domain(), Type::STREAM.nonblocking(), None))
+}
+
+/// Makes something that needs a descriptor. The soft limit on those is the application's to choose,
+/// and is raised only once it has been reached, when the application could open nothing either.
+pub fn with_a_descriptor<T>(make: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    match make() {
+        Err(error) if error.raw_os_error() == Some(libc::EMFILE) => {
+            sys::raise_descriptor_limit();
+            make()
+        }
+        made => made,
+    }
 }
 
 /// Makes an error of the operating system fit to pass on, and logs one that needs an operator.

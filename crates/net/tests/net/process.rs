@@ -114,6 +114,20 @@ fn our_threads_leave_signals_to_the_application() {
 }
 
 #[test]
+fn the_soft_limit_on_descriptors_is_raised_once_it_is_reached() {
+    in_own_process(|| {
+        let limit = libc::rlimit { rlim_cur: 64, rlim_max: 128 };
+        // SAFETY: The call only reads `limit`.
+        assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &limit) }, 0);
+        let rig = Rig::new("");
+        let mut listener = rig.host.listen(&loopback()).unwrap();
+        let hoard: Vec<_> = std::iter::from_fn(|| fs::File::open("/dev/null").ok()).collect();
+        assert!(hoard.len() < 64);
+        assert_unharmed(&rig, &mut *listener);
+    });
+}
+
+#[test]
 fn a_listener_outlives_a_shortage_of_descriptors() {
     in_own_process(|| {
         let limit = libc::rlimit { rlim_cur: 64, rlim_max: 64 };
