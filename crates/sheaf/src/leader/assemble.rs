@@ -118,7 +118,9 @@ impl Leader {
 
     async fn enlist_somewhere(&self) -> Result<(RunId, Seat), Failure> {
         let Context { host, cluster, ledger, .. } = &self.context;
-        let mut backoff = Backoff::up_to(Duration::from_millis(250));
+        // The larger the job, the more leaders are asking the catalog.
+        let pause = Duration::from_micros(50) * self.settings.size;
+        let mut backoff = Backoff::up_to(pause.max(Duration::from_millis(250)));
         loop {
             if let Some(Rendezvous { run, address }) =
                 self.ask_catalog(|| ledger.rendezvous(&self.settings.job)).await?
