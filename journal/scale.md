@@ -64,6 +64,7 @@ figures, ranks are placed in order and then shuffled ([raw](results/scale-simula
 | an aggregator: nodes pulled from, at most | 27 | 478; 512 | 838; 5,538 |
 
 With an aggregator on every node, 500 GB takes 51 s and 4 TB 50 s.
+These are predictions: they were written down before any run of 500 GB or more was compared with them.
 
 The catalog's load is arithmetic, from the periods in the code. It holds one record for a call, whatever its size.
 
