@@ -119,10 +119,11 @@ Without guidance (`SHEAF_FUZZ_TIMES=10 cargo test -p sheaf-fuzz`), each live tar
 
 - One message is bounded, but not always within the contract's limits. A list of small items takes
   up to eight times its size once decoded, and `floods` lets a head allocate 200 MB, room to grow included.
-- Many messages together are not bounded. A link may have 16,384 requests unanswered, and only
-  their bulk data is charged to a budget. A rank may also describe pieces without end.
-- The catalog's answers are as long as the catalog is large, and its clients take them whole.
-  8 MiB of empty items decoded into 419 MB. That was not fixed, and `floods` no longer tries it.
+- Many links together are not bounded: each may have 32 MiB of unanswered heads. A rank may also
+  describe pieces without end.
+- Clients take the catalog's answers whole. 8 MiB of empty items decoded into 419 MB, and at first we
+  only took that case out of `floods`. The embedded catalog's answers are now bounded, and the case is
+  back. etcd's are still decoded by `prost` without a bound on their items.
 - A key holder can do harm that is no crash: one `Witness` of 2^64 - 1 commits makes every catalog
   look rolled back, for good.
 - TLS, HTTP/2 and redb are left to their own projects' fuzzers. The handshake's `Hello` and etcd's

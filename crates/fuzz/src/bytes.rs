@@ -6,7 +6,8 @@ use std::io::{self, Read as _};
 use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sheaf_catalog::{Item, Selector, Swap};
+use sheaf_catalog::embedded::Items;
+use sheaf_catalog::{Selector, Swap};
 use sheaf_core::codec::{checksum, decode, encode};
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest};
@@ -87,7 +88,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
         server::Witness, server::Inventory, server::Delete, server::Probe, Swap,
         watch::ProbeAggregator, watch::ProbeCatalog;
-    values: Extents, Manifest, Vec<Entry>, Item, Selector, Stamp, Trailer,
+    values: Extents, Manifest, Vec<Entry>, Items, Selector, Stamp, Trailer,
         records::Rendezvous, records::Run, records::OpenAttempt, records::Duty, records::File
 };
 
@@ -96,7 +97,6 @@ pub fn messages(dice: &mut Dice) {
     let bytes = dice.take(usize::MAX);
     DECODERS.iter().for_each(|decode| decode(&bytes));
     // This comes in pages and not in a head, and is as long as the catalog is large.
-    round_trip::<Vec<Item>>(&bytes);
     Stamp::decode(&bytes).ok();
     let name = String::from_utf8_lossy(&bytes);
     assert!(Kind::parse(&name).is_none_or(|(object, kind)| kind.name(object) == name));

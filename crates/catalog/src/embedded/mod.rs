@@ -29,6 +29,10 @@ use crate::{Catalog, Item, Selector, Swap, Unknown};
 /// open at once, is ready for the next call instead of starting over.
 const SILENCE: Duration = Duration::from_secs(8);
 
+/// The most items, and the most bytes, that a client takes in one answer.
+const MAX_ITEMS: usize = 1 << 19;
+const MAX_ANSWER: usize = 256 << 20;
+
 /// Asks for items. The bulk data of the reply is the first page of their encoding.
 #[derive(Serialize, Deserialize)]
 struct Read(#[serde(deserialize_with = "at_most::<MAX_KEYS, _, _>")] Vec<Selector>);
@@ -49,6 +53,10 @@ impl Read {
 /// Asks for the next page of an answer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Ticket(u64);
+
+/// The answer to a read, before it is cut into pages.
+#[derive(Serialize, Deserialize)]
+pub struct Items(#[serde(deserialize_with = "at_most::<MAX_ITEMS, _, _>")] Vec<Item>);
 
 /// Says where the next page is, unless this was the last.
 type Paged = Result<Option<Ticket>, Unknown>;
@@ -89,7 +97,7 @@ impl Server {
         }
         self.usage.lock().reads += 1;
         match self.catalog.read(&incoming.request.0).await {
-            Ok(items) => self.first_page(encode(&items).into()),
+            Ok(items) => self.first_page(encode(&Items(items)).into()),
             Err(unknown) => Err(unknown).into(),
         }
     }
@@ -153,11 +161,14 @@ impl Client {
         let (mut next, page) = self.peer.exchange(&read, Vec::new()).await?;
         let mut answer = page.to_vec();
         while let Some(ticket) = next? {
+            if answer.len() >= MAX_ANSWER {
+                return Err(Unknown::Unreachable("its answer is too long".into()));
+            }
             let (after, page) = self.peer.exchange(&ticket, Vec::new()).await?;
             answer.extend_from_slice(&page);
             next = after;
         }
-        Ok(decode(&answer).map_err(LinkError::from)?)
+        Ok(decode::<Items>(&answer).map_err(LinkError::from)?.0)
     }
 }
 
