@@ -68,12 +68,12 @@ The servers had refused 55 other writes during the earlier faults. Their counter
 
 ## Findings
 
-1. **A read can return `CORRUPT` for a checkpoint that is intact. Open.** A reader keeps the manifest
+1. **A read can return `CORRUPT` for a checkpoint that is intact. Fixed since.** A reader keeps the manifest
    that it began with. Pause one rank for 14 s; meanwhile replace a disk, wait for `degraded_bytes` to be
    zero, and do so again. The read fails, twice in two tries, although repair had kept up. No byte is
    wrong, and it takes two losses within one call, but the status tells a program to give the checkpoint
    up. From the code, a partial save has the same weakness. The remedy is to take the repaired root from
-   the catalog, hold it, and try again before saying `CORRUPT`.
+   the catalog, hold it, and try again before saying `CORRUPT`. Reads and saves now do so.
 2. **The library could kill its host. Fixed.** It logs a failure on the caller's thread, so a standard
    error that nobody read raised `SIGPIPE`.
 3. **Its log had colour codes in files. Fixed.**
@@ -95,4 +95,4 @@ two servers, and expecting hostile file names to be accepted.
 | 7e1c78e: a sender waits for room | Stricter: it puts back the pressure that 2c3e9a9 took away |
 | 721a88d: `UNAVAILABLE` allowed to a node that is cut off | Too lax, since that status blames the cluster. Already undone by dcf1368, with the fix in 13f6e3f |
 | 721a88d: a trap's fault dates from its setting | Sound. It tightens the 30 s, and excuses a `PEER_LOST` at most 3 s early, in a run that does lose a rank. Pauses that must be survived became longer |
-| `floods` no longer decodes the catalog's answers | **Not as strict, and the flaw is open**: 8 MiB decodes into 419 MB, against a node's 128 MB. Only a catalog with the cluster's key can send that, and the contract does not promise to withstand one, but the claim that no message allocates without bound does not hold for it |
+| `floods` no longer decodes the catalog's answers | **Not as strict, and the flaw is open**: 8 MiB decodes into 419 MB, against a node's 128 MB. Only a catalog with the cluster's key can send that, and the contract does not promise to withstand one, but the claim that no message allocates without bound does not hold for it. (Since fixed for the embedded catalog, and the case restored) |

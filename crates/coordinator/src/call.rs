@@ -94,16 +94,37 @@ impl Conduct<'_> {
                 // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
                 let inherited = base.as_ref().filter(|_| inherit && demand.bytes < size);
                 let inherited = inherited.filter(|base| arrays.is_empty() || base.arrays == arrays);
-                let root = lease.during(self.save(demand, size, inherited)).await?;
+                let root = lease.during(self.save_over(&file, demand, size, inherited)).await?;
                 Ok(self.commit(&file, base, root, arrays).await)
             }
             Intent::Load { file, number, saved_by } => {
-                let kept = self.hold(&file, number, saved_by).await?;
-                lease.during(self.load(demand, &kept)).await?;
+                let mut kept = self.hold(&file, number, saved_by).await?;
+                while let Err(failure) = lease.during(self.load(demand.clone(), &kept)).await {
+                    kept = self.attempt.repaired(&file, &kept, failure, Status::Expired).await?;
+                }
                 let Attempt { context, id, report, .. } = self.attempt;
                 let outcome = context.ledger.decide(id, Ok(report)).await;
                 Ok(outcome.inspect(|report| events::loaded(id, &file, report)))
             }
+        }
+    }
+
+    /// Saves, and does so again if what it inherits fails it and has been repaired meanwhile.
+    async fn save_over(
+        &mut self,
+        file: &FileName,
+        demand: Demand,
+        size: u64,
+        base: Option<&Kept>,
+    ) -> Result<Root, Failure> {
+        let Some(mut base) = base.cloned() else { return self.save(demand, size, None).await };
+        loop {
+            base = match self.save(demand.clone(), size, Some(&base)).await {
+                Ok(root) => return Ok(root),
+                Err(failure) => {
+                    self.attempt.repaired(file, &base, failure, Status::Conflict).await?
+                }
+            };
         }
     }
 

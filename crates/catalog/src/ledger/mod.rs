@@ -145,6 +145,20 @@ impl Ledger {
         .await
     }
 
+    /// Has an open attempt hold a checkpoint as it is now, which repair may have changed, and gives
+    /// that. Gives nothing, and changes nothing, if the checkpoint is no longer kept.
+    pub async fn hold_anew(&self, id: AttemptId, file: &FileName, held: &Kept) -> Option<Kept> {
+        self.change(&[Key::open(id.run).into(), Key::file(file).into()], |transaction| {
+            let open = transaction.get(&Key::open(id.run))?.filter(|open| open.id == id);
+            let kept = transaction.get(&Key::file(file))?.unwrap_or_default().kept;
+            let now = kept.into_iter().find(|kept| kept.attempt == held.attempt);
+            let (Some(open), Some(now)) = (open, now) else { return Ok(None) };
+            transaction.put(&Key::open(id.run), &OpenAttempt { holds: vec![now.clone()], ..open });
+            Ok(Some(now))
+        })
+        .await
+    }
+
     /// The fenced epochs of an attempt, or `None` if it is not open.
     pub async fn fences(&self, attempt: AttemptId) -> Result<Option<BTreeSet<Epoch>>, Unknown> {
         let key = Key::open(attempt.run);

@@ -125,3 +125,38 @@ fn a_crowded_node_stays_within_its_memory_with_the_code_counted_for_every_rank()
     let taken = total_peak("program") - total_peak("bare");
     assert!(taken <= 128_000_000 + RANKS * 4_000_000, "{RANKS} ranks took {taken} bytes");
 }
+
+#[test]
+#[cfg(debug_assertions)]
+fn a_reader_follows_the_repairs_that_were_made_while_it_was_paused() {
+    use nix::unistd::Pid;
+    use sheaf_local::{Role, Signal};
+
+    let rig = rig_with("examples/checkpoint.c");
+    succeeds(&mut rig.sheaf("run -n 2 -- ./program"));
+    let mut reader = Command::new("sh");
+    reader.args(["-c", "echo stop > $$.Opened; exec ./program"]).current_dir(rig.dir());
+    reader.env("SHEAF_CLUSTER", &rig.site().path).env("SHEAF_TRAPS", rig.dir());
+    reader.envs([
+        ("SHEAF_JOB", "j"),
+        ("SHEAF_RANK", "0"),
+        ("SHEAF_SIZE", "1"),
+        ("SHEAF_SILENCE", "600"),
+    ]);
+    let reader = reader.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    let state = || std::fs::read_to_string(format!("/proc/{}/stat", reader.id())).unwrap();
+    eventually("the reader holds its checkpoint, and is paused", || state().contains(") T "));
+
+    // The checkpoint is one group, on nine of the ten servers. So it loses two stripes at least.
+    for id in 0..3 {
+        rig.destroy(Role::Server.number(id));
+        succeeds(&mut rig.sheaf("up ."));
+        eventually("redundancy is whole again", || rig.degraded_bytes() == 0);
+    }
+    nix::sys::signal::kill(Pid::from_raw(reader.id() as i32), Signal::SIGCONT).unwrap();
+    let output = reader.wait_with_output().unwrap();
+    assert!(
+        output.status.success() && output.stdout.starts_with(b"restarted from step 3\n"),
+        "{output:?}"
+    );
+}
