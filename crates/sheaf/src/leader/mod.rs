@@ -29,7 +29,7 @@ use self::calls::Counted;
 use crate::Settings;
 
 /// Stripes' worth of bytes that may be passing through a leader, in each direction.
-const ROOM: usize = 32;
+const ROOM: usize = 16;
 
 pub struct Leader {
     context: Context,
