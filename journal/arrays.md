@@ -29,7 +29,8 @@ A rank cannot make its pieces until it has the list, so a load is two calls. A n
 join them, because a file can be removed and the same number saved again. The first call gives the
 attempt that saved the checkpoint, which never recurs, and the coordinator checks that before it moves
 a byte of the second. Checking afterwards would have been simpler, but other bytes would have been in
-the caller's memory by then. The extra call took a median of 16 ms.
+the caller's memory by then. The extra call took a median of 16 ms. If the newest checkpoint expires
+between the two, the load starts again.
 
 Python's file object makes every read in that way. It holds nothing in the catalog, so a forgotten
 notebook cannot fill the servers, and the price is `Expired`.

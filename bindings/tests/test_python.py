@@ -72,6 +72,14 @@ class Python(ClusterTest):
         second.wait()
         self.assertEqual([set(sheaf.load("f", number)["a"]) for number in (1, 2)], [{1}, {2}])
 
+    def test_the_newest_is_found_again_if_it_expires_before_it_is_read(self):
+        self.job.save("f", 1, {"a": np.int8(1)})
+        expired = self.job.find("f")
+        for number in 2, 3:
+            self.job.save("f", number, {"a": np.int8(number)})
+        with mock.patch.object(self.job, "find", side_effect=[expired, self.job.find("f")]):
+            self.assertEqual(self.job.load("f", names=iter(["a"])), {"a": 3})
+
     def test_statuses_are_exceptions(self):
         self.assertRaises(sheaf.NotCommitted, sheaf.open, "f")
         for number in 1, 2, 3:

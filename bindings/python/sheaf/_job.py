@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from . import _native
 from ._arrays import Arrays, Stored, describe
-from ._errors import Error, Invalid
+from ._errors import Error, Expired, Invalid
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -92,26 +92,30 @@ class Job:
 
     def load_into(self, file: str, arrays: Arrays, checkpoint: int | None = None) -> int:
         """Fills arrays from a checkpoint, or from the newest, and gives its number."""
-        found = self.find(file, checkpoint)
-        return self._together(lambda: self._job.load(found._pinned, describe(arrays, found.arrays)))
+
+        def fill(found: Checkpoint) -> int:
+            return self._job.load(found._pinned, describe(arrays, found.arrays))
+
+        return self._with_found(file, checkpoint, fill)
 
     def load(
         self, file: str, checkpoint: int | None = None, names: Iterable[str] | None = None
     ) -> dict[str, NDArray[Any]]:
         """Whole new arrays from a checkpoint, or from the newest: all that it has, or `names`."""
-        found = self.find(file, checkpoint)
 
-        def empty(name: str) -> NDArray[Any]:
+        def empty(found: Checkpoint, name: str) -> NDArray[Any]:
             if (stored := found.arrays.get(name)) is None:
                 raise ValueError(f"it asks for {name}, but the checkpoint has {list(found.arrays)}")
             return np.empty(stored.shape, stored.dtype, stored.order)
 
-        def fill() -> dict[str, NDArray[Any]]:
-            arrays = {name: empty(name) for name in (found.arrays if names is None else names)}
+        def fill(found: Checkpoint) -> dict[str, NDArray[Any]]:
+            nonlocal names
+            names = None if names is None else list(names)  # An iterator would serve only once.
+            arrays = {it: empty(found, it) for it in (found.arrays if names is None else names)}
             self._job.load(found._pinned, describe(arrays, found.arrays))
             return arrays
 
-        return self._together(fill)
+        return self._with_found(file, checkpoint, fill)
 
     def write(
         self, file: str, checkpoint: int, size: int, pieces: Pieces, buffer: "ReadableBuffer"
@@ -132,6 +136,16 @@ class Job:
 
     def __exit__(self, *_: object) -> None:
         self.leave()
+
+    def _with_found(self, file: str, checkpoint: int | None, call: Callable[[Checkpoint], T]) -> T:
+        """Finds a checkpoint for a call. If the newest expires before that, finds it again."""
+        while True:
+            found = self.find(file, checkpoint)
+            try:
+                return self._together(lambda: call(found))
+            except Expired:
+                if checkpoint:
+                    raise
 
     def _together(self, call: Callable[[], T]) -> T:
         try:

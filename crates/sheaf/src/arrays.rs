@@ -54,8 +54,14 @@ impl Job {
         checkpoint: Option<Checkpoint>,
         views: &mut [ViewMut<'_>],
     ) -> Outcome {
-        let pinned = self.pin(file, checkpoint)?;
-        self.load_pinned(&pinned, views)
+        loop {
+            let pinned = self.pin(file, checkpoint)?;
+            match self.load_pinned(&pinned, views) {
+                // It is no longer the newest, and nothing of it has been read.
+                Err(failure) if failure.status == Status::Expired && checkpoint.is_none() => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Finds a checkpoint, or the newest, and what it holds. This too is collective.

@@ -155,6 +155,27 @@ fn a_pinned_checkpoint_is_read_or_has_expired() {
 }
 
 #[test]
+fn a_load_of_the_newest_starts_again_if_that_expires_between_its_two_calls() {
+    let (rig, block) = (Rig::new(), vector("a", 1));
+    let save = |number| rig.job(1, |job, _| save_one(job, number, &block, &[number as i32]));
+    save(1);
+    let loaded = rig.job(2, |job, rank| {
+        let mut cells = [0];
+        if rank == 0 {
+            load_one(job, &block, &mut cells).unwrap();
+        } else {
+            // The same calls, made one at a time.
+            let overtaken = job.pin("f", None).unwrap();
+            _ = [2, 3].map(save);
+            assert_eq!(job.load_pinned(&overtaken, &mut []).unwrap_err().status, Status::Expired);
+            load_one(job, &block, &mut cells).unwrap();
+        }
+        cells
+    });
+    assert_eq!(loaded, [[3], [3]]);
+}
+
+#[test]
 fn a_save_in_the_background_has_its_snapshot_and_ends_only_with_the_last_rank() {
     let (rig, turn) = (Rig::new(), Barrier::new(2));
     rig.job(2, |job, rank| {
