@@ -86,7 +86,7 @@ impl Conduct<'_> {
         (self.attempt.report.bytes, self.attempt.report.pieces) = (demand.bytes, demand.pieces);
         let lease = self.attempt.lease_holder();
         match demand.intent.clone() {
-            Intent::Save { file, number, size, inherit, arrays } => {
+            Intent::Save { file, number, size, inherit, arrays, .. } => {
                 arrays.check_room(self.attempt.context.cluster.keep)?;
                 let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
                 (self.attempt.report.checkpoint, self.attempt.report.file_size) = (number, size);

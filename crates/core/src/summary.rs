@@ -26,6 +26,8 @@ pub enum Intent {
         inherit: bool,
         /// The arrays that it consists of. They inherit only from a checkpoint of the same arrays.
         arrays: Contents,
+        /// A digest of the names of those that every rank holds whole, and leaves to rank zero.
+        replicated: u64,
     },
     /// Read a checkpoint.
     Load {
@@ -50,6 +52,13 @@ impl Intent {
             && let Some(arrays) = ours.difference(theirs)
         {
             return arrays.map(|array| format!("has {array}"));
+        }
+        if let (Self::Save { replicated: ours, .. }, Self::Save { replicated: theirs, .. }) =
+            (self, other)
+            && ours != theirs
+            && self.to_string() == other.to_string()
+        {
+            return ["has one set of replicated arrays", "has another"].map(String::from);
         }
         [self, other].map(Self::to_string)
     }

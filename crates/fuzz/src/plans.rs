@@ -55,6 +55,7 @@ fn manifest(dice: &mut Dice) -> Manifest {
 fn demand(dice: &mut Dice) -> Option<Demand> {
     let file = FileName::new("f").ok()?;
     let intent = Intent::Save {
+        replicated: 0,
         file,
         number: Checkpoint(1),
         size: 8000,

@@ -6,13 +6,15 @@
 
 #![allow(unsafe_code)]
 
+use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::sync::Arc;
 
 use sheaf_core::arrays::{Block, Contents, Rows};
+use sheaf_core::codec::encode;
 use sheaf_core::table::Table;
 use sheaf_core::{AttemptId, Checkpoint, Failure, Outcome, Piece, Rank, Status};
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::job::{Borrowed, Span};
 use crate::{Job, Member, Request, View, ViewMut};
@@ -57,7 +59,7 @@ impl Job {
         loop {
             let pinned = self.pin(file, checkpoint)?;
             match self.load_pinned(&pinned, views) {
-                // It is no longer the newest, and nothing of it has been read.
+                // Others have been saved since it was found.
                 Err(failure) if failure.status == Status::Expired && checkpoint.is_none() => {}
                 outcome => return outcome,
             }
@@ -103,6 +105,13 @@ impl Plan {
         Self { blocks, spans, flaw: None }
     }
 
+    /// A digest of the names of the replicated arrays, in whatever order they were listed.
+    fn replicated(&self) -> u64 {
+        let blocks = self.blocks.iter().filter(|block| block.is_replicated());
+        let names: BTreeSet<_> = blocks.map(|block| &block.array().name).collect();
+        xxh3_64(&encode(&names))
+    }
+
     /// The rows of the blocks that are `wanted`, in a file of these `arrays`.
     fn rows(
         &self,
@@ -131,8 +140,10 @@ pub(crate) async unsafe fn save(
         Err(why) => return member.refuse(Status::Invalid.because(why)).await,
     };
     let rows = plan.rows(&arrays, |block| rank == Rank(0) || !block.is_replicated());
+    let request =
+        Request::SaveArrays { file, number, arrays: &arrays, replicated: plan.replicated() };
     // SAFETY: the rows lie within the spans, and a save never writes to them.
-    unsafe { call(member, Request::SaveArrays { file, number, arrays: &arrays }, rows).await }
+    unsafe { call(member, request, rows).await }
 }
 
 /// # Safety

@@ -98,7 +98,7 @@ impl Session {
         let (size, arrays) = (next.size, Default::default());
         self.call(
             member,
-            &Intent::Save { file, number, size, inherit: true, arrays },
+            &Intent::Save { file, number, size, inherit: true, arrays, replicated: 0 },
             spans,
             memory,
         )

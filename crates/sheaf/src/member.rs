@@ -55,6 +55,8 @@ pub enum Request<'a> {
         number: Checkpoint,
         /// The arrays.
         arrays: &'a Contents,
+        /// A digest of which are replicated, on which the ranks must agree too.
+        replicated: u64,
     },
     /// Read this very checkpoint.
     LoadPinned(&'a Pinned),
@@ -74,11 +76,12 @@ impl Request<'_> {
             }
             Self::Save { file, number, size, inherit } => {
                 let (file, arrays) = (FileName::new(file)?, Contents::default());
-                Ok(Intent::Save { file, number, size, inherit, arrays })
+                Ok(Intent::Save { file, number, size, inherit, arrays, replicated: 0 })
             }
-            Self::SaveArrays { file, number, arrays } => {
-                let (file, size) = (FileName::new(file)?, arrays.file_size());
-                Ok(Intent::Save { file, number, size, inherit: true, arrays: arrays.clone() })
+            Self::SaveArrays { file, number, arrays, replicated } => {
+                let (file, size, arrays) =
+                    (FileName::new(file)?, arrays.file_size(), arrays.clone());
+                Ok(Intent::Save { file, number, size, inherit: true, arrays, replicated })
             }
             Self::Load { file, number } => {
                 Ok(Intent::Load { file: FileName::new(file)?, number, saved_by: None })

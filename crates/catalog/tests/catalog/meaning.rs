@@ -143,7 +143,8 @@ pub async fn a_folder_that_is_not_ours_is_refused(rig: &Rig) {
 
     rig.kill(&[0]);
     rig.shell("cp 0/stamp stamp");
-    for (ours, theirs) in [("format [0-9]*", "format 999"), ("test-", "other-"), ("member 0", "member 1")]
+    for (ours, theirs) in
+        [("format [0-9]*", "format 999"), ("test-", "other-"), ("member 0", "member 1")]
     {
         rig.shell(&format!("sed 's/{ours}/{theirs}/' stamp > 0/stamp"));
         assert!(rig.refusal(0).contains(theirs));

@@ -100,6 +100,15 @@ fn one_rank_that_is_wrong_gives_all_the_same_clear_error() {
 }
 
 #[test]
+fn an_array_that_is_replicated_on_some_ranks_only_is_refused_and_not_left_out() {
+    let saved = agreed(Rig::new().job(2, |job, rank| match rank {
+        0 => save_one(job, 1, &vector("a", 2).part(&[0], &[0]), &[]),
+        _ => save_one(job, 1, &vector("a", 2), &[1, 2]),
+    }));
+    mentions(&refused(saved, Status::Invalid), &["rank 1", "replicated"]);
+}
+
+#[test]
 fn cells_that_nobody_holds_are_inherited_only_from_the_same_arrays() {
     Rig::new().job(1, |job, _| {
         let mut cells = [9; 3];
