@@ -339,7 +339,9 @@ impl Job {
         };
         let (base, any_base) = (self.base, cluster.scenario.has(Bug::AnyBase));
         let apply = |record: &mut File| {
-            let base = if any_base { record.kept.last().map(|kept| kept.attempt) } else { base };
+            // Even this bug keeps the numbers in order, since no other record would decode.
+            let newest = record.kept.last().filter(|newest| any_base && newest.number < number);
+            let base = newest.map(|newest| newest.attempt).or(base);
             record.commit(&name, base, new.clone(), 1).map(|()| Report::default())
         };
         let commit = async |ledger: &sheaf_catalog::Ledger| {
