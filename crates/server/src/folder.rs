@@ -42,9 +42,8 @@ pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
             format!("it belongs to server {server}")
         }
         Ok(Stamp { geometry, .. }) if geometry != ours.geometry => format!("it has {geometry:?}"),
-        Ok(_) if file == encoded => return Ok(()),
-        // One copy has rotted. The other gets the same bytes again, so tearing cannot harm it.
-        Ok(_) => return Ok(disk.write(STAMP, 0, &encoded).and_then(|()| disk.sync(STAMP))?),
+        // If one copy has rotted, the other gets the same bytes again, so tearing cannot harm it.
+        Ok(_) => return Ok(mend_stamp(disk, ours)?),
     };
     Err(Unusable::Foreign(flaw))
 }
@@ -53,10 +52,11 @@ pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
 /// both copies are bad, nothing else shows whose it is, and the server would never start again.
 pub fn mend_stamp(disk: &dyn Disk, ours: &Stamp) -> io::Result<()> {
     let encoded = ours.encode();
-    match disk.read(STAMP, 0, encoded.len() as u64) {
-        Ok(file) if file == encoded => Ok(()),
-        _ => disk.write(STAMP, 0, &encoded).and_then(|()| disk.sync(STAMP)),
+    if !disk.read(STAMP, 0, encoded.len() as u64).is_ok_and(|file| file == encoded) {
+        disk.write(STAMP, 0, &encoded)?;
     }
+    // A stamp that reads well may be an earlier mending that never reached the disk.
+    disk.sync(STAMP)
 }
 
 /// A crash leaves the stamp either whole or absent.
@@ -122,8 +122,29 @@ impl FolderSyncs {
 
 #[cfg(test)]
 mod tests {
+    use sheaf_core::ServerId;
+
     use super::*;
     use crate::MemoryDisk;
+    use crate::format::Geometry;
+
+    #[test]
+    fn a_mending_of_the_stamp_that_failed_half_way_is_finished() {
+        let geometry = Geometry { stripe: 64, block: 4, alignment: 1 };
+        let ours = Stamp { cluster: "c".into(), server: ServerId(0), geometry };
+        for seed in 0..200 {
+            let memory = MemoryDisk::default();
+            claim(&*memory.mount(), &ours).unwrap();
+            memory.mount().sync_folder().unwrap();
+            memory.rot(seed);
+            memory.fail_writes(1);
+            claim(&*memory.mount(), &ours).unwrap_err();
+            claim(&*memory.mount(), &ours).unwrap();
+            memory.rot(seed + 1000);
+            memory.crash(seed);
+            assert!(claim(&*memory.mount(), &ours).is_ok(), "seed {seed}");
+        }
+    }
 
     #[test]
     fn a_failed_sync_fails_every_change_that_it_might_have_lost() {
