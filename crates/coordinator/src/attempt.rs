@@ -102,23 +102,18 @@ impl<'a> Attempt<'a> {
     }
 
     /// What to try after `failure` in using a checkpoint. One that seems to have lost too much may
-    /// have been repaired since it was held, between one loss and the next. One that is no longer
-    /// kept is no longer repaired either, and then the failure is `gone`.
+    /// have been repaired since it was held, between one loss and the next.
     pub async fn repaired(
         &self,
         file: &FileName,
         held: &Kept,
         failure: Failure,
-        gone: Status,
     ) -> Result<Kept, Failure> {
         if !matches!(failure.status, Status::Corrupt | Status::Unavailable) {
             return Err(failure);
         }
         match self.context.ledger.hold_anew(self.id, file, held).await {
             Some(now) if now.root != held.root => Ok(now),
-            None if failure.status == Status::Corrupt => {
-                Err(gone.because(format!("checkpoint {} of {file} is no longer kept", held.number)))
-            }
             _ => Err(failure),
         }
     }

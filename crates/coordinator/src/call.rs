@@ -100,7 +100,7 @@ impl Conduct<'_> {
             Intent::Load { file, number, saved_by } => {
                 let mut kept = self.hold(&file, number, saved_by).await?;
                 while let Err(failure) = lease.during(self.load(demand.clone(), &kept)).await {
-                    kept = self.attempt.repaired(&file, &kept, failure, Status::Expired).await?;
+                    kept = self.attempt.repaired(&file, &kept, failure).await?;
                 }
                 let Attempt { context, id, report, .. } = self.attempt;
                 let outcome = context.ledger.decide(id, Ok(report)).await;
@@ -121,9 +121,7 @@ impl Conduct<'_> {
         loop {
             base = match self.save(demand.clone(), size, Some(&base)).await {
                 Ok(root) => return Ok(root),
-                Err(failure) => {
-                    self.attempt.repaired(file, &base, failure, Status::Conflict).await?
-                }
+                Err(failure) => self.attempt.repaired(file, &base, failure).await?,
             };
         }
     }
