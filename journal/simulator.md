@@ -12,8 +12,8 @@ cargo run -p sheaf-sim -- --replay 330          # its story; --log debug or trac
 
 A seed belongs to a commit: any change to what is sent, or when, makes it another story.
 
-Seeds 0 to 199,999 keep every promise at 7b1f6c9; [results/simulator.txt](results/simulator.txt) has
-what most of them reached. A seed takes about 30 ms of one core.
+Seeds 0 to 999,999 keep every promise at 4633a89. [results/simulator.txt](results/simulator.txt) has
+what an earlier 190,000 reached. A seed takes about 30 ms of one core.
 
 ## Choices
 
@@ -42,6 +42,8 @@ what most of them reached. A seed takes about 30 ms of one core.
 | 198, 513; 47 of 10,000 | Both copies of a folder's stamp rotted under a running server. It went on confirming, `verify` found nothing, and after a power cut it could not start: a second loss that nobody could have known of. | Scrubbing reads the stamp too, and writes it afresh. |
 | 330, 6856 | A node lost power while one of three servers was dark. 22.5 s to notice, 4 s for the root's roll call of the servers, 4 s more for its children's: 30.5 s, against a promise of 30. | Giving up waits a third as long for silent servers. |
 | 225896 | One of three servers was dark, and every aggregator had a dead link to another, from before its power cut. Each task failed at once for too few servers, faster than it could dial again, and the call was refused. | A writer that is short of servers waits a second for those that seem down. |
+| 173383, in the first million | One copy of a stamp rotted. The write that mended it failed half way, and the next start read the good bytes from the cache and never synced them. Then the other copy rotted. | A stamp that reads well is synced too. |
+| 516581, and four more of that million | A read whose checkpoint had really lost too much, and had also expired meanwhile, said `EXPIRED`, although it held the checkpoint. That came in with the fix for a reader that missed repairs. | It says `CORRUPT`. |
 
 Seed 16048 showed a weakness that remains. A server whose every frame and disk call takes up to
 3 s is written around, but what it already holds is synced and confirmed there: the call took 35 s.

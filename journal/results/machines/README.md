@@ -16,3 +16,5 @@ one file. `tcp-N.jsonl` has each compute node's time to send 562.5 MB to the 16 
 | `t-S-L-E` | stretches of at least S groups, cells of at least L, and early syncing on (1) or off (0) |
 | `large` | as `t-4-2-0`, with 128 GB |
 | `before-repair`, `old`, `during-repair` | as `t-4-4-0`; a server's disk is wiped as the last begins, and `old` is repaired meanwhile |
+
+`eighth.jsonl` is a third cluster, with 500 GB: see [full-size.md](../../full-size.md).
