@@ -23,7 +23,7 @@ const VIOLATIONS_SHOWN: usize = 40;
 
 /// Check the records of one cluster against every promise
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  sheaf chaos check --skew 100 node0/out node1/out")]
+#[command(after_help = "Example:\n  sheaf chaos check --skew 100 records-a records-b")]
 pub struct Args {
     /// Folders that hold records, at any depth
     #[arg(required = true, value_name = "DIR")]
