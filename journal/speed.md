@@ -1,0 +1,76 @@
+# Speed on one machine
+
+Commit `0c38ac5` on a quiet 32-core virtual machine with one disk (ext4, mounted with `discard`): 10 servers,
+8 aggregators, 8 nodes, 2 GiB, or 128 MiB of tiny pieces. The systems ran in turn, as
+[benchmarking](../docs/benchmarking.md) describes, with the peers [tuned](results/compare-tuning.txt) beforehand
+and most of the machine's memory touched once. A round is one save by fresh processes, or two of tiny pieces.
+
+MB/s, the median (and the worst), from `bench/chart.py --table` on [every save](results/compare.jsonl):
+
+| pattern | ranks | Sheaf | v0.1.0 | ROMIO | OMPIO | disk | ROMIO-overwrite | plain |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| cirrus | 32 | 1,864 (1,743) | 1,874 (1,823) | 1,815 (1,615) | 1,627 (1,444) | 2,416 (2,235) | 2,500 (2,488) | 2,244 (2,158) |
+| records | 32 | 1,639 (1,612) | 1,621 (1,503) | 1,416 (1,345) | 1,365 (1,252) | 1,638 (1,636) | 2,350 (2,350) | 2,067 (1,983) |
+| skewed | 32 | 1,511 (1,490) | 1,637 (1,513) | 1,329 (1,294) | 899 (896) | 1,554 (1,524) | 2,085 (2,085) | 1,990 (1,897) |
+| holes | 32 | 1,606 (1,539) | 1,526 (1,517) | 693 (655) | 354 (348) | 1,614 (1,385) | 1,094 (1,094) | 1,831 (1,711) |
+| mixed | 32 | 1,498 (1,394) | 1,429 (1,347) | 602 (577) | 453 (379) | 1,579 (1,542) | 932 (932) | 2,052 (2,050) |
+| tiny | 32 | 521 (362) | 381 (311) | 399 (347) | 262 (247) | 1,475 (1,231) | 486 (473) | 1,666 (1,575) |
+| tiny8 | 32 | 506 (378) | 376 (311) | 413 (386) | 343 (311) | 1,584 (1,360) | 415 (404) | 1,638 (1,485) |
+| cirrus | 256 | 1,624 (1,499) | 1,549 (1,523) | 1,146 (1,131) | 1,120 (1,113) | 1,505 (1,482) | 1,830 (1,718) | 2,015 (2,015) |
+| records | 256 | 1,579 (1,500) | 1,555 (1,555) | 1,198 (1,198) | 1,176 (1,176) | 1,590 (1,488) |  | 2,024 (2,024) |
+| skewed | 256 | 1,485 (1,382) | 1,488 (1,488) | 1,124 (1,124) | 906 (906) | 1,767 (1,618) |  | 2,022 (2,022) |
+| mixed | 256 |  |  | 150 (150) |  | 1,590 (1,590) |  |  |
+| tiny | 256 | 417 (326) | 274 (238) | 118 (110) | 148 (139) | 1,611 (1,483) |  | 1,401 (1,367) |
+| tiny8 | 256 | 421 (289) | 260 (231) | 95 (91) | 186 (171) | 1,480 (1,360) |  | 1,656 (1,643) |
+
+**The table is incomplete.** At 32 ranks there are three rounds, but only one of overwriting, except on
+cirrus. At 256, cirrus has two. The other rows come from a second machine of the same kind, with three rounds
+of Sheaf and the disk, and one of the rest. Time ran out before Sheaf ran on mixed or holes at 256 ranks.
+On mixed, OMPIO was ended after 50 s.
+
+## Against the targets
+
+**1.5 times the better peer, or 80% of the disk; on cirrus and records, the 80%.**
+
+| pattern | ranks | times the better peer | of the disk | of `plain` | |
+| --- | ---: | ---: | ---: | ---: | --- |
+| cirrus | 32 | 1.03 | 77% | 83% | **missed** |
+| records | 32 | 1.16 | 100% | 79% | met |
+| skewed | 32 | 1.14 | 97% | 76% | met |
+| holes | 32 | 2.32 | 99% | 88% | met |
+| mixed | 32 | 2.49 | 95% | 73% | met |
+| cirrus | 256 | 1.42 | 108% | 81% | met |
+| records | 256 | 1.32 | 99% | 78% | met |
+| skewed | 256 | 1.32 | 84% | 73% | met |
+
+The disk's column flatters Sheaf. fio took 0.7 to 1.0 s in the first minutes and 1.1 to 1.5 s later, when
+`plain` beat it, so it was then no true limit. It ran just after `plain`'s files were deleted, which may be why.
+Measured by `plain`, five of these rows are under 80%. Transfer is 92 to 96% of a save, and the sync 3 to 4%; no profile
+was taken. On large pieces Sheaf is no faster than v0.1.0.
+
+**Tiny pieces, 1.5 times the better peer.** The table's medians mix two kinds of save. The peers' sorting
+is never timed, and Sheaf's is, in the first save of a layout.
+
+| times the better peer | tiny, 32 | tiny8, 32 | tiny, 256 | tiny8, 256 |
+| --- | ---: | ---: | ---: | ---: |
+| first save | **0.97** | **0.95** | 2.35 | **1.47** |
+| the same layout again | 1.73 | 1.74 | 3.74 | 3.17 |
+
+**8 MB in 5% of the time of 2 GiB.** Met: [8 MiB](results/compare-small.jsonl) takes 22 ms at 32 ranks and 24 ms
+at 256, which is 1.9% and 1.8%. A job's first save takes 37 and 73 ms: 3.2% and **5.5%**.
+
+## Saves of 8 GB, one straight after another
+
+[v0.1.0](v0.1.0.md)'s slow second and third saves recur, and are not cured. Cirrus at 256 ranks, in seconds:
+
+| | first | second | third |
+| --- | ---: | ---: | ---: |
+| v0.1.0, on a fresh machine | 3.7 | 10.8 | 15.2 |
+| v0.1.0, after the memory was touched | 4.4 | 11.5 | 18.8 |
+| Sheaf | 4.4 | 12.8 | 14.8 |
+| fio, 9 GB, deleted between runs | 4.1 | 4.1 | 4.4 |
+
+Untouched memory is not the cause, and fio is not throttled for the same bytes. The first save runs at the
+disk's rate, and Sheaf's third spent 14.6 s in transfer. The suspect is the reclaiming of earlier checkpoints,
+whose discards overlap a save. That is not proven: a series with `--remove-between`, or on a mount without
+`discard`, would tell.
