@@ -96,3 +96,11 @@ two servers, and expecting hostile file names to be accepted.
 | 721a88d: `UNAVAILABLE` allowed to a node that is cut off | Too lax, since that status blames the cluster. Already undone by dcf1368, with the fix in 13f6e3f |
 | 721a88d: a trap's fault dates from its setting | Sound. It tightens the 30 s, and excuses a `PEER_LOST` at most 3 s early, in a run that does lose a rank. Pauses that must be survived became longer |
 | `floods` no longer decodes the catalog's answers | **Not as strict, and the flaw is open**: 8 MiB decodes into 419 MB, against a node's 128 MB. Only a catalog with the cluster's key can send that, and the contract does not promise to withstand one, but the claim that no message allocates without bound does not hold for it. (Since fixed for the embedded catalog, and the case restored) |
+
+Three later changes were judged by a second reader, who wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| d44f3bb: the model's `AnyBase` bug keeps numbers in order | Sound. Since c6213fe a record whose numbers fall does not decode, so the old bug crashed the explorer before any promise was judged. The promise and the scenario are unchanged, and the bug is narrower, so no easier to catch. It is caught in 20 steps, as before; with it disarmed, the test fails |
+| b01a71a: a foreign stamp has format 999, and not 2 | Sound, and as strict. Our own format became 2 in 6f07492, so the old edit changed nothing and the folder was rightly served. With a member that ignores the format, the new test does not pass. But it then hangs instead of failing, since `Rig::refusal` waits for the member without a limit |
+| 4633a89: the system says `CORRUPT`, and the simulator's check stays | Right, from reading the code. A held checkpoint has not been reclaimed, so `EXPIRED` hid a real loss. It also changed a partial save whose base is damaged and no longer kept, from `CONFLICT` to `CORRUPT`, which the check did not ask for: it allows both. What remains is that a held checkpoint which is no longer kept is not repaired, so `CORRUPT` from a long call need not mean that the newest is damaged |
