@@ -107,7 +107,11 @@ impl Rig {
 
     /// What a member that must not start has to say.
     pub fn refusal(&self, member: u16) -> String {
-        assert_eq!(self.command(member, "true").status().unwrap().code(), Some(1));
+        // One that starts after all must fail the test, and not hang it.
+        let watchdog =
+            "(for _ in $(seq 600); do sleep 0.1; kill -0 $$ || exit; done; kill -9 $$) 2>&- &";
+        let status = self.command(member, &format!("{watchdog} true")).status().unwrap();
+        assert_eq!(status.code(), Some(1));
         self.log(member)
     }
 
