@@ -25,6 +25,7 @@ violation, and the summary says how many calls had no excuse at all (five in six
 | at once: one server or its disk, one etcd member or its disk, two of four aggregators | delay |
 | a rank that crawls, pauses for up to 3/5 of the silence, or is cut off for up to 1/4 of it | delay |
 | a rank that dies, never arrives, or is paused or cut off for longer | `PEER_LOST` in its run |
+| a node that reaches the catalog, but no aggregator or no server, for over half the silence | that, or `UNAVAILABLE` while it lasts |
 | an outage: all of a role, most servers, two etcd members, the embedded catalog, every disk full | a refusal or `PEER_LOST` while it lasts; never `CORRUPT`, never a wrong byte |
 
 After a disk is lost, `degraded_bytes == 0` is not enough to go on to the next: a paused coordinator
@@ -51,7 +52,7 @@ The first long run made 12 complaints ([results](results/chaos.txt)).
 | how many | what | whose fault | remedy |
 | --- | --- | --- | --- |
 | 2 | A rank was paused, so no task could succeed. An aggregator then died, and the call was refused as `UNAVAILABLE` at once: the time spent waiting for the rank had been charged to the aggregators. A pause well within the silence would have done the same | Sheaf | Once a node has been blamed, the longer patience holds for every failure until something works. Chaos now requires success through pauses of up to 3/5 of the silence, and not 1/4 |
-| 3 | The coordinator's own node was cut off from every aggregator for longer than its patience, and the call was refused | Sheaf, although we first blamed the checker and loosened it | A coordinator refuses nothing while, or just after, the catalog has been out of its reach too. The checker is as strict as before |
+| 3 | The coordinator's own node was cut off from every aggregator for longer than its patience, and the call was refused | Sheaf, although we first blamed the checker and loosened it | A coordinator refuses nothing while, or just after, the catalog has been out of its reach too. A later run showed that the checker had been wrong in one narrow case after all: a job with a catalog and no aggregator has too few, and is rightly refused |
 | 4 | `PEER_LOST` came just before the death that explained it | chaos dated a trap's fault from when it noticed, 0.1 s late | It is dated from when the trap is set, which also tightens the 30 s |
 | 3 | Two stopped ranks died of `SIGHUP`, and one call lost its rank so | chaos; it happened as the shell that had started the run ended | Each cluster has a session of its own |
 

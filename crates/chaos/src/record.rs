@@ -119,6 +119,8 @@ pub enum Harm {
     Delay,
     /// Lose the run, since a rank may have been silent or late for too long.
     Silence,
+    /// That, or have a call refused meanwhile, since a node has reached no process of some role.
+    Isolation,
     /// Lose the run, which the other ranks must learn in time.
     Death,
     /// Have any call refused, or any run lost, while it lasts.

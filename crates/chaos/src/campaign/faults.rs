@@ -267,6 +267,8 @@ impl Stage {
             Blow::Crawl => Harm::Delay,
             // After a cut, TCP may take as long again to resend.
             Blow::Cut(..) if length <= self.silence() / 4 => Harm::Delay,
+            // The job has a catalog and too few of a role, which is when a call must be refused.
+            Blow::Cut(_, "aggregator" | "server") if length > self.silence() / 2 => Harm::Isolation,
             Blow::Cut(..) => Harm::Silence,
             _ if length <= self.silence() * 3 / 5 => Harm::Delay,
             _ => Harm::Silence,

@@ -14,11 +14,11 @@ pub fn check(history: &History, call: &Call, allowances: &Allowances, summary: &
     let ended = call.returns.iter().map(|one| one.at).fold(call.began, Time::max);
     let bears_on_it = |(fault, over): &&(Fault, Time)| {
         let is_recent = *over + skew >= call.began;
-        let is_final = matches!(fault.harm, Harm::Silence | Harm::Death);
+        let is_final = matches!(fault.harm, Harm::Silence | Harm::Isolation | Harm::Death);
         let is_its = fault.run == Some(call.who.run) && (is_final || is_recent);
         fault.since <= ended + skew && (is_its || (fault.harm == Harm::Outage && is_recent))
     };
-    let faults = history.faults.iter().filter(bears_on_it).map(|(fault, _)| fault).collect();
+    let faults = history.faults.iter().filter(bears_on_it).collect();
     let case = Case { history, call, faults, allowances };
 
     summary.violations.extend(case.disagreement());
@@ -35,7 +35,7 @@ struct Case<'a> {
     history: &'a History,
     call: &'a Call,
     /// Those that hit its ranks, and outages.
-    faults: Vec<&'a Fault>,
+    faults: Vec<&'a (Fault, Time)>,
     allowances: &'a Allowances,
 }
 
@@ -63,14 +63,19 @@ impl Case<'_> {
     }
 
     fn suffered(&self, harm: Harm) -> bool {
-        self.faults.iter().any(|fault| fault.harm == harm)
+        self.faults.iter().any(|(fault, _)| fault.harm == harm)
     }
 
     /// Statuses that depend on the state of the file are judged with the file.
     fn unfounded(&self, Failure { status, message }: &Failure) -> Option<Violation> {
         let (call, allowances) = (self.call, self.allowances);
         let is_outage = self.suffered(Harm::Outage) || allowances.outages;
-        let is_silence = self.suffered(Harm::Silence) || allowances.silent_ranks;
+        let is_silence =
+            [Harm::Silence, Harm::Isolation].into_iter().any(|harm| self.suffered(harm))
+                || allowances.silent_ranks;
+        let isolates = |(fault, over): &&(Fault, Time)| {
+            fault.harm == Harm::Isolation && *over + allowances.skew() >= call.began
+        };
         // Where the faults are on record, a rank that is missing is no cause unless one hit it.
         let is_death = self.suffered(Harm::Death)
             || (self.history.faults.is_empty() && self.history.lacks_a_rank(call));
@@ -78,7 +83,8 @@ impl Case<'_> {
             (Status::Invalid, _) => self.is_spoiled(),
             (Status::PeerLost, _) => is_outage || is_silence || is_death,
             (Status::Unavailable, Ask::Join) => is_outage || is_silence,
-            (Status::Unavailable | Status::NoSpace, _) => is_outage,
+            (Status::Unavailable, _) => is_outage || self.faults.iter().any(isolates),
+            (Status::NoSpace, _) => is_outage,
             (Status::Conflict, Ask::Save { .. }) => true,
             (Status::NotCommitted | Status::Expired, Ask::Load { .. }) => true,
             _ => false,
@@ -89,7 +95,7 @@ impl Case<'_> {
 
     /// The longest that a rank waited after another's death, if nothing else held it up.
     fn wait_after_death(&self) -> Option<Time> {
-        let [Fault { harm: Harm::Death, since, .. }] = self.faults[..] else { return None };
+        let [(Fault { harm: Harm::Death, since, .. }, _)] = self.faults[..] else { return None };
         self.call.returns.iter().map(|one| one.at - one.entered.max(*since)).reduce(Time::max)
     }
 

@@ -217,9 +217,10 @@ fn a_call_must_succeed_unless_there_is_cause() {
 }
 
 #[test]
-fn a_silent_rank_is_no_cause_for_a_refusal() {
-    let mut story = Story::honest();
-    story.fail(load(None), Status::Unavailable).fault(Harm::Silence).breaks(&[Promise::Progress]);
+fn a_rank_that_lacks_a_whole_role_may_be_refused_but_not_one_that_is_silent() {
+    for (harm, broken) in [(Harm::Isolation, &[][..]), (Harm::Silence, &[Promise::Progress])] {
+        Story::honest().fail(load(None), Status::Unavailable).fault(harm).breaks(broken);
+    }
 }
 
 #[test]
