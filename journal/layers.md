@@ -66,7 +66,15 @@ One checkpoint with its parity is 2.42 GB, and two are kept.
 The median is 18% of a full save, but one update in seven misses the 25%, most of them at 35 to 50%.
 The slow ones do no more folding than the rest. They come about every three seconds, at 256 MB too, which
 is how often the keeper frees space, and this disk stalls while it discards. So since `53f7521` the
-servers take turns at deleting. **That cause is inferred, and the remedy has not been timed yet.**
+servers take turns at deleting. Timed in turn at 4633a89, with the turns taken out and with them:
+
+| | full save, s | median | worst | over 25%, of 100 | restart after 100 |
+| --- | --- | --- | --- | --- | --- |
+| all at once | 1.24, 1.54, 1.50 | 16%, 14%, 15% | 39%, 32%, 79% | 11, 12, 13 | 1.72x, 1.54x, 1.34x |
+| in turns | 1.53, 1.39, 1.38 | 15%, 16%, 20% | 28%, 33%, 39% | 2, 5, 22 | 1.19x, 1.28x, 2.20x |
+
+The turns cut the worst, and stay. In the last run the machine was kept waiting for its processors. So the median
+meets the 25% and the worst does not, and the restart is within 1.5 times in only three runs of these six.
 
 ## Other updates
 

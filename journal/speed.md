@@ -61,7 +61,7 @@ at 256, which is 1.9% and 1.8%. A job's first save takes 37 and 73 ms: 3.2% and 
 
 ## Saves of 8 GB, one straight after another
 
-[v0.1.0](v0.1.0.md)'s slow second and third saves recur, and are not cured. Cirrus at 256 ranks, in seconds:
+[v0.1.0](v0.1.0.md)'s slow second and third saves recur. Cirrus at 256 ranks, in seconds:
 
 | | first | second | third |
 | --- | ---: | ---: | ---: |
@@ -70,7 +70,16 @@ at 256, which is 1.9% and 1.8%. A job's first save takes 37 and 73 ms: 3.2% and 
 | Sheaf | 4.4 | 12.8 | 14.8 |
 | fio, 9 GB, deleted between runs | 4.1 | 4.1 | 4.4 |
 
-Untouched memory is not the cause, and fio is not throttled for the same bytes. The first save runs at the
-disk's rate, and Sheaf's third spent 14.6 s in transfer. The suspect is the reclaiming of earlier checkpoints,
-whose discards overlap a save. That is not proven: a series with `--remove-between`, or on a mount without
-`discard`, would tell.
+We suspected the reclaiming of earlier checkpoints, and were wrong: nothing is reclaimed before the third
+commit. The comparison was unfair, since fio deleted its files. On another machine of the kind, at 8fa4c5f:
+
+| | first | second | third |
+| --- | ---: | ---: | ---: |
+| Sheaf, with `--remove-between` | 6.3 | 5.8 | 5.7 |
+| fio, 9 GB, its files kept | 7.3 | 15.4 | 10.1 |
+
+So this virtual disk slows down once it holds more than about 10 GB of fresh data, whoever writes it.
+
+The same run filled the gaps at 256 ranks, without the peers and on a machine that was being kept waiting:
+`holes` took 1.72, 1.73 and 1.93 s, and `mixed` 1.90, 2.31 and 1.97 s. Every memory limit held, also with the
+code counted for each rank. The closest was `mixed`, with 270 MB on a node against 279.

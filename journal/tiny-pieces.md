@@ -56,7 +56,8 @@ not the same each time. On the busy machine the wire went from 2.26 bytes a byte
 
 On the busy machine, in turn, `tiny8` at 32 ranks took 375 and 392 ms in two rounds, against 832 and
 908 ms for the best of ten settings of ROMIO, whose sorting is not timed. That is 2.2 times, but a
-busy machine is hard on MPI's spinning. The other loads, and OMPIO, have yet to be run in turn.
+busy machine is hard on MPI's spinning. The quiet machine's comparison, in [speed.md](speed.md), is less kind: a
+repeated layout is 1.7 to 3.7 times the better peer, but a first save at 32 ranks is only level with it.
 
 ## Memory on hostile patterns
 
