@@ -6,7 +6,8 @@ reads, saves in the background, a cluster file that changes, and the aggregators
 It then repeats every check on the round's last code, 160428d.
 
 **Under faults, no run showed a wrong byte, a lost checkpoint, or ranks that disagree. The long chaos run
-failed, with one refusal that its checker does not allow: finding 1, which is open.**
+failed, with one refusal that its checker does not allow: finding 1. The checker has since
+changed: see [the last section](#afterwards-two-changed-checkers-and-chaos-again).**
 
 ## How
 
@@ -68,7 +69,7 @@ forget or ask again. No way to a stale list was found.
 
 ## Findings
 
-1. **A job that is cut off from every aggregator, but not from the catalog, is refused. Open.** In chaos, a
+1. **A job that is cut off from every aggregator, but not from the catalog, is refused. See the last section.** In chaos, a
    job of one rank was cut off so for 24.7 s. After 18.3 s its save returned `UNAVAILABLE`, "aggregator 0:
    silent for 4s". Nothing was lost, and the job went on. The checker allows a cut only success or
    `PEER_LOST`. 13f6e3f holds a refusal back only while the catalog is out of reach too, so it does not cover
@@ -87,8 +88,8 @@ forget or ask again. No way to a stale list was found.
 One complaint was the reviewer's own. The checker learned a draft's base from its first read. In the last
 outage that read rightly failed, the draft went on and committed, and 26 complaints about unknown versions
 followed. Such a draft must now be built on the newest success before it was opened. The *same record* then
-passed, with all of its bytes compared, and the four falsified ones were still caught. Nobody else has
-checked this change.
+passed, with all of its bytes compared, and the four falsified ones were still caught. The last section
+judges this change.
 
 ## Changed checks
 
@@ -97,3 +98,37 @@ checked this change.
 | dcf1368 restores chaos's check of refusals | As strict as e140443: `check/calls.rs` differs only in a type annotation, and a test now pins it. Finding 1 shows that it bites |
 | what remains of 721a88d | Pauses that must be survived rose from 1/4 to 3/5 of the silence, which is stricter. A trap's fault may excuse `PEER_LOST` up to 3 s early, which is slightly laxer. The lengths of ranks' faults are drawn differently: cuts that must be survived fell from a half of the cuts to a sixth, and the longest from 1.8 to 1.6 silences |
 | ebb5a5b, by the first reviewer | `check/fences.rs` is again byte for byte what it was before 7b1f6c9. The simulator's tests passed with it at bf826e3 |
+
+## Afterwards: two changed checkers, and chaos again
+
+By a third reviewer, who wrote neither change. Finding 1 was answered in the checker (6b0b458). Sheaf itself
+is as it was at 160428d.
+
+**The old check was wrong in that case.** Promise 7 covers the loss of *an* aggregator, and this job had none
+within reach. `UNAVAILABLE` means too few aggregators. `PEER_LOST`, the only failure that was allowed, would
+have been untrue of a job whose one rank was alive. Nothing promises to outwait such a cut.
+
+**The new check is much narrower than 721a88d's, but in one case laxer than the contract.** It excuses a refusal
+for about a sixth of the cuts of ranks, where that one excused five sixths. A node that is cut off from
+everything, from the catalog or from its job still may not be refused, nor may a rank that pauses, another
+job, or a call that begins after the cut has healed. No check of bytes or of agreement changed. What remains:
+
+- The excuse speaks of a job, but the cut hits one node of up to three. Only the coordinator's node talks to
+  servers. If another node is cut off from them, nothing is lacking and the call must succeed, yet a refusal
+  would now pass. No recorded violation called for the excuse for servers. It should be kept to jobs of one
+  node, or to the coordinator's. **Not mended.**
+- The contract does not say how long a call must try. The excuse starts at a cut of 10 s, below the
+  coordinator's patience of 12 s, and covers any call that overlaps the cut, however soon it gives up.
+- `check/calls.rs` is again that of 721a88d, byte for byte. All the narrowing is in one arm of `strike_run`,
+  which no test pins.
+
+**The change to the second reviewer's checker is sound.** It applies only to a draft that committed after its
+first read failed, which the old checker always rejected, for want of a base and not for a broken promise.
+On the saved record the old rule gives the 26 complaints and the new one none, and one draft is affected.
+The assumed base is put to the test: with the version before it instead, there are 38 complaints, 37 of them
+about bytes. The rule could raise a false alarm if another commit raced with the open.
+
+**The long chaos run at 6b0b458 passed**, with the same command and seed, run once: 1,080 faults, 4,040 saves
+and 7,047 loads that succeeded, and no violation ([results](results/chaos.txt)). It cut a rank off from every
+aggregator three times, and from every server five times. The seed does not fix the timing, and the summary
+does not say whether the new excuse was used, so this does not show that finding 1 came about again.
