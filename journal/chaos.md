@@ -25,7 +25,7 @@ violation, and the summary says how many calls had no excuse at all (five in six
 | at once: one server or its disk, one etcd member or its disk, two of four aggregators | delay |
 | a rank that crawls, pauses for up to 3/5 of the silence, or is cut off for up to 1/4 of it | delay |
 | a rank that dies, never arrives, or is paused or cut off for longer | `PEER_LOST` in its run |
-| a node that reaches the catalog, but no aggregator or no server, for over half the silence | that, or `UNAVAILABLE` while it lasts |
+| a node that reaches the catalog, but no aggregator or, if it is the coordinator's, no server, for over half the silence | that, or `UNAVAILABLE` while it lasts |
 | an outage: all of a role, most servers, two etcd members, the embedded catalog, every disk full | a refusal or `PEER_LOST` while it lasts; never `CORRUPT`, never a wrong byte |
 
 After a disk is lost, `degraded_bytes == 0` is not enough to go on to the next: a paused coordinator

@@ -132,3 +132,6 @@ about bytes. The rule could raise a false alarm if another commit raced with the
 and 7,047 loads that succeeded, and no violation ([results](results/chaos.txt)). It cut a rank off from every
 aggregator three times, and from every server five times. The seed does not fix the timing, and the summary
 does not say whether the new excuse was used, so this does not show that finding 1 came about again.
+
+Since then the excuse for a cut from the servers has been limited to the coordinator's node, as asked. The long run
+was not repeated after that change, which is to the checker alone.

@@ -261,6 +261,8 @@ impl Stage {
         let (hit, since) = self.deal(blow, &pids, &run.machine(first), length)?;
         living.retain(|(_, pid)| hit.contains(pid));
         let victims: Vec<Rank> = living.iter().map(|(rank, _)| *rank).collect();
+        let coordinates = run.machine(first) == run.machine(Rank(0));
+        let needs = |role| role == "aggregator" || (role == "server" && coordinates);
         let harm = match blow {
             _ if victims.is_empty() => return Ok(()),
             Blow::Kill | Blow::KillAt(_) => Harm::Death,
@@ -268,7 +270,7 @@ impl Stage {
             // After a cut, TCP may take as long again to resend.
             Blow::Cut(..) if length <= self.silence() / 4 => Harm::Delay,
             // The job has a catalog and too few of a role, which is when a call must be refused.
-            Blow::Cut(_, "aggregator" | "server") if length > self.silence() / 2 => Harm::Isolation,
+            Blow::Cut(_, role) if length > self.silence() / 2 && needs(role) => Harm::Isolation,
             Blow::Cut(..) => Harm::Silence,
             _ if length <= self.silence() * 3 / 5 => Harm::Delay,
             _ => Harm::Silence,
