@@ -30,7 +30,10 @@ const SUCCESSOR: Epoch = Epoch(2);
 
 /// Wait for an idle cluster to be whole and tidy, verify it, try its fences, and record the findings
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  sheaf chaos audit --records out")]
+#[command(after_help = "\
+Examples:
+  sheaf chaos audit --records out
+  sheaf chaos audit --records out --gone 3,5")]
 pub struct Args {
     /// The cluster file
     #[arg(long, env = "SHEAF_CLUSTER", value_name = "FILE", hide_env_values = true)]
@@ -38,12 +41,16 @@ pub struct Args {
     /// The folder for the record
     #[arg(long, value_name = "DIR")]
     records: PathBuf,
+    /// Servers that were destroyed for good. The others must answer, and make up for them
+    #[arg(long, value_name = "SERVERS", value_delimiter = ',')]
+    gone: Vec<u16>,
 }
 
 impl Args {
     pub fn run(self) -> Result<()> {
         let recorder = Recorder::create(&self.records, &format!("audit-{:.0}", now()))?;
-        let auditor = Auditor::new(Site::load(&self.cluster)?, recorder)?;
+        let mut auditor = Auditor::new(Site::load(&self.cluster)?, recorder)?;
+        self.gone.iter().try_for_each(|id| auditor.write_off(ServerId(*id)))?;
         auditor.recorder.count("writes refused as fenced", auditor.fenced_writes())?;
         let audited = auditor.try_fences(|| Ok(())).and_then(|()| auditor.close_the_books());
         auditor.recorder.note_violation(audited)
@@ -68,6 +75,8 @@ pub struct Auditor {
     site: Site,
     context: Context,
     keeper: Keeper,
+    /// The servers that must answer.
+    servers: BTreeSet<ServerId>,
     /// For each life of a server, as last seen.
     fenced_writes: Mutex<BTreeMap<Boot, u64>>,
     peaks: Mutex<BTreeMap<Process, u64>>,
@@ -81,8 +90,17 @@ impl Auditor {
         let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));
         let keeper = Keeper::new(&host, site.cluster.clone(), ledger.clone());
         let context = Context::new(&host, site.cluster.clone(), ledger);
+        let servers = site.cluster.servers.iter().map(|server| server.id).collect();
         let (fenced_writes, peaks) = Default::default();
-        Ok(Self { recorder, site, context, keeper, fenced_writes, peaks, runtime })
+        Ok(Self { recorder, site, context, keeper, servers, fenced_writes, peaks, runtime })
+    }
+
+    /// Asks nothing more of a server. It must really be gone: no other escapes the audit.
+    fn write_off(&mut self, server: ServerId) -> Result<()> {
+        ensure!(self.servers.remove(&server), "there is no server {server} to be gone");
+        let is_silent = self.identify(Role::Server.number(server.0)).is_none();
+        ensure!(is_silent, "server {server} is not gone: it answers");
+        self.recorder.count("servers gone for good at the audit", 1)
     }
 
     /// The process's peak resident size, if it answers.
@@ -171,7 +189,7 @@ impl Auditor {
                 "servers {stale:?} took a fenced epoch's write, and {fresh:?} its successor's"
             );
             ensure!(
-                stale.is_empty() && fresh.len() == self.site.cluster.servers.len(),
+                stale.is_empty() && fresh.len() == self.servers.len(),
                 Promise::Fenced.broken(how)
             );
             self.recorder.count("fenced writes tried on purpose, and refused", fresh.len() as u64)
@@ -189,7 +207,7 @@ impl Auditor {
     /// The servers that take a write to `object`. The others have said that it is fenced.
     fn write_everywhere(&self, object: ObjectId) -> Result<Vec<ServerId>> {
         let mut takers = Vec::new();
-        for id in self.site.cluster.servers.iter().map(|server| server.id) {
+        for &id in &self.servers {
             let (peer, write) =
                 (self.context.servers.peer(id)?, Write { object, offset: 0, client: 0 });
             eventually(Promise::Progress, &format!("server {id} judged a write"), || {
@@ -228,8 +246,8 @@ impl Auditor {
     /// How many stored objects no kept checkpoint names.
     fn leftovers(&self) -> Option<usize> {
         let mut stored = BTreeSet::new();
-        for server in &self.site.cluster.servers {
-            stored.extend(self.inventory(server.id)?.into_iter().map(|object| (server.id, object)));
+        for &server in &self.servers {
+            stored.extend(self.inventory(server)?.into_iter().map(|object| (server, object)));
         }
         let reader = Reader::new(&self.context.servers, Default::default());
         for kept in

@@ -31,7 +31,7 @@ Examples:
 On a cluster of your own, with faults of your own:
   sheaf run -n 8 -- sheaf chaos work --records out --run 1 --file a
   sheaf run -n 5 -- sheaf chaos work --records out --run 2 --file a --read
-  sheaf chaos audit --records out
+  sheaf chaos audit --records out    (with --gone, if a server was destroyed for good)
   sheaf chaos check out
 
 Faults at named steps and in a server's disk need a debug build."

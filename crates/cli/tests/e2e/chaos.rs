@@ -9,9 +9,10 @@ use std::process::{Command, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use sheaf_local::Role;
 use tempfile::TempDir;
 
-use crate::rig::{Rig, SCRATCH, SHEAF, eventually, mentions, sheaf, succeeds};
+use crate::rig::{Rig, SCRATCH, SHEAF, eventually, fails, mentions, sheaf, succeeds};
 
 fn chaos(arguments: &str) -> (Command, TempDir) {
     let scratch = tempfile::tempdir_in(SCRATCH).unwrap();
@@ -81,14 +82,34 @@ fn an_interrupted_run_leaves_nothing() {
     assert!(is_empty(scratch.path()) && !any_is_left());
 }
 
-#[test]
-fn the_parts_work_against_any_cluster() {
-    let rig = Rig::new();
+/// Leaves in `out` the records of a job that saves, and of one that reads.
+fn save_and_read(rig: &Rig) {
     for (ranks, options) in [(4, "--run 1"), (3, "--run 2 --read")] {
         let work = format!("chaos work --records out --file a --calls 8 --rest 0 {options}");
         let mut launch = rig.sheaf(&format!("run -n {ranks} --nodes 2 --"));
         succeeds(launch.arg(SHEAF).args(work.split(' ')));
     }
+}
+
+#[test]
+fn the_parts_work_against_any_cluster() {
+    let rig = Rig::new();
+    save_and_read(&rig);
     succeeds(&mut rig.sheaf("chaos audit --records out"));
     mentions(&succeeds(&mut rig.sheaf("chaos check out")), &["saves: succeeded", "fenced writes"]);
+}
+
+#[test]
+fn the_audit_does_without_a_server_only_if_that_is_gone() {
+    let rig = Rig::new();
+    save_and_read(&rig);
+    rig.save_whole("wide", 1, 40 << 20);
+    mentions(&fails(&mut rig.sheaf("chaos audit --records no --gone 3")), &["it answers"]);
+    rig.destroy(Role::Server.number(3));
+    assert!(rig.degraded_bytes() > 0);
+
+    succeeds(&mut rig.sheaf("chaos audit --records out --gone 3"));
+    let findings = ["gone for good", "fenced writes", "verified at the end", "Violations: 0"];
+    mentions(&succeeds(&mut rig.sheaf("chaos check out")), &findings);
+    assert_eq!(rig.degraded_bytes(), 0);
 }
