@@ -42,3 +42,9 @@ impl Client {
         Ok(Job::join_with(&Settings::new(&self.site.path, &fresh_job_name(), Rank(0), 1))?)
     }
 }
+
+/// What to say when a cluster will not talk to this process.
+pub fn key_refused(site: &Site) -> String {
+    let secret = site.secret_dir();
+    format!("the cluster refuses the key in {}: copy that folder from a server", secret.display())
+}

@@ -4,13 +4,15 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::{join, join_all};
 use serde::Serialize;
+use sheaf_core::Failure;
+use sheaf_core::Status::{Denied, Unavailable};
 use sheaf_local::{Life, LocalCluster, Process};
-use sheaf_net::Host;
+use sheaf_net::{Host, LinkError};
 
-use crate::client::Client;
+use crate::client::{Client, key_refused};
 use crate::options::{ClusterOption, Output};
 use crate::show::{self, Size, cell};
 
@@ -22,7 +24,7 @@ const COUNTING_LIMIT: Duration = Duration::from_secs(3);
 /// Show the cluster's processes, and how many bytes lack their full redundancy
 ///
 /// A process is up if it answers. If degraded_bytes cannot be established it is 2^53 - 1, never
-/// zero, and degraded_unknown says why.
+/// zero, and degraded_unknown says why. Fails, and shows nothing, if the cluster refuses the key.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  sheaf status --json | jq '.processes[] | select(.up | not)'")]
 pub struct Args {
@@ -51,6 +53,8 @@ struct Entry {
     why_not: Option<String>,
     address: Option<String>,
     peak_memory: Option<u64>,
+    #[serde(skip)]
+    refuses_key: bool,
 }
 
 impl Args {
@@ -60,25 +64,32 @@ impl Args {
         let entries = cluster.processes().into_iter().map(|one| Entry::of(&host, &cluster, one));
         let (processes, degraded) =
             client.runtime.block_on(join(join_all(entries), degraded_bytes(&client)));
+        ensure!(!is_key_refused(&processes, &degraded), key_refused(&client.site));
         let degraded_bytes = *degraded.as_ref().unwrap_or(&UNKNOWN_BYTES);
-        let status = Status { processes, degraded_bytes, degraded_unknown: degraded.err() };
+        let degraded_unknown = degraded.err().map(|failure| failure.message);
+        let status = Status { processes, degraded_bytes, degraded_unknown };
         self.output.print(&status, &status)
     }
 }
 
-async fn degraded_bytes(client: &Client) -> Result<u64, String> {
+/// Whether the fault is with this key, and not with that of a process or two.
+fn is_key_refused(processes: &[Entry], degraded: &Result<u64, Failure>) -> bool {
+    let count = |is: fn(&Entry) -> bool| processes.iter().filter(|entry| is(entry)).count();
+    degraded.as_ref().is_err_and(|failure| failure.status == Denied)
+        || count(|entry| entry.refuses_key) > count(|entry| entry.up)
+}
+
+async fn degraded_bytes(client: &Client) -> Result<u64, Failure> {
     let limit = client.site.cluster.suspicion() + COUNTING_LIMIT;
-    match client.runtime.host().timeout(limit, client.keeper.degraded_bytes()).await {
-        Some(count) => count.map_err(|failure| failure.message),
-        None => Err(format!("no answer within {limit:?}")),
-    }
+    let count = client.runtime.host().timeout(limit, client.keeper.degraded_bytes()).await;
+    count.unwrap_or_else(|| Err(Unavailable.because(format!("no answer within {limit:?}"))))
 }
 
 impl Entry {
     async fn of(host: &Host, cluster: &LocalCluster, process: Process) -> Self {
         let site = cluster.site();
         let answer = process.probe(host, site).await;
-        let why_not = answer.clone().err().flatten().map(|error| error.to_string());
+        let error = answer.clone().err().flatten();
         let identity = answer.ok();
         let said = identity.as_ref().map(|identity| identity.pid);
         Self {
@@ -86,7 +97,8 @@ impl Entry {
             pid: said.or_else(|| cluster.life(process).map(Life::pid)),
             dir: process.dir(site),
             up: identity.is_some(),
-            why_not,
+            refuses_key: error == Some(LinkError::Denied),
+            why_not: error.map(|error| error.to_string()),
             address: process.address(&site.cluster).map(str::to_owned),
             peak_memory: identity.map(|identity| identity.peak_memory).filter(|bytes| *bytes > 0),
         }

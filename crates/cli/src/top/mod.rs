@@ -12,13 +12,13 @@ use std::io::{self, IsTerminal};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use sheaf_net::os::Runtime;
 
 use self::sample::Sampler;
 pub use self::sample::newest;
-use self::view::View;
 pub use self::view::{name_of, seconds_of};
+use crate::client::key_refused;
 use crate::options::{ClusterOption, Output};
 
 /// Watch checkpoints in progress, throughput, the slowest domains and repair
@@ -46,13 +46,14 @@ impl Args {
         let runtime = Runtime::new(&site, 2)?;
         let mut sampler =
             Sampler::new(&runtime.host(), &site, self.interval.max(SHORTEST_INTERVAL));
+        let mut next_view = async move || sampler.next_view().await.context(key_refused(&site));
         if self.once || self.output.is_json() || !io::stdout().is_terminal() {
-            let view = runtime.block_on(sampler.next_view());
+            let view = runtime.block_on(next_view())?;
             return self.output.print(&view, &view);
         }
-        let (sender, views) = mpsc::channel::<View>();
-        let sample = async move { while sender.send(sampler.next_view().await).is_ok() {} };
+        let (sender, views) = mpsc::channel();
+        let sample = async move { while sender.send(next_view().await).is_ok() {} };
         let _sampling = runtime.host().task(sample);
-        Ok(screen::show(&views)?)
+        screen::show(&views)
     }
 }

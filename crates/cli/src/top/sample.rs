@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
-use sheaf_catalog::{Ledger, Snapshot};
+use sheaf_catalog::{Ledger, Snapshot, Unknown};
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{Health, Probe};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
@@ -28,7 +28,7 @@ pub type Reading<T> = Option<(T, Duration)>;
 pub struct Sample {
     pub servers: Vec<Reading<Health>>,
     pub aggregators: Vec<Reading<Activity>>,
-    pub catalog: Result<Records, String>,
+    pub catalog: Result<Records, Unknown>,
 }
 
 #[derive(Clone)]
@@ -62,15 +62,16 @@ impl Sampler {
         }
     }
 
-    /// What happens during the next interval.
-    pub async fn next_view(&mut self) -> View {
+    /// What happens during the next interval, unless the catalog refuses the key.
+    pub async fn next_view(&mut self) -> Option<View> {
         let before = match self.last.take() {
             Some(last) => last,
             None => self.sample(None).await,
         };
         self.host.sleep(self.interval).await;
         let now = self.sample(before.catalog.as_ref().ok()).await;
-        View::between(&self.cluster, &before, self.last.insert(now))
+        let is_refused = matches!(now.catalog, Err(Unknown::Denied));
+        (!is_refused).then(|| View::between(&self.cluster, &before, self.last.insert(now)))
     }
 
     async fn sample(&self, known: Option<&Records>) -> Sample {
@@ -80,8 +81,8 @@ impl Sampler {
             self.host.timeout(PATIENCE, self.records(known)),
         )
         .await;
-        let catalog = catalog.unwrap_or_else(|| Err("the catalog does not answer".into()));
-        Sample { servers, aggregators, catalog }
+        let silent = || Err(Unknown::Unreachable(format!("silent for {PATIENCE:?}")));
+        Sample { servers, aggregators, catalog: catalog.unwrap_or_else(silent) }
     }
 
     async fn ask<R: Request>(&self, peer: &Peer, request: R) -> Reading<R::Reply> {
@@ -90,16 +91,14 @@ impl Sampler {
     }
 
     /// The files are read again only after a commit.
-    async fn records(&self, known: Option<&Records>) -> Result<Records, String> {
+    async fn records(&self, known: Option<&Records>) -> Result<Records, Unknown> {
         if let Some(known) = known {
-            let Snapshot { commits, open, .. } =
-                self.ledger.activity().await.map_err(|why| why.to_string())?;
+            let Snapshot { commits, open, .. } = self.ledger.activity().await?;
             if commits == known.commits {
                 return Ok(Records { open, ..known.clone() });
             }
         }
-        let Snapshot { commits, files, open, .. } =
-            self.ledger.snapshot().await.map_err(|why| why.to_string())?;
+        let Snapshot { commits, files, open, .. } = self.ledger.snapshot().await?;
         Ok(Records { commits, open, recent: newest(&files, RECENT_FILES) })
     }
 }

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use anyhow::Result;
 use crossterm::cursor::{Hide, MoveTo, Show};
 use crossterm::event::{self, Event, KeyCode, KeyEvent, KeyModifiers};
 use crossterm::style::{Print, Stylize};
@@ -15,13 +16,13 @@ use super::view::View;
 /// The longest that a new view waits to be drawn.
 const GLANCE: Duration = Duration::from_millis(100);
 
-/// Shows the latest of the `views` until the user leaves.
-pub fn show(views: &Receiver<View>) -> io::Result<()> {
+/// Shows the latest of the `views` until the user leaves, or it is an error.
+pub fn show(views: &Receiver<Result<View>>) -> Result<()> {
     let screen = Screen::enter()?;
     let (mut text, mut is_stale) = ("Asking the cluster...".to_owned(), true);
     loop {
         if let Some(view) = views.try_iter().last() {
-            (text, is_stale) = (view.to_string(), true);
+            (text, is_stale) = (view?.to_string(), true);
         }
         if std::mem::take(&mut is_stale) {
             screen.draw(&text)?;

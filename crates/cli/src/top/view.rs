@@ -116,7 +116,7 @@ impl View {
                 .collect(),
             degraded_bytes: counted.max(),
             recent: now.catalog.iter().flat_map(|records| &records.recent).map(Saved::of).collect(),
-            catalog_unknown: now.catalog.as_ref().err().cloned(),
+            catalog_unknown: now.catalog.as_ref().err().map(ToString::to_string),
         }
     }
 }

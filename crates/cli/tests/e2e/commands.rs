@@ -1,6 +1,11 @@
 //! `sheaf ls`, `rm` and `demo`, and the manners of every command.
 
+use std::fs;
+
 use serde_json::json;
+use sheaf_core::cluster::CatalogKind;
+use sheaf_local::{Role, Shape};
+use sheaf_net::os::Keys;
 
 use crate::image::piece;
 use crate::rig::*;
@@ -42,6 +47,26 @@ fn commands_fail_when_there_is_no_cluster_to_ask() {
 }
 
 #[test]
+fn commands_fail_with_another_clusters_key() {
+    for catalog in [CatalogKind::Embedded, CatalogKind::Etcd] {
+        let rig = Rig::shaped(Shape { servers: 3, aggregators: 1, catalog, ..Shape::default() });
+        Keys::generate(&rig.dir().join("other/secret")).unwrap();
+        fs::copy(&rig.site().path, rig.dir().join("other/cluster.toml")).unwrap();
+        let refusal = |command| fails(&mut rig.sheaf(&format!("{command} --cluster other")));
+        for command in ["ls", "rm f", "verify f", "export f out", "import cluster.toml f"] {
+            mentions(&refusal(command), &["does not accept this key"]);
+        }
+        for command in ["status", "status --json", "top"] {
+            mentions(&refusal(command), &["refuses the key", "other/secret"]);
+        }
+
+        let members = rig.processes().into_iter().filter(|one| one.role == Role::Catalog);
+        members.for_each(|member| rig.kill(member).unwrap());
+        mentions(&refusal("status"), &["refuses the key"]);
+    }
+}
+
+#[test]
 fn every_command_has_help_with_an_example() {
     let all = "up down server aggregator catalog run status ls rm export import verify init";
     let help = |command: &str| succeeds(&mut sheaf(SCRATCH.as_ref(), &format!("{command} --help")));
@@ -58,7 +83,7 @@ fn the_demo_checks_every_byte_and_leaves_nothing() {
     mentions(&story, &["Kill an aggregator", "Every byte came back"]);
     assert_eq!(folder.path().read_dir().unwrap().count(), 0);
 
-    let processes = std::fs::read_dir("/proc").unwrap().flatten();
+    let processes = fs::read_dir("/proc").unwrap().flatten();
     let mut folders = processes.filter_map(|process| process.path().join("cwd").read_link().ok());
     assert!(!folders.any(|working_in| working_in.starts_with(folder.path())));
 }
