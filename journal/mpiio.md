@@ -42,6 +42,15 @@ Neither the simulator nor the model has drafts yet. They are tested on real clus
 - **PnetCDF uses POSIX calls** to open and to clobber. We take over its two functions rather than
   `open` and `access`. We expected that to cover `ncmpidiff`, but Debian links that statically.
 
+## Nonblocking and split calls
+
+These were refused at first. Now each does all its work in the call that starts it. The obvious way,
+to call the blocking twin, is allowed for split calls but wrong for `iwrite_all`: MPI says that starting
+one waits for no other rank, and a program may send a message between its start on one rank and on the
+next. `tests/clients/requests.c` does. So those run as independent calls, at the price of ranks taking
+turns. A progress thread would keep them collective, but this layer agrees through MPI, and so would
+need `MPI_THREAD_MULTIPLE` from programs that did not ask for it. That was not built.
+
 ## Datatypes
 
 A type becomes a tree in which any run can be found by its position, so a view of a million runs is

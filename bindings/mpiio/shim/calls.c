@@ -1,4 +1,4 @@
-/* What can be done with an open file. */
+/* What can be done with an open file, besides reading and writing it. */
 #include "shim.h"
 
 #include <inttypes.h>
@@ -7,43 +7,6 @@
 #include <string.h>
 
 static const char BUFFER_HINT[] = "sheaf_buffer_size";
-
-static int transfer(struct file *file, struct transfer kind, const int64_t *offset,
-                    const void *buffer, MPI_Count count, MPI_Datatype datatype,
-                    MPI_Status *status) {
-    uint64_t moved = 0;
-    int outcome =
-        core_transfer(file->core, kind, offset, buffer, count, MPI_Type_c2f(datatype), &moved);
-    if (status && status != MPI_STATUS_IGNORE) {
-        PMPI_Status_set_elements_x(status, MPI_BYTE, moved);
-        PMPI_Status_set_cancelled(status, false);
-    }
-    return mpi_class(outcome);
-}
-
-#define AT_POINTER(name, Count, Buffer, writes, together)                                          \
-    TAKE_OVER(                                                                                     \
-        name,                                                                                      \
-        (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type, MPI_Status *status),     \
-        (handle, buffer, count, type, status),                                                     \
-        transfer(file, (struct transfer){writes, together}, NULL, buffer, count, type, status))
-
-#define AT_OFFSET(name, Count, Buffer, writes, together)                                           \
-    TAKE_OVER(name,                                                                                \
-              (MPI_File handle, MPI_Offset offset, Buffer buffer, Count count, MPI_Datatype type,  \
-               MPI_Status *status),                                                               \
-              (handle, offset, buffer, count, type, status),                                       \
-              transfer(file, (struct transfer){writes, together}, &(int64_t){offset}, buffer,      \
-                       count, type, status))
-
-COUNTED(AT_POINTER, read, void *, false, false)
-COUNTED(AT_POINTER, read_all, void *, false, true)
-COUNTED(AT_POINTER, write, const void *, true, false)
-COUNTED(AT_POINTER, write_all, const void *, true, true)
-COUNTED(AT_OFFSET, read_at, void *, false, false)
-COUNTED(AT_OFFSET, read_at_all, void *, false, true)
-COUNTED(AT_OFFSET, write_at, const void *, true, false)
-COUNTED(AT_OFFSET, write_at_all, const void *, true, true)
 
 TAKE_OVER(sync, (MPI_File handle), (handle), mpi_class(core_sync(file->core)))
 

@@ -21,6 +21,11 @@ struct file {
     bool is_orderly;
     MPI_Offset displacement;
     MPI_Datatype elementary, tile;
+    /* The split collective call that has yet to be ended. */
+    struct {
+        bool has_begun;
+        uint64_t moved;
+    } split;
     struct file *next;
 };
 

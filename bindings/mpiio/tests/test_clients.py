@@ -1,5 +1,7 @@
 """Programs that know nothing of Sheaf write the same with it as without it."""
 
+from array import array
+
 from rig import MPIS, Rig, library
 
 
@@ -27,6 +29,13 @@ class Clients(Rig):
                 self.assertEqual((self.dir / "passed-on").read_bytes(), b"0123")
                 for name in kept:
                     self.sheaf("rm", name)
+
+    def test_nonblocking_and_split_calls(self):
+        for mpi in MPIS:
+            with self.subTest(mpi):
+                self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "requests.c"))
+                self.assertEqual(self.export("rows").read_bytes(), array("i", range(72)).tobytes())
+                self.sheaf("rm", "rows")
 
     def test_fortran_preloaded_and_linked(self):
         for mpi in MPIS:

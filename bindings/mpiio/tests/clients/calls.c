@@ -152,7 +152,7 @@ static void errors_and_deleting(void) {
     FAILS(MPI_File_set_size(file, rank), ARG);
     FAILS(MPI_File_set_view(file, 0, MPI_INT, MPI_INT, "external32", MPI_INFO_NULL),
           UNSUPPORTED_DATAREP);
-    FAILS(MPI_File_iwrite(file, "x", 1, MPI_CHAR, &request), UNSUPPORTED_OPERATION);
+    FAILS(MPI_File_iwrite_shared(file, "x", 1, MPI_CHAR, &request), UNSUPPORTED_OPERATION);
     FAILS(MPI_File_read_shared(file, &request, 1, MPI_CHAR, MPI_STATUS_IGNORE),
           UNSUPPORTED_OPERATION);
     MPI_File_create_errhandler(handle, &handler);

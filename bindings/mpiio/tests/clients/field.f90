@@ -4,6 +4,7 @@ program field
   implicit none
   integer, parameter :: width = 60, height = 50
   integer :: rank, ranks, file, slab, error, rows, i, j, count, status(MPI_STATUS_SIZE)
+  integer :: header(2) = [width, height], request = MPI_REQUEST_NULL
   double precision, allocatable :: mine(:, :), read_back(:, :)
   character(256) :: path
 
@@ -21,7 +22,8 @@ program field
 
   call MPI_File_open(MPI_COMM_WORLD, path, MPI_MODE_CREATE + MPI_MODE_RDWR, &
                      MPI_INFO_NULL, file, error)
-  if (rank == 0) call MPI_File_write(file, [width, height], 2, MPI_INTEGER, status, error)
+  if (rank == 0) call MPI_File_iwrite(file, header, 2, MPI_INTEGER, request, error)
+  call MPI_Wait(request, status, error)
   call MPI_File_set_view(file, 8_MPI_OFFSET_KIND, MPI_DOUBLE_PRECISION, slab, &
                          'native', MPI_INFO_NULL, error)
   call MPI_File_write_all(file, mine, size(mine), MPI_DOUBLE_PRECISION, status, error)
