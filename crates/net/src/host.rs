@@ -2,7 +2,7 @@
 
 use std::future::Future;
 use std::io;
-use std::panic::{AssertUnwindSafe, resume_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -74,14 +74,16 @@ impl Host {
     }
 
     /// Runs work that blocks. Once this has been polled, the work runs even if it is dropped.
+    /// A panic in it is passed on to the caller, who would otherwise wait for ever.
     pub async fn blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.spawn_blocking(Box::new(move || drop(sender.send(work()))));
+        let work = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
+        self.spawn_blocking(Box::new(work));
         match receiver.await {
-            Ok(value) => value,
+            Ok(output) => output.unwrap_or_else(|panic| resume_unwind(panic)),
             // The work was dropped unrun, which means that the process is on its way out.
             Err(_) => std::future::pending().await,
         }
