@@ -18,8 +18,10 @@ impl Revision {
 
     /// Reads the file again. If it cannot be used, the last lists stand.
     pub fn read(&self, site: &Site) -> Arc<Cluster> {
-        let text = fs::read_to_string(&site.path).unwrap_or_default();
+        let text = fs::read_to_string(&site.path);
         let (last_text, cluster) = &mut *self.0.lock();
+        let unreadable = |why: &_| tracing::warn!("cannot read {}: {why}", site.path.display());
+        let Ok(text) = text.inspect_err(unreadable) else { return cluster.clone() };
         if text != *last_text {
             match revise(&site.cluster, &text) {
                 Ok(revised) => *cluster = Arc::new(revised),
