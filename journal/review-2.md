@@ -135,3 +135,14 @@ does not say whether the new excuse was used, so this does not show that finding
 
 Since then the excuse for a cut from the servers has been limited to the coordinator's node, as asked. The long run
 was not repeated after that change, which is to the checker alone.
+
+## Afterwards: the save that hung for want of descriptors
+
+This is finding 4 of the [first review](review-1.md#findings). With `ulimit -n 16` alone, 29b3c78 refused a save after 38 s.
+It hung once its link to the catalog had also closed, which the test forces by restarting the catalog: it was still
+waiting after 150 s. A server or an aggregator had taken the freed descriptor, and a call cannot even fail without the
+catalog. The first reviewer's log was not kept, so it is not known that this was the same hang.
+
+The last four descriptors are now kept for the catalog (`net/os/descriptors.rs`). With a limit of 28 the refusal had said
+only "silent for 4s", because a listener without a descriptor could not answer. It now borrows one, and tells the caller.
+What remains: a rank that its leader cannot take in fails alone, and the others wait for it as for any late rank.

@@ -13,7 +13,7 @@ use h2::client::{ResponseFuture, SendRequest};
 use http::HeaderMap;
 use parking_lot::Mutex;
 use prost::Message;
-use sheaf_net::os::{Keys, Site};
+use sheaf_net::os::{Keys, Site, explain_shortage};
 use sheaf_net::{Host, Task};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -123,7 +123,7 @@ impl Channel {
     fn handshake(&self) -> impl Future<Output = io::Result<Stream>> + use<> {
         let (tls, address) = (self.tls.clone(), self.address.clone());
         async move {
-            let socket = TcpStream::connect(address).await?;
+            let socket = TcpStream::connect(address).await.map_err(explain_shortage)?;
             socket.set_nodelay(true)?;
             tls.connect(Keys::NAME.try_into().map_err(io::Error::other)?, socket).await
         }

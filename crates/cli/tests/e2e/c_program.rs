@@ -7,7 +7,7 @@ use std::process::Command;
 use crate::rig::*;
 
 /// Builds `source`, a path in the repository, as `program` in the cluster's folder.
-fn rig_with(source: &str) -> Rig {
+pub fn rig_with(source: &str) -> Rig {
     // Cargo builds the library for this test, and leaves it beside the test's program.
     let library = std::env::current_exe().unwrap().with_file_name("libsheaf.so");
     let rig = Rig::new();

@@ -12,6 +12,7 @@ mod cluster;
 mod commands;
 mod copies;
 mod damage;
+mod descriptors;
 mod etcd;
 mod image;
 mod launcher;

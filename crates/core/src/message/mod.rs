@@ -9,7 +9,7 @@ pub mod server;
 pub mod watch;
 
 /// Raised whenever a message changes. Processes that differ in it refuse each other.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 
 /// A question, and the type of its answer.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {

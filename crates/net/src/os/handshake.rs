@@ -11,7 +11,7 @@ use sheaf_core::codec::{decode, encode};
 
 use super::frame::invalid;
 use super::session::Session;
-use super::socket::Stream;
+use super::socket::{Priority, Stream};
 use super::writer::FrameWriter;
 use super::{FrameReader, Keys, Protection, Site};
 use crate::{Address, Frame, Pipe, Receiver, Sender};
@@ -20,7 +20,10 @@ use crate::{Address, Frame, Pipe, Receiver, Sender};
 const MAX_HANDSHAKE: usize = 8 << 10;
 const REDIALS: usize = 3;
 
-/// The first frame on every connection.
+/// The first frame on every connection: a hello, or why the listener cannot keep the connection.
+type Greeting = Result<Hello, String>;
+
+/// The terms on which a listener keeps a connection.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
     /// For both directions.
@@ -50,23 +53,24 @@ fn local_name(address: &Address) -> Option<&String> {
 }
 
 /// The dialling end's part. A crowded listener hangs up on the slow, who then queue again.
-pub async fn dial(keys: Keys, address: Address) -> io::Result<Pipe> {
+pub async fn dial(keys: Keys, address: Address, priority: Priority) -> io::Result<Pipe> {
     let hang_ups = [ErrorKind::UnexpectedEof, ErrorKind::ConnectionReset, ErrorKind::BrokenPipe];
     for _ in 0..REDIALS {
-        match dial_once(&keys, &address).await {
+        match dial_once(&keys, &address, priority).await {
             Err(error) if hang_ups.contains(&error.kind()) => {}
             outcome => return outcome,
         }
     }
-    dial_once(&keys, &address).await
+    dial_once(&keys, &address, priority).await
 }
 
-async fn dial_once(keys: &Keys, address: &Address) -> io::Result<Pipe> {
-    let stream = Stream::connect(address).await?;
+async fn dial_once(keys: &Keys, address: &Address, priority: Priority) -> io::Result<Pipe> {
+    let stream = Stream::connect(address, priority).await?;
     let name = Keys::NAME.try_into().map_err(invalid)?;
     let connection = ClientConnection::new(keys.dialing.clone(), name).map_err(invalid)?;
     let mut halves = Halves::authenticate(stream, connection.into()).await?;
-    let hello: Hello = decode(&halves.reader.head().await?.0).map_err(invalid)?;
+    let greeting: Greeting = decode(&halves.reader.head().await?.0).map_err(invalid)?;
+    let hello = greeting.map_err(|why| io::Error::other(format!("the other end is {why}")))?;
     if hello.local_name.as_ref() != local_name(address) {
         return Err(invalid(format!("{address} is a relay to some other listener")));
     }
@@ -75,10 +79,20 @@ async fn dial_once(keys: &Keys, address: &Address) -> io::Result<Pipe> {
 
 /// The listening end's part.
 pub async fn greet(stream: Stream, keys: Keys, hello: Hello) -> io::Result<Pipe> {
+    let protection = hello.protection;
+    Ok(answer(stream, keys, Ok(hello)).await?.into_pipe(protection))
+}
+
+/// The listening end's part, if it cannot keep the connection. `why` completes "it is".
+pub async fn turn_away(stream: Stream, keys: Keys, why: String) -> io::Result<()> {
+    answer(stream, keys, Err(why)).await.map(drop)
+}
+
+async fn answer(stream: Stream, keys: Keys, greeting: Greeting) -> io::Result<Halves> {
     let connection = ServerConnection::new(keys.listening).map_err(invalid)?;
     let mut halves = Halves::authenticate(stream, connection.into()).await?;
-    halves.writer.send(vec![Frame::new(encode(&hello), Vec::new())]).await?;
-    Ok(halves.into_pipe(hello.protection))
+    halves.writer.send(vec![Frame::new(encode(&greeting), Vec::new())]).await?;
+    Ok(halves)
 }
 
 struct Halves {

@@ -4,6 +4,8 @@
 //! handshake makes way, so strangers who stall cannot keep others out. It is first given a grace
 //! period, so that in a crowd of honest clients the late ones wait and do not push the early out.
 //! Grace is counted in ticks, which stretch when it is we who are too busy to finish handshakes.
+//!
+//! A listener that is short of descriptors tells each caller so, and hangs up.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -18,12 +20,12 @@ use parking_lot::Mutex;
 use socket2::{SockAddr, Socket};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::handshake::{Hello, greet};
-use super::socket::{self, Stream, explain, with_a_descriptor};
-use super::{Keys, Site, address, sys};
+use super::handshake::{Hello, greet, turn_away};
+use super::socket::{self, Priority, Stream, explain};
+use super::{Keys, Site, address, descriptors, sys};
 use crate::{Address, Listener, Pipe};
 
 const MAX_HANDSHAKES: usize = 512;
@@ -31,6 +33,7 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(30);
 /// How often to look for a free place while there is none.
 const TICK: Duration = Duration::from_millis(5);
 const GRACE_TICKS: u32 = 100;
+const GRACE: Duration = TICK.saturating_mul(GRACE_TICKS);
 
 /// The listening socket. The task that accepts from it must not be able to keep it open.
 type Door = Arc<Mutex<Option<AsyncFd<Socket>>>>;
@@ -47,7 +50,7 @@ impl OsListener {
     /// Listens, on the current runtime.
     pub fn bind(site: &Site, asked: &Address) -> io::Result<Self> {
         let place = address::for_listening(asked)?;
-        let socket = socket::open(&place).map_err(explain)?;
+        let socket = socket::open(&place, Priority::Ordinary).map_err(explain)?;
         socket.set_reuse_address(true)?;
         socket.bind(&place)?;
         // The kernel cuts the backlog down to `net.core.somaxconn`.
@@ -119,12 +122,43 @@ impl Porter {
         loop {
             let arrival = poll_fn(|context| self.poll_accept(context)).await;
             self.make_room().await;
-            if let Err(error) = arrival.and_then(|(socket, peer)| self.start_greeting(socket, peer))
-            {
+            let greeted = match arrival {
+                Ok((socket, peer)) => self.greet_or_turn_away(socket, peer).await,
+                Err(error) => Err(error),
+            };
+            if let Err(error) = greeted {
                 // Most likely descriptors have run out, and it may be strangers who hold them.
                 tracing::warn!("cannot accept a connection: {}", explain(error));
-                sleep(TICK * GRACE_TICKS).await;
-                self.handshakes.clear();
+                tokio::join!(self.end_handshakes(), sleep(GRACE));
+            }
+        }
+    }
+
+    async fn greet_or_turn_away(&mut self, socket: Socket, peer: SockAddr) -> io::Result<()> {
+        if descriptors::refuse_reserve(&socket).is_ok() {
+            return self.start_greeting(socket, peer);
+        }
+        self.end_handshakes().await;
+        // That may have freed a lower descriptor, which a copy would get.
+        let copy = socket.try_clone();
+        match copy.and_then(|copy| descriptors::refuse_reserve(&copy).map(|()| copy)) {
+            Ok(copy) => self.start_greeting(copy, peer),
+            Err(shortage) => {
+                let (stream, why) = (Stream::adopt(socket, &peer)?, explain(shortage).to_string());
+                // One at a time and briefly, so that the rest of the reserve stays free.
+                timeout(GRACE, turn_away(stream, self.keys.clone(), why)).await.ok();
+                Ok(())
+            }
+        }
+    }
+
+    /// Gives the handshakes in progress their grace, and then closes those that have not finished.
+    async fn end_handshakes(&mut self) {
+        let deadline = Instant::now() + GRACE;
+        for (_, mut handshake) in self.handshakes.drain(..) {
+            if timeout_at(deadline, &mut handshake).await.is_err() {
+                handshake.abort();
+                handshake.await.ok();
             }
         }
     }
@@ -132,7 +166,7 @@ impl Porter {
     fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<(Socket, SockAddr)>> {
         let Some(door) = &*self.door.lock() else { return Poll::Pending };
         loop {
-            let accept = |door: &AsyncFd<Socket>| with_a_descriptor(|| door.get_ref().accept());
+            let accept = |door: &AsyncFd<Socket>| descriptors::open(|| door.get_ref().accept());
             match ready!(door.poll_read_ready(context))?.try_io(accept) {
                 Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Ok(arrival) => return Poll::Ready(arrival),

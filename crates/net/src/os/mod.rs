@@ -5,6 +5,7 @@
 
 mod address;
 mod code;
+mod descriptors;
 mod frame;
 mod handshake;
 mod keys;
@@ -22,10 +23,11 @@ mod writer;
 
 pub use address::listening_place;
 pub use code::start_lean;
+pub use descriptors::{explain_shortage, raise_descriptor_limit};
 pub use frame::Protection;
 pub use keys::Keys;
 pub use reader::{FrameReader, Unseal};
 pub use runtime::{Runtime, memory_figure};
 pub use site::Site;
 pub use socket::traffic;
-pub use sys::{GuestStderr, block_signals, processor_time, raise_descriptor_limit};
+pub use sys::{GuestStderr, block_signals, processor_time};

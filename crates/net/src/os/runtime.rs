@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::listener::OsListener;
 use super::revision::Revision;
+use super::socket::Priority;
 use super::{Site, handshake, sys};
 use crate::{Address, Host, Listener, Machine, Pipe};
 
@@ -141,8 +142,14 @@ impl Machine for Os {
     }
 
     fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>> {
+        let site = &self.shared.site;
+        let mut catalog = site.cluster.catalog.members.iter().map(|member| &member.address);
+        let priority = match address {
+            Address::Network(text) if catalog.any(|member| member == text) => Priority::Catalog,
+            _ => Priority::Ordinary,
+        };
         // As a task, so that the socket belongs to these threads whoever awaits it.
-        let dial = handshake::dial(self.shared.site.keys.clone(), address.clone());
+        let dial = handshake::dial(site.keys.clone(), address.clone(), priority);
         AbortOnDropHandle::new(self.handle.spawn(dial)).map(|dialled| dialled?).boxed()
     }
 

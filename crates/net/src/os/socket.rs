@@ -16,7 +16,7 @@ use socket2::{SockAddr, Socket, TcpKeepalive, Type};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, ReadBuf};
 
-use super::{address, sys};
+use super::{address, descriptors, sys};
 use crate::{Address, MAX_BULK};
 
 /// The most slices that the kernel takes in one call.
@@ -37,6 +37,13 @@ pub fn traffic() -> (u64, u64) {
     (SENT.load(Relaxed), RECEIVED.load(Relaxed))
 }
 
+/// Whether a socket may have one of the [`descriptors`] that are kept in reserve.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    Ordinary,
+    Catalog,
+}
+
 /// One clone may read while another writes. The socket closes with the last.
 #[derive(Clone)]
 pub struct Stream {
@@ -52,10 +59,10 @@ impl Stream {
     }
 
     /// Connects to the first of the address's places that answers.
-    pub async fn connect(address: &Address) -> io::Result<Self> {
+    pub async fn connect(address: &Address, priority: Priority) -> io::Result<Self> {
         let mut outcome = Err(ErrorKind::HostUnreachable.into());
         for place in address::for_dialing(address).await.map_err(explain)? {
-            outcome = Self::connect_to(&place).await;
+            outcome = Self::connect_to(&place, priority).await;
             if outcome.is_ok() {
                 break;
             }
@@ -63,8 +70,8 @@ impl Stream {
         outcome.map_err(explain)
     }
 
-    async fn connect_to(place: &SockAddr) -> io::Result<Self> {
-        let socket = open(place)?;
+    async fn connect_to(place: &SockAddr, priority: Priority) -> io::Result<Self> {
+        let socket = open(place, priority)?;
         while let Err(error) = socket.connect(place) {
             match error.raw_os_error() {
                 Some(libc::EINPROGRESS) => break,
@@ -146,33 +153,19 @@ impl AsyncRead for Stream {
 }
 
 /// A socket for `place` that never blocks, and closes on `exec`.
-pub fn open(place: &SockAddr) -> io::Result<Socket> {
-    with_a_descriptor(|| Socket::new(place.domain(), Type::STREAM.nonblocking(), None))
-}
-
-/// Makes something that needs a descriptor. The soft limit on those is the application's to choose,
-/// and is raised only once it has been reached, when the application could open nothing either.
-pub fn with_a_descriptor<T>(make: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    match make() {
-        Err(error) if error.raw_os_error() == Some(libc::EMFILE) => {
-            sys::raise_descriptor_limit();
-            make()
-        }
-        made => made,
+pub fn open(place: &SockAddr, priority: Priority) -> io::Result<Socket> {
+    let kind = Type::STREAM.nonblocking();
+    let socket = descriptors::open(|| Socket::new(place.domain(), kind, None))?;
+    if priority == Priority::Ordinary {
+        descriptors::refuse_reserve(&socket)?;
     }
+    Ok(socket)
 }
 
-/// Makes an error of the operating system fit to pass on, and logs one that needs an operator.
+/// Makes an error of the operating system fit to pass on.
 pub fn explain(error: io::Error) -> io::Error {
-    let limit = match (error.raw_os_error(), error.kind()) {
-        (Some(libc::EMFILE), _) => format!("`ulimit -n`, now {}", sys::descriptor_limit().rlim_cur),
-        (Some(libc::ENFILE), _) => "the system's fs.file-max".to_owned(),
-        (_, ErrorKind::PermissionDenied | ErrorKind::Unsupported) => {
-            return io::Error::other(error);
-        }
-        _ => return error,
-    };
-    let message = format!("out of file descriptors: raise {limit}");
-    tracing::error!("{message}");
-    io::Error::other(message)
+    match error.kind() {
+        ErrorKind::PermissionDenied | ErrorKind::Unsupported => io::Error::other(error),
+        _ => descriptors::explain_shortage(error),
+    }
 }

@@ -17,21 +17,6 @@ pub fn register(socket: Socket) -> io::Result<AsyncFd<Socket>> {
     Ok(unsafe { AsyncFd::register(socket) }?)
 }
 
-/// Lets this process open as many files and sockets as its hard limit allows.
-pub fn raise_descriptor_limit() {
-    let mut limit = descriptor_limit();
-    limit.rlim_cur = limit.rlim_max;
-    // SAFETY: The call only reads `limit`. If it fails, the old limit stands.
-    unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &limit) };
-}
-
-pub fn descriptor_limit() -> libc::rlimit {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: The call only writes `limit`, and cannot fail for a resource that exists.
-    unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) };
-    limit
-}
-
 /// The processor time that this process has used.
 pub fn processor_time() -> Duration {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };

@@ -93,6 +93,8 @@ fn a_task_passes_its_panic_on_and_stops_when_it_is_dropped() {
     let rig = Rig::new("");
     let task = std::panic::AssertUnwindSafe(rig.host.task(async { panic!("on purpose") }));
     assert!(rig.run(task.catch_unwind()).is_err());
+    let work = rig.host.blocking(|| panic!("on purpose"));
+    assert!(rig.run(std::panic::AssertUnwindSafe(work).catch_unwind()).is_err());
 
     let (held, released) = tokio::sync::oneshot::channel::<()>();
     drop(rig.host.task(pending().map(move |()| drop(held))));
@@ -143,6 +145,30 @@ fn a_listener_outlives_a_shortage_of_descriptors() {
         let target: std::net::SocketAddr = listener.address().to_string().parse().unwrap();
         caller.as_ref().unwrap().connect(&target.into()).unwrap();
         thread::sleep(Duration::from_millis(100));
+        drop(hoard);
+        assert_unharmed(&rig, &mut *listener);
+    });
+}
+
+#[test]
+fn the_last_descriptors_are_kept_for_the_catalog() {
+    in_own_process(|| {
+        let rig = Rig::new("");
+        let mut listener = rig.host.listen(&loopback()).unwrap();
+        let address = listener.address();
+        let client =
+            rig.sibling(|cluster| cluster.catalog.members[0].address = address.to_string());
+        let limit = libc::rlimit { rlim_cur: 64, rlim_max: 64 };
+        // SAFETY: The call only reads `limit`.
+        assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &limit) }, 0);
+        let mut hoard: Vec<_> = std::iter::from_fn(|| fs::File::open("/dev/null").ok()).collect();
+        hoard.truncate(hoard.len() - 4);
+
+        let refusal = |host: &sheaf_net::Host| rig.run(host.dial(&address)).err().unwrap();
+        let shortage = "out of file descriptors: raise `ulimit -n`, now 64";
+        assert_eq!(refusal(&rig.host).to_string(), shortage);
+        // One that takes it for the catalog gets through, to a listener that is as short.
+        assert_eq!(refusal(&client.host()).to_string(), format!("the other end is {shortage}"));
         drop(hoard);
         assert_unharmed(&rig, &mut *listener);
     });
