@@ -145,4 +145,5 @@ catalog. The first reviewer's log was not kept, so it is not known that this was
 
 The last four descriptors are now kept for the catalog (`net/os/descriptors.rs`). With a limit of 28 the refusal had said
 only "silent for 4s", because a listener without a descriptor could not answer. It now borrows one, and tells the caller.
-What remains: a rank that its leader cannot take in fails alone, and the others wait for it as for any late rank.
+A leader that cannot take in all its ranks fails the join, where the others used to wait ten minutes for those left out.
+What remains: ranks on nodes that never got into the tree hear nothing, and wait as they would for any late rank.

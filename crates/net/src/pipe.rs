@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 use std::{fmt, io};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 
 /// The longest head that a frame may have.
 pub const MAX_HEAD: usize = 8 << 20;
@@ -102,4 +104,10 @@ pub trait Listener: Send {
 
     /// The next connection that has shown the cluster's key. May be cancelled without loss.
     async fn accept(&mut self) -> Pipe;
+
+    /// Completes, with the reason, once it has had to turn away a caller with the key and has let
+    /// nobody in for `duration` since.
+    fn shut_out(&self, _duration: Duration) -> BoxFuture<'static, String> {
+        Box::pin(std::future::pending())
+    }
 }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use sheaf_coordinator::Context;
 use sheaf_core::arrays::Contents;
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave};
@@ -274,7 +275,7 @@ impl Member {
         let leader = self.leader.take();
         let farewell = async {
             self.link.call(&Leave).await.ok();
-            futures::future::OptionFuture::from(leader).await;
+            OptionFuture::from(leader).await;
         };
         self.context.host.timeout(FAREWELL, farewell).await;
     }
@@ -295,34 +296,36 @@ async fn greet_leader(
 ) -> Result<(Link, RunId, Option<Task<()>>), Failure> {
     let (host, mut leader) = (&context.host, None);
     let mut backoff = Backoff::up_to(Duration::from_millis(100));
-    let mut broken_for = Duration::ZERO;
-    loop {
+    let mut deadline = host.now() + settings.silence;
+    let (failure, linger) = loop {
         if let Ok(listener) = host.listen(address) {
             leader = Some(Leader::start(context, settings, listener)?);
         }
         let greeting = async {
             let link = Link::dial(host, address, service.clone(), settings.silence).await?;
-            Ok((link.call(&Greet(settings.rank)).await?, link))
+            let asked = host.now();
+            let run = link.call(&Greet(settings.rank)).await;
+            // A leader answers only once it has found rank zero, which may be late.
+            deadline += host.now() - asked;
+            Ok((run?, link))
         };
-        let error = match greeting.await {
+        match greeting.await {
             Ok((Ok(run), link)) => return Ok((link, run, leader)),
             Ok((Err(failure), link)) => {
                 link.close();
-                host.timeout(FAREWELL, futures::future::OptionFuture::from(leader)).await;
-                return Err(failure);
+                break (failure, FAREWELL);
             }
-            Err(error) => error,
-        };
-        // A leader that went away before it answered belonged to an earlier run, or to none.
-        if !matches!(error, LinkError::Broken(_)) || broken_for > settings.silence {
-            let status = if error == LinkError::Denied { Status::Denied } else { Status::PeerLost };
-            return Err(status.because(format!(
-                "the leader of node {} does not answer: {error}",
-                settings.node
-            )));
+            // A leader that went away before it answered belonged to an earlier run, or to none.
+            Err(LinkError::Broken(_)) if host.now() <= deadline => backoff.wait(host).await,
+            Err(error) => break (unanswered(settings, &error), settings.silence),
         }
-        let before = host.now();
-        backoff.wait(host).await;
-        broken_for += host.now() - before;
-    }
+    };
+    // A leader in this process may have taken in other ranks, and have yet to tell them.
+    host.timeout(linger, OptionFuture::from(leader)).await;
+    Err(failure)
+}
+
+fn unanswered(settings: &Settings, error: &LinkError) -> Failure {
+    let status = if *error == LinkError::Denied { Status::Denied } else { Status::PeerLost };
+    status.because(format!("the leader of node {} does not answer: {error}", settings.node))
 }

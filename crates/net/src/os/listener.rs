@@ -16,6 +16,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use socket2::{SockAddr, Socket};
 use tokio::io::unix::AsyncFd;
@@ -26,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::handshake::{Hello, greet, turn_away};
 use super::socket::{self, Priority, Stream, explain};
 use super::{Keys, Site, address, descriptors, sys};
-use crate::{Address, Listener, Pipe};
+use crate::{Address, Listener, Pipe, Watched};
 
 const MAX_HANDSHAKES: usize = 512;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(30);
@@ -38,11 +39,15 @@ const GRACE: Duration = TICK.saturating_mul(GRACE_TICKS);
 /// The listening socket. The task that accepts from it must not be able to keep it open.
 type Door = Arc<Mutex<Option<AsyncFd<Socket>>>>;
 
+/// Why the last caller was turned away, unless another has been let in since.
+type Refusal = Arc<Watched<Option<String>>>;
+
 pub struct OsListener {
     address: Address,
     door: Door,
     /// Each holds a descriptor, and so the limit on those is the limit on this.
     pipes: mpsc::UnboundedReceiver<Pipe>,
+    refusal: Refusal,
     _porter: AbortOnDropHandle<()>,
 }
 
@@ -58,7 +63,9 @@ impl OsListener {
         let address = address::as_bound(asked, &socket.local_addr()?)?;
         let door = Arc::new(Mutex::new(Some(sys::register(socket)?)));
         let (admitted, pipes) = mpsc::unbounded_channel();
+        let refusal = Refusal::default();
         let porter = Porter {
+            refusal: refusal.clone(),
             door: door.clone(),
             keys: site.keys.clone(),
             hello: Hello::new(site, &address),
@@ -67,7 +74,7 @@ impl OsListener {
             admitted,
         };
         let _porter = AbortOnDropHandle::new(tokio::spawn(porter.run()));
-        Ok(Self { address, door, pipes, _porter })
+        Ok(Self { address, door, pipes, refusal, _porter })
     }
 
     /// Listens on the cluster's network. The search for a free port starts where `luck` says.
@@ -99,6 +106,18 @@ impl Listener for OsListener {
             None => std::future::pending().await,
         }
     }
+
+    fn shut_out(&self, duration: Duration) -> BoxFuture<'static, String> {
+        let refusal = self.refusal.clone();
+        Box::pin(async move {
+            loop {
+                let why = refusal.wait_for(|why| why.clone()).await;
+                if timeout(duration, refusal.wait_until(Option::is_none)).await.is_err() {
+                    return why;
+                }
+            }
+        })
+    }
 }
 
 impl Drop for OsListener {
@@ -111,6 +130,7 @@ struct Porter {
     door: Door,
     keys: Keys,
     hello: Hello,
+    refusal: Refusal,
     ticks: u64,
     /// With the tick at which each one's grace ends, oldest first.
     handshakes: VecDeque<(u64, AbortOnDropHandle<()>)>,
@@ -146,7 +166,10 @@ impl Porter {
             Err(shortage) => {
                 let (stream, why) = (Stream::adopt(socket, &peer)?, explain(shortage).to_string());
                 // One at a time and briefly, so that the rest of the reserve stays free.
-                timeout(GRACE, turn_away(stream, self.keys.clone(), why)).await.ok();
+                let told = timeout(GRACE, turn_away(stream, self.keys.clone(), why.clone())).await;
+                if let Ok(Ok(())) = told {
+                    self.refusal.update(|refusal| *refusal = Some(why));
+                }
                 Ok(())
             }
         }
@@ -191,6 +214,7 @@ impl Porter {
 
     fn start_greeting(&mut self, socket: Socket, peer: SockAddr) -> io::Result<()> {
         let greeting = greet(Stream::adopt(socket, &peer)?, self.keys.clone(), self.hello.clone());
+        self.refusal.update(Option::take);
         let (admitted, peer) = (self.admitted.clone(), peer.as_socket());
         let handshake = tokio::spawn(async move {
             match timeout(HANDSHAKE_LIMIT, greeting).await.unwrap_or_else(|late| Err(late.into())) {

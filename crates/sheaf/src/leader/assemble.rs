@@ -94,12 +94,16 @@ impl Leader {
     pub(super) async fn find_seat(&self) -> Result<(RunId, Option<Seat>), Failure> {
         let has_rank_zero = |state: &State| state.ranks.contains_key(&Rank(0));
         let enlisted = self.context.host.timeout(self.settings.lateness, self.enlist_somewhere());
+        let late = || format!("rank 0 of job {} did not arrive", self.settings.job);
         tokio::select! {
             biased;
             () = self.state.wait_until(has_rank_zero) => Ok((self.found_run().await?, None)),
             enlisted = enlisted => {
-                let late = || Status::PeerLost.because(format!("rank 0 of job {} did not arrive", self.settings.job));
-                enlisted.ok_or_else(late)?.map(|(run, seat)| (run, Some(seat)))
+                let (run, seat) = enlisted.ok_or_else(|| Status::PeerLost.because(late()))??;
+                Ok((run, Some(seat)))
+            }
+            reason = self.state.wait_for(|state| state.shut_out.clone()) => {
+                Err(Status::PeerLost.because(reason))
             }
         }
     }

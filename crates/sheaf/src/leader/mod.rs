@@ -14,8 +14,8 @@ mod exchange;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use sheaf_coordinator::Context;
 use sheaf_core::listing::NodeLists;
 use sheaf_core::message::job::Node;
@@ -64,6 +64,8 @@ struct State {
     fate: Fate,
     /// Why no call can be completed, if a neighbour in the tree is gone.
     breach: Option<String>,
+    /// Why the job cannot assemble, if this leader has had to turn ranks or nodes away for good.
+    shut_out: Option<String>,
 }
 
 struct Child {
@@ -167,11 +169,14 @@ impl Leader {
         let is_assembled =
             |state: &State| state.fate != Fate::default() || matches!(state.seat, Some(Err(_)));
         let mut accepted = Vec::new();
+        // A rank that is turned away keeps trying for one silence.
+        let mut shut_out = listener.shut_out(self.settings.silence * 3 / 2).fuse();
         loop {
             tokio::select! {
                 biased;
                 () = self.state.wait_until(is_assembled) => break,
                 Some(()) = links.next() => {}
+                why = &mut shut_out => self.note_shut_out(&why),
                 pipe = listener.accept() => {
                     let link = Link::open(&self.context.host, pipe, service.clone(), self.settings.silence);
                     accepted.retain(|link: &Link| !link.is_closed());
@@ -185,6 +190,14 @@ impl Leader {
         accepted.iter().filter(is_stranger).for_each(Link::close);
         while links.next().await.is_some() {}
         std::future::pending().await
+    }
+
+    fn note_shut_out(&self, why: &str) {
+        let reason = format!("the leader of node {} is {why}", self.node.name);
+        self.state.update(|state| {
+            state.breach.get_or_insert(reason.clone());
+            state.shut_out = Some(reason);
+        });
     }
 
     fn mind(&self, link: Link) -> impl Future<Output = ()> {
