@@ -1,4 +1,7 @@
 //! A process that may come and go.
+//!
+//! A peer has at most one link or one dial at a time, which all callers share. It sends a request at
+//! most once: whether to repeat it is for the caller to say.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +20,6 @@ type Dialing = Shared<BoxFuture<'static, Result<Link, LinkError>>>;
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 /// A link that is dialled when it is first needed, and again after it breaks.
-///
-/// A request is sent at most once: whether to repeat it is for the caller to say.
 pub struct Peer {
     host: Host,
     address: Address,
@@ -98,18 +99,5 @@ impl Drop for Peer {
         if let Some(Ok(link)) = self.dialing.get_mut().take().and_then(FutureExt::now_or_never) {
             link.close();
         }
-    }
-}
-
-impl Link {
-    /// Connects within `silence`, and opens a link as [`Link::open`] does.
-    pub async fn dial(
-        host: &Host,
-        address: &Address,
-        service: Service,
-        silence: Duration,
-    ) -> Result<Self, LinkError> {
-        let pipe = host.timeout(silence, host.dial(address)).await;
-        Ok(Self::open(host, pipe.ok_or(LinkError::Silent(silence))??, service, silence))
     }
 }

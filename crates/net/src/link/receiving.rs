@@ -1,0 +1,133 @@
+//! The task that takes frames from a link's pipe, and starts to answer the requests among them.
+//!
+//! Each request is answered in a task of its own, so a slow one holds up no other. What the other
+//! end can make us hold is bounded: bulk data by the service's budget, and requests by the limits
+//! here, beyond which the link closes.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{AbortHandle, AbortRegistration, Abortable};
+use sheaf_core::codec::Malformed;
+
+use super::{Label, Link, LinkError, unless_it_panics};
+use crate::service::Answering;
+use crate::{Buffer, MAX_HEAD, Receiver, Service};
+
+/// The most requests that one link may have unanswered. No honest peer comes near it.
+const MAX_UNANSWERED: usize = 1 << 14;
+/// And the most bytes of head that those may have between them.
+const MAX_UNANSWERED_BYTES: usize = 4 * MAX_HEAD;
+
+impl Link {
+    pub(super) async fn receive_all(
+        self,
+        mut receiver: Box<dyn Receiver>,
+        progress: Arc<AtomicU64>,
+        service: Service,
+    ) -> Result<(), LinkError> {
+        loop {
+            let (mut head, length) = self.next_head(&mut *receiver, &progress).await?;
+            let label = Label::detach(&mut head)?;
+            let mut bulk = Bytes::new();
+            if length > 0 {
+                let _vigil = self.vigil();
+                let mut buffer = self.admit(label, length, &service).await;
+                receiver.bulk(&mut buffer).await?;
+                bulk = buffer.freeze();
+            }
+            self.act_on(label, head, bulk, &service)?;
+        }
+    }
+
+    /// A head that has begun to arrive engages the link. Its sender's pings are stuck behind it,
+    /// so if it is slow, only ours can show that we are still here.
+    async fn next_head(
+        &self,
+        receiver: &mut dyn Receiver,
+        progress: &AtomicU64,
+    ) -> io::Result<(Vec<u8>, usize)> {
+        let (before, mut head, mut vigil) = (progress.load(Relaxed), receiver.head(), None);
+        poll_fn(|context| {
+            let head = head.poll_unpin(context);
+            if head.is_pending() && progress.load(Relaxed) != before {
+                vigil.get_or_insert_with(|| self.vigil());
+            }
+            head
+        })
+        .await
+    }
+
+    /// A buffer for bulk data. Whoever asked for a reply has already made room for it.
+    async fn admit(&self, label: Label, length: usize, service: &Service) -> Buffer {
+        let (Label::Request { .. }, Some(budget)) = (label, &service.admission) else {
+            return Buffer::new(length);
+        };
+        self.0.admitting.store(true, Relaxed);
+        let buffer = budget.buffer(length).await;
+        self.0.admitting.store(false, Relaxed);
+        buffer
+    }
+
+    fn act_on(
+        &self,
+        label: Label,
+        head: Vec<u8>,
+        bulk: Bytes,
+        service: &Service,
+    ) -> Result<(), Malformed> {
+        match label {
+            Label::Request { id, kind } => {
+                let answer = service.answer(kind, &head, bulk, self.clone())?;
+                self.start_answer(id, head.len(), answer)?;
+            }
+            Label::Reply { id } => {
+                let asker = self.0.state.lock().asking.remove(&id);
+                asker.map(|asker| asker.send((head, bulk)));
+            }
+            Label::Cancel { id } => {
+                let answer = self.0.state.lock().answering.remove(&id);
+                answer.inspect(AbortHandle::abort);
+            }
+            Label::Ping => self.signal(Label::Pong),
+            Label::Pong => {}
+        }
+        Ok(())
+    }
+
+    fn start_answer(&self, id: u64, bytes: usize, answer: Answering) -> Result<(), Malformed> {
+        let cancellation = self.count_request(id, bytes)?;
+        let (link, vigil) = (self.clone(), self.vigil());
+        let answering = async move {
+            let _vigil = vigil;
+            match unless_it_panics(answer).await {
+                Ok((frame, permit)) => link.post(Label::Reply { id }, frame, permit),
+                Err(error) => link.fail(error),
+            }
+            link.0.state.lock().answering.remove(&id);
+        };
+        let link = self.clone();
+        let uncount = move |_| {
+            let mut state = link.0.state.lock();
+            state.answering_bytes = state.answering_bytes.saturating_sub(bytes);
+        };
+        self.0.host.spawn(Abortable::new(answering, cancellation).map(uncount).boxed());
+        Ok(())
+    }
+
+    /// Notes a request with `bytes` of head, unless it is one too many or its number is in use.
+    fn count_request(&self, id: u64, bytes: usize) -> Result<AbortRegistration, Malformed> {
+        let (cancel, cancellation) = AbortHandle::new_pair();
+        let mut state = self.0.state.lock();
+        state.answering_bytes += bytes;
+        let is_refused = state.closed
+            || state.answering_bytes > MAX_UNANSWERED_BYTES
+            || state.answering.len() + state.outbox.len() >= MAX_UNANSWERED
+            || state.answering.insert(id, cancel).is_some();
+        if is_refused { Err(Malformed("series of requests")) } else { Ok(cancellation) }
+    }
+}

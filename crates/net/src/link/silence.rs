@@ -1,0 +1,62 @@
+//! Noticing that the other end has stopped, when its connection has not closed.
+//!
+//! - A link is *engaged* while either end waits for anything on it. An engaged link sends pings,
+//!   and closes if it hears nothing for too long. An idle link costs nothing.
+//! - Silence is counted in ticks that this process was awake to see. So a process that is paused
+//!   and resumed does not blame its peers for the time that it missed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use super::{Label, Link, LinkError};
+
+/// Ticks of silence that close a link.
+const TICKS: u32 = 8;
+
+/// Keeps a link engaged until it is dropped.
+pub struct Vigil(Link);
+
+impl Drop for Vigil {
+    fn drop(&mut self) {
+        self.0.0.state.lock().vigils -= 1;
+    }
+}
+
+impl Link {
+    /// Keeps the link engaged, so that it closes if the other end falls silent.
+    pub fn vigil(&self) -> Vigil {
+        let mut state = self.0.state.lock();
+        state.vigils += 1;
+        if state.vigils == 1 {
+            self.0.engaged.notify_waiters();
+        }
+        Vigil(self.clone())
+    }
+
+    pub(super) async fn watch_for_silence(
+        self,
+        progress: Arc<AtomicU64>,
+        silence: Duration,
+    ) -> Result<(), LinkError> {
+        let mut quiet_ticks = 0;
+        while quiet_ticks < TICKS {
+            let engaged = self.0.engaged.notified();
+            if self.0.state.lock().vigils == 0 {
+                engaged.await;
+            }
+            let before = progress.load(Relaxed);
+            self.0.host.sleep(silence / TICKS).await;
+            let (engaged, spoke) = {
+                let mut state = self.0.state.lock();
+                (state.vigils > 0, std::mem::take(&mut state.spoke))
+            };
+            let heard = progress.load(Relaxed) != before || self.0.admitting.load(Relaxed);
+            quiet_ticks = if heard || !engaged { 0 } else { quiet_ticks + 1 };
+            if engaged && !(heard && spoke) {
+                self.signal(Label::Ping);
+            }
+        }
+        Err(LinkError::Silent(silence))
+    }
+}
