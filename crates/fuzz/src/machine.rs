@@ -15,7 +15,7 @@ use sheaf_core::cluster::{Aggregator, Catalog, CatalogKind, CatalogMember, Serve
 use sheaf_core::codec::scramble;
 use sheaf_core::message::Identity;
 use sheaf_core::{AggregatorId, AttemptId, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
-use sheaf_net::{Address, Flaw, Frame, Host, Listener, Machine, Pipe, Receiver, Sender, Step};
+use sheaf_net::{Address, Frame, Host, Listener, Machine, Pipe, Receiver, Sender};
 use tokio::time::Instant;
 
 use crate::tamper::{LABEL, Strike};
@@ -122,14 +122,6 @@ impl Machine for Stage {
 
     fn date(&self) -> u64 {
         self.now().as_secs()
-    }
-
-    fn reach(&self, _: Step) -> BoxFuture<'static, ()> {
-        async {}.boxed()
-    }
-
-    fn has_flaw(&self, _: Flaw) -> bool {
-        false
     }
 
     fn identity(&self) -> Identity {

@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sheaf_catalog::{Catalog, Item, Ledger, Selector, Snapshot, Swap, Unknown, Version};
 use sheaf_core::message::Identity;
-use sheaf_net::{Address, Flaw, Host, Listener, Machine, Pipe, Step};
+use sheaf_net::{Address, Host, Listener, Machine, Pipe};
 
 /// Each key counts its own versions, so that writes to different keys commute.
 type Records = BTreeMap<String, (Version, Option<Vec<u8>>)>;
@@ -140,13 +140,5 @@ impl Machine for Timeless {
 
     fn identity(&self) -> Identity {
         Identity::default()
-    }
-
-    fn reach(&self, _: Step) -> BoxFuture<'static, ()> {
-        std::future::ready(()).boxed()
-    }
-
-    fn has_flaw(&self, _: Flaw) -> bool {
-        false
     }
 }

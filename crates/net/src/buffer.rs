@@ -13,21 +13,19 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::pages::{HUGE_PAGE, Pages};
 
-/// Buffers shorter than this come from the allocator.
-const SMALL: usize = 32 << 10;
-/// What those start out with. Not zero in tests, so that nothing comes to rely on it.
+/// What a small buffer starts out with. Not zero in tests, so that nothing comes to rely on it.
 const FRESH: u8 = if cfg!(debug_assertions) { 0xa5 } else { 0 };
 
-static SHELF: Mutex<Shelf> = Mutex::new(Shelf { idle: BTreeMap::new(), mapped: 0, limit: 0 });
+static POOL: Mutex<Pool> = Mutex::new(Pool { idle: BTreeMap::new(), mapped: 0, limit: 0 });
 
 /// Lets this process keep idle buffers while all its buffers together take at most `bytes`.
 /// The limit only ever rises.
 pub fn retain_buffers(bytes: usize) {
-    let mut shelf = SHELF.lock();
-    shelf.limit = shelf.limit.max(bytes);
+    let mut pool = POOL.lock();
+    pool.limit = pool.limit.max(bytes);
 }
 
-struct Shelf {
+struct Pool {
     /// By size, and then the longest idle first.
     idle: BTreeMap<usize, VecDeque<Pages>>,
     /// Bytes in idle and busy buffers together.
@@ -35,45 +33,43 @@ struct Shelf {
     limit: usize,
 }
 
-impl Shelf {
+impl Pool {
     fn take(size: usize) -> Pages {
         let mut evicted = Vec::new();
-        let mut shelf = SHELF.lock();
-        if let Some(map) = shelf.idle.get_mut(&size).and_then(VecDeque::pop_back) {
-            return map;
+        let mut pool = POOL.lock();
+        if let Some(pages) = pool.idle.get_mut(&size).and_then(VecDeque::pop_back) {
+            return pages;
         }
-        // A stripe in small pages has more pieces than a disk takes in one request, and goes a third
-        // slower. So stripes come two to a huge page, if there is room to keep the second.
-        if size == HUGE_PAGE / 2 && shelf.mapped + HUGE_PAGE <= shelf.limit {
+        // A stripe in small pages is too scattered for a disk to take in one request, and goes a
+        // third slower. So stripes come two to a huge page, if the pool can keep the second.
+        if size == HUGE_PAGE / 2 && pool.mapped + HUGE_PAGE <= pool.limit {
             let [first, second] = Pages::halves();
-            shelf.mapped += HUGE_PAGE;
-            shelf.idle.entry(size).or_default().push_back(second);
+            pool.mapped += HUGE_PAGE;
+            pool.idle.entry(size).or_default().push_back(second);
             return first;
         }
-        shelf.mapped += size;
-        while shelf.mapped > shelf.limit {
-            let fullest = shelf.idle.iter_mut().max_by_key(|(size, maps)| *size * maps.len());
-            let Some(map) = fullest.and_then(|(_, maps)| maps.pop_front()) else { break };
-            shelf.mapped -= map.len();
-            evicted.push(map);
+        pool.mapped += size;
+        while pool.mapped > pool.limit {
+            let fullest = pool.idle.iter_mut().max_by_key(|(size, idle)| *size * idle.len());
+            let Some(pages) = fullest.and_then(|(_, idle)| idle.pop_front()) else { break };
+            pool.mapped -= pages.len();
+            evicted.push(pages);
         }
-        drop((shelf, evicted));
+        drop((pool, evicted));
         Pages::new(size)
     }
 
-    fn give_back(map: Pages) {
-        let mut shelf = SHELF.lock();
-        if shelf.mapped <= shelf.limit {
-            shelf.idle.entry(map.len()).or_default().push_back(map);
+    fn give_back(pages: Pages) {
+        let mut pool = POOL.lock();
+        if pool.mapped <= pool.limit {
+            pool.idle.entry(pages.len()).or_default().push_back(pages);
         } else {
-            shelf.mapped -= map.len();
+            pool.mapped -= pages.len();
         }
     }
 }
 
 /// Bytes to fill. **It starts out with whatever its last user left in it.**
-///
-/// A buffer of 32 KiB or more starts on a page boundary, as direct I/O needs.
 pub struct Buffer {
     memory: Memory,
     length: usize,
@@ -86,18 +82,22 @@ enum Memory {
 }
 
 impl Buffer {
+    /// A buffer of at least this many bytes starts on a page boundary, as direct I/O needs.
+    /// Shorter ones come from the allocator.
+    pub const LARGE: usize = 32 << 10;
+
     /// A buffer that no budget knows of. The caller should hold a permit that covers it.
     pub fn new(length: usize) -> Self {
         let memory = match length {
-            ..SMALL => Memory::Small(vec![FRESH; length]),
-            _ => Memory::Large(Shelf::take(Self::footprint(length))),
+            ..Self::LARGE => Memory::Small(vec![FRESH; length]),
+            _ => Memory::Large(Pool::take(Self::footprint(length))),
         };
         Self { memory, length, permit: None }
     }
 
     /// The memory that a buffer of `length` bytes takes.
     pub fn footprint(length: usize) -> usize {
-        if length < SMALL { length } else { length.next_power_of_two() }
+        if length < Self::LARGE { length } else { length.next_power_of_two() }
     }
 
     /// Keeps `permit` until the buffer, and every share of it, is gone.
@@ -118,7 +118,7 @@ impl Deref for Buffer {
     fn deref(&self) -> &[u8] {
         match &self.memory {
             Memory::Small(bytes) => bytes,
-            Memory::Large(map) => &map[..self.length],
+            Memory::Large(pages) => &pages[..self.length],
         }
     }
 }
@@ -127,7 +127,7 @@ impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         match &mut self.memory {
             Memory::Small(bytes) => bytes,
-            Memory::Large(map) => &mut map[..self.length],
+            Memory::Large(pages) => &mut pages[..self.length],
         }
     }
 }
@@ -140,8 +140,9 @@ impl AsRef<[u8]> for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if let Memory::Large(map) = std::mem::replace(&mut self.memory, Memory::Small(Vec::new())) {
-            Shelf::give_back(map);
+        if let Memory::Large(pages) = std::mem::replace(&mut self.memory, Memory::Small(Vec::new()))
+        {
+            Pool::give_back(pages);
         }
     }
 }

@@ -1,6 +1,8 @@
 //! The machine that a process runs on, real or simulated.
+//!
+//! Time, tasks, randomness and connections all come from a [`Machine`]. A task stops when its handle
+//! is dropped, and a panic in it reaches whoever awaits it.
 
-use std::future::Future;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::Pin;
@@ -46,9 +48,13 @@ pub trait Machine: Send + Sync + 'static {
     /// This process.
     fn identity(&self) -> Identity;
     /// Lets a test strike at a named moment.
-    fn reach(&self, step: Step) -> BoxFuture<'static, ()>;
+    fn reach(&self, _step: Step) -> BoxFuture<'static, ()> {
+        std::future::ready(()).boxed()
+    }
     /// Whether a test has asked for this bug.
-    fn has_flaw(&self, flaw: Flaw) -> bool;
+    fn has_flaw(&self, _flaw: Flaw) -> bool {
+        false
+    }
 }
 
 /// A handle to the machine.

@@ -1,4 +1,6 @@
-//! Memory straight from the kernel, in huge pages where it can be, that can be cut in two.
+//! Memory straight from the kernel, in huge pages where it can be.
+//!
+//! Each [`Pages`] owns its bytes alone. Unlike a mapping of `memmap2`, one can be cut in two.
 
 #![allow(unsafe_code)]
 

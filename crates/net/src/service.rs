@@ -1,7 +1,9 @@
-//! The answering side of a link.
+//! The answering side of a link: which handler takes which kind of request.
+//!
+//! A request of an unknown kind, or one that does not decode, closes the link. A handler may be
+//! dropped at any `await`, so work that must finish belongs in a task of its own.
 
 use std::collections::BTreeMap;
-use std::future::Future;
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -12,6 +12,8 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use nix::unistd::{SysconfVar, sysconf};
+
 /// The most stretches that the file is divided into, of which a fault maps one. Making each takes
 /// a lock that all the node's ranks share, and about 200 bytes in the kernel.
 const STRETCHES: usize = 1024;
@@ -19,8 +21,8 @@ const STRETCHES: usize = 1024;
 /// Runs `start`, and leaves none of the code that only it needs mapped. From then on code is mapped
 /// as it is used. This covers the whole file that this crate is linked into.
 pub fn start_lean<T>(start: impl FnOnce() -> T) -> T {
-    // SAFETY: The call takes no pointer.
-    let page = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+    let Ok(Some(page)) = sysconf(SysconfVar::PAGE_SIZE) else { return start() };
+    let page = page as usize;
     let mut mappings = own_constant_mappings().unwrap_or_default();
     mappings.retain(|mapping| is_as_in_the_file(mapping, page));
     let pages = mappings.iter().map(|mapping| mapping.len() / page).sum::<usize>();

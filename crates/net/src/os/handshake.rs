@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 
 use super::frame::invalid;
-use super::session::Session;
 use super::socket::{Priority, Stream};
+use super::tls::Tls;
 use super::writer::FrameWriter;
 use super::{FrameReader, Keys, Protection, Site};
 use crate::{Address, Frame, Pipe, Receiver, Sender};
@@ -96,26 +96,26 @@ async fn answer(stream: Stream, keys: Keys, greeting: Greeting) -> io::Result<Ha
 }
 
 struct Halves {
-    reader: FrameReader<Stream, Session>,
+    reader: FrameReader<Stream, Tls>,
     writer: FrameWriter,
 }
 
 impl Halves {
     async fn authenticate(stream: Stream, connection: Connection) -> io::Result<Self> {
         stream.tune()?;
-        let (session, protection) = (Session::new(connection), Protection::Sealed);
-        let mut reader = FrameReader::new(stream.clone(), session.clone(), protection);
-        let writer = FrameWriter { stream, session, protection };
+        let (tls, protection) = (Tls::new(connection), Protection::Sealed);
+        let mut reader = FrameReader::new(stream.clone(), tls.clone(), protection);
+        let writer = FrameWriter { stream, tls, protection };
         let mut allowance = MAX_HANDSHAKE;
         writer.flush().await?;
-        while writer.session.is_handshaking() {
+        while writer.tls.is_handshaking() {
             let opened = reader.open_record(allowance).await;
             // After a refusal this sends the alert that tells the other end why.
             let flushed = writer.flush().await;
             allowance -= opened?;
             flushed?;
         }
-        writer.session.require_protocol()?;
+        writer.tls.require_protocol()?;
         Ok(Self { reader, writer })
     }
 

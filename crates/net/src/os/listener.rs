@@ -37,18 +37,18 @@ const GRACE_TICKS: u32 = 100;
 const GRACE: Duration = TICK.saturating_mul(GRACE_TICKS);
 
 /// The listening socket. The task that accepts from it must not be able to keep it open.
-type Door = Arc<Mutex<Option<AsyncFd<Socket>>>>;
+type Listening = Arc<Mutex<Option<AsyncFd<Socket>>>>;
 
 /// Why the last caller was turned away, unless another has been let in since.
 type Refusal = Arc<Watched<Option<String>>>;
 
 pub struct OsListener {
     address: Address,
-    door: Door,
+    listening: Listening,
     /// Each holds a descriptor, and so the limit on those is the limit on this.
     pipes: mpsc::UnboundedReceiver<Pipe>,
     refusal: Refusal,
-    _porter: AbortOnDropHandle<()>,
+    _acceptor: AbortOnDropHandle<()>,
 }
 
 impl OsListener {
@@ -61,20 +61,20 @@ impl OsListener {
         // The kernel cuts the backlog down to `net.core.somaxconn`.
         socket.listen(i32::MAX)?;
         let address = address::as_bound(asked, &socket.local_addr()?)?;
-        let door = Arc::new(Mutex::new(Some(sys::register(socket)?)));
+        let listening = Arc::new(Mutex::new(Some(sys::register(socket)?)));
         let (admitted, pipes) = mpsc::unbounded_channel();
         let refusal = Refusal::default();
-        let porter = Porter {
+        let acceptor = Acceptor {
             refusal: refusal.clone(),
-            door: door.clone(),
+            listening: listening.clone(),
             keys: site.keys.clone(),
             hello: Hello::new(site, &address),
             ticks: 0,
             handshakes: VecDeque::new(),
             admitted,
         };
-        let _porter = AbortOnDropHandle::new(tokio::spawn(porter.run()));
-        Ok(Self { address, door, pipes, refusal, _porter })
+        let _acceptor = AbortOnDropHandle::new(tokio::spawn(acceptor.run()));
+        Ok(Self { address, listening, pipes, refusal, _acceptor })
     }
 
     /// Listens on the cluster's network. The search for a free port starts where `luck` says.
@@ -122,12 +122,12 @@ impl Listener for OsListener {
 
 impl Drop for OsListener {
     fn drop(&mut self) {
-        self.door.lock().take();
+        self.listening.lock().take();
     }
 }
 
-struct Porter {
-    door: Door,
+struct Acceptor {
+    listening: Listening,
     keys: Keys,
     hello: Hello,
     refusal: Refusal,
@@ -137,7 +137,7 @@ struct Porter {
     admitted: mpsc::UnboundedSender<Pipe>,
 }
 
-impl Porter {
+impl Acceptor {
     async fn run(mut self) {
         loop {
             let arrival = poll_fn(|context| self.poll_accept(context)).await;
@@ -187,10 +187,11 @@ impl Porter {
     }
 
     fn poll_accept(&self, context: &mut Context) -> Poll<io::Result<(Socket, SockAddr)>> {
-        let Some(door) = &*self.door.lock() else { return Poll::Pending };
+        let Some(listening) = &*self.listening.lock() else { return Poll::Pending };
         loop {
-            let accept = |door: &AsyncFd<Socket>| descriptors::open(|| door.get_ref().accept());
-            match ready!(door.poll_read_ready(context))?.try_io(accept) {
+            let accept =
+                |listening: &AsyncFd<Socket>| descriptors::open(|| listening.get_ref().accept());
+            match ready!(listening.poll_read_ready(context))?.try_io(accept) {
                 Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionAborted => {}
                 Ok(arrival) => return Poll::Ready(arrival),
                 Err(_would_block) => {}

@@ -4,6 +4,7 @@
 //! handler, prints nothing, and leaves no descriptor open across `exec`.
 
 mod address;
+mod cluster_file;
 mod code;
 mod descriptors;
 mod frame;
@@ -11,14 +12,15 @@ mod handshake;
 mod keys;
 mod listener;
 mod reader;
-mod revision;
 mod runtime;
-mod session;
+mod signals;
 mod site;
 mod socket;
 mod sys;
+mod tls;
 #[cfg(debug_assertions)]
 mod traps;
+mod usage;
 mod writer;
 
 pub use address::listening_place;
@@ -27,7 +29,8 @@ pub use descriptors::{explain_shortage, raise_descriptor_limit};
 pub use frame::Protection;
 pub use keys::Keys;
 pub use reader::{FrameReader, Unseal};
-pub use runtime::{Runtime, memory_figure};
+pub use runtime::Runtime;
+pub use signals::{GuestStderr, block_signals};
 pub use site::Site;
 pub use socket::traffic;
-pub use sys::{GuestStderr, block_signals, processor_time};
+pub use usage::{memory_figure, processor_time};

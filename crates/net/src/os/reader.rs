@@ -37,7 +37,7 @@ pub trait Unseal: Send {
 /// Turns a stream of bytes into frames.
 pub struct FrameReader<S, U> {
     intake: Intake<S>,
-    records: U,
+    tls: U,
     pub(super) protection: Protection,
     /// Of the frame being read.
     preamble: Preamble,
@@ -45,9 +45,9 @@ pub struct FrameReader<S, U> {
 
 impl<S: AsyncRead + Unpin + Send, U: Unseal> FrameReader<S, U> {
     /// Reads from `source`.
-    pub fn new(source: S, records: U, protection: Protection) -> Self {
+    pub fn new(source: S, tls: U, protection: Protection) -> Self {
         let intake = Intake { source, buffer: Vec::new(), unread: 0..0, progress: Arc::default() };
-        Self { intake, records, protection, preamble: Preamble::default() }
+        Self { intake, tls, protection, preamble: Preamble::default() }
     }
 
     /// Counts the bytes taken from the source.
@@ -62,7 +62,7 @@ impl<S: AsyncRead + Unpin + Send, U: Unseal> FrameReader<S, U> {
         if length > longest {
             return Err(invalid("a TLS record is too long"));
         }
-        self.records.open(self.intake.peek(length).await?)?;
+        self.tls.open(self.intake.peek(length).await?)?;
         self.intake.unread.start += length;
         Ok(length)
     }
@@ -71,10 +71,10 @@ impl<S: AsyncRead + Unpin + Send, U: Unseal> FrameReader<S, U> {
         if into.len() > MAX_RECORD {
             self.intake.grow(LONG_READ_AHEAD);
         }
-        let mut filled = self.records.take(into);
+        let mut filled = self.tls.take(into);
         while filled < into.len() {
             self.open_record(MAX_RECORD).await?;
-            filled += self.records.take(&mut into[filled..]);
+            filled += self.tls.take(&mut into[filled..]);
         }
         Ok(())
     }
@@ -98,7 +98,7 @@ impl<S: AsyncRead + Unpin + Send, U: Unseal> Receiver for FrameReader<S, U> {
         // This is where an idle connection waits.
         if self.intake.unread.is_empty() && self.intake.buffer.len() > READ_AHEAD {
             (self.intake.buffer, self.intake.unread) = (Vec::new(), 0..0);
-            self.records.shrink();
+            self.tls.shrink();
         }
         let mut preamble = [0; Preamble::LENGTH];
         self.read_sealed(&mut preamble).await?;

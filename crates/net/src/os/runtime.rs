@@ -1,11 +1,13 @@
 //! The threads of a process, and the [`Machine`] that runs on them.
+//!
+//! A rank starts with one thread. Only if it comes to lead its node does it start a wider set.
 
-use std::future::{Future, poll_fn};
+use std::future::poll_fn;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs, io, process, thread};
+use std::{io, process, thread};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -15,10 +17,10 @@ use sheaf_core::message::Identity;
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::cluster_file::ClusterFile;
 use super::listener::OsListener;
-use super::revision::Revision;
 use super::socket::Priority;
-use super::{Site, handshake, sys};
+use super::{Site, block_signals, handshake, memory_figure, processor_time};
 use crate::{Address, Host, Listener, Machine, Pipe};
 
 const MAX_BLOCKING_THREADS: usize = 64;
@@ -36,7 +38,7 @@ pub struct Runtime {
 
 struct Shared {
     site: Site,
-    revision: Revision,
+    cluster_file: ClusterFile,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
@@ -48,7 +50,7 @@ impl Runtime {
     pub fn new(site: &Site, threads: usize) -> io::Result<Self> {
         let shared = Shared {
             site: site.clone(),
-            revision: Revision::new(site),
+            cluster_file: ClusterFile::new(site),
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
@@ -83,7 +85,7 @@ fn start_threads(workers: usize) -> io::Result<Threads> {
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_keep_alive(BLOCKING_THREAD_LINGERS)
         .thread_name("sheaf")
-        .on_thread_start(sys::block_signals)
+        .on_thread_start(block_signals)
         .enable_all();
     // tokio panics if the system will not give it a thread.
     std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| builder.build()))
@@ -173,7 +175,7 @@ impl Machine for Os {
     fn latest_cluster(&self) -> BoxFuture<'static, Option<Arc<Cluster>>> {
         // The file may be on a shared file system, whose troubles must not become a call's.
         let (shared, too_long) = (self.shared.clone(), self.sleep(FILE_PATIENCE));
-        let read = self.handle.spawn_blocking(move || shared.revision.read(&shared.site));
+        let read = self.handle.spawn_blocking(move || shared.cluster_file.read(&shared.site));
         Box::pin(async {
             tokio::select! {
                 biased;
@@ -185,7 +187,7 @@ impl Machine for Os {
 
     fn identity(&self) -> Identity {
         let peak_memory = memory_figure("VmHWM:").unwrap_or(0);
-        Identity { pid: process::id(), peak_memory, processor: sys::processor_time() }
+        Identity { pid: process::id(), peak_memory, processor: processor_time() }
     }
 
     #[cfg(debug_assertions)]
@@ -197,21 +199,4 @@ impl Machine for Os {
     fn has_flaw(&self, flaw: crate::Flaw) -> bool {
         super::traps::has_flaw(flaw)
     }
-
-    #[cfg(not(debug_assertions))]
-    fn reach(&self, _: crate::Step) -> BoxFuture<'static, ()> {
-        async {}.boxed()
-    }
-
-    #[cfg(not(debug_assertions))]
-    fn has_flaw(&self, _: crate::Flaw) -> bool {
-        false
-    }
-}
-
-/// One of this process's sizes in bytes, by its name in proc_pid_status(5), such as `VmHWM:`.
-pub fn memory_figure(name: &str) -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let kibibytes = status.split_once(name)?.1.split_whitespace().next()?;
-    Some(kibibytes.parse::<u64>().ok()? << 10)
 }

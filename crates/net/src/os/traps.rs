@@ -7,7 +7,8 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::{env, fs, process};
 
-use super::sys;
+use nix::sys::signal::{Signal, raise};
+
 use crate::{Flaw, Step};
 
 static FLAWS: LazyLock<Vec<Flaw>> = LazyLock::new(|| {
@@ -25,11 +26,12 @@ pub fn reach(step: Step) {
     let Some(folder) = env::var_os("SHEAF_TRAPS") else { return };
     let (folder, name) = (Path::new(&folder), format!("{}.{step:?}", process::id()));
     let signal = match fs::read_to_string(folder.join(&name)).unwrap_or_default().trim() {
-        "kill" => libc::SIGKILL,
-        "stop" => libc::SIGSTOP,
+        "kill" => Signal::SIGKILL,
+        "stop" => Signal::SIGSTOP,
         _ => return,
     };
     if fs::rename(folder.join(&name), folder.join(name + ".sprung")).is_ok() {
-        sys::raise(signal);
+        // It is sent to this thread, which therefore goes no further until it has had effect.
+        raise(signal).ok();
     }
 }

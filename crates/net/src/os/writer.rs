@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 use super::frame::{CLEAR_MARK, Preamble, Protection};
-use super::session::Session;
 use super::socket::Stream;
+use super::tls::Tls;
 use crate::{Frame, Sender};
 
 /// The most bytes that are sealed before they are written. Their copy is charged to no budget.
@@ -22,14 +22,14 @@ enum Part {
 
 pub struct FrameWriter {
     pub stream: Stream,
-    pub session: Session,
+    pub tls: Tls,
     pub protection: Protection,
 }
 
 impl FrameWriter {
     /// Sends what TLS has to say for itself.
     pub async fn flush(&self) -> io::Result<()> {
-        self.stream.write_all(&[self.session.own_records()?]).await
+        self.stream.write_all(&[self.tls.own_records()?]).await
     }
 
     fn lay_out(&self, frames: Vec<Frame>) -> io::Result<VecDeque<Part>> {
@@ -57,7 +57,7 @@ impl FrameWriter {
                 burst.push(std::mem::take(bytes));
                 parts.pop_front();
             } else {
-                burst.push(self.session.seal(&take_secrets(parts, &mut room))?);
+                burst.push(self.tls.seal(&take_secrets(parts, &mut room))?);
             }
         }
         Ok(burst)

@@ -30,8 +30,6 @@ use sheaf_net::Buffer;
 use super::{Disk, Stat, if_present};
 
 const PAGE: usize = 4096;
-/// The shortest [`Buffer`] that starts on a page boundary.
-const ALIGNED_BUFFER: usize = 32 << 10;
 const LOCK: &str = "lock";
 
 /// A folder that this process has to itself.
@@ -182,5 +180,5 @@ fn inode(file: &fs::Metadata) -> (u64, u64) {
 /// A buffer fit for direct I/O, and `length` in whole pages.
 fn pages(length: usize) -> (Buffer, usize) {
     let padded = length.next_multiple_of(PAGE);
-    (Buffer::new(padded.max(ALIGNED_BUFFER)), padded)
+    (Buffer::new(padded.max(Buffer::LARGE)), padded)
 }

@@ -15,9 +15,9 @@ use super::frame::invalid;
 const OVERHEAD: usize = 32;
 
 #[derive(Clone)]
-pub struct Session(Arc<Mutex<Connection>>);
+pub struct Tls(Arc<Mutex<Connection>>);
 
-impl Session {
+impl Tls {
     pub fn new(mut connection: Connection) -> Self {
         // The writer bounds what it seals at once.
         connection.set_buffer_limit(None);
@@ -59,7 +59,7 @@ fn drain(connection: &mut Connection, expected: usize) -> io::Result<Bytes> {
     Ok(records.into())
 }
 
-impl Unseal for Session {
+impl Unseal for Tls {
     fn open(&mut self, mut record: &[u8]) -> io::Result<()> {
         let mut connection = self.0.lock();
         while !record.is_empty() {

@@ -1,4 +1,7 @@
-//! Following the cluster file's lists of servers and aggregators while a process runs.
+//! Following the cluster file while a process runs.
+//!
+//! Only its lists of servers and aggregators are followed. A file that cannot be read, is not valid,
+//! or describes another cluster changes nothing.
 
 use std::fs;
 use std::sync::Arc;
@@ -9,9 +12,9 @@ use sheaf_core::{Cluster, Failure, Status};
 use super::Site;
 
 /// The text that the cluster file last had, and the cluster that came of it.
-pub struct Revision(Mutex<(String, Arc<Cluster>)>);
+pub struct ClusterFile(Mutex<(String, Arc<Cluster>)>);
 
-impl Revision {
+impl ClusterFile {
     pub fn new(site: &Site) -> Self {
         Self(Mutex::new((String::new(), site.cluster.clone())))
     }
