@@ -14,6 +14,10 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// The most keys that a swap, and the most selectors that a read, may have.
 pub(crate) const MAX_KEYS: usize = 1 << 16;
 
+/// The most items, and the most bytes, that a client takes in one answer.
+pub(crate) const MAX_ITEMS: usize = 1 << 19;
+pub(crate) const MAX_ANSWER: usize = 256 << 20;
+
 /// Changes whenever a key is written. A key that exists never has the same version twice.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -22,16 +22,12 @@ use sheaf_core::requests;
 use sheaf_net::{Address, Answer, Host, Incoming, LinkError, MAX_BULK, Peer, Router};
 
 pub(crate) use self::disk::Disk;
-use crate::kv::{MAX_KEYS, in_time};
+use crate::kv::{MAX_ANSWER, MAX_ITEMS, MAX_KEYS, in_time};
 use crate::{Catalog, Item, Selector, Swap, Unknown};
 
 /// Longer than a call may take, so that a connection which is slow to open, because thousands
 /// open at once, is ready for the next call instead of starting over.
 const SILENCE: Duration = Duration::from_secs(8);
-
-/// The most items, and the most bytes, that a client takes in one answer.
-const MAX_ITEMS: usize = 1 << 19;
-const MAX_ANSWER: usize = 256 << 20;
 
 /// Asks for items. The bulk data of the reply is the first page of their encoding.
 #[derive(Serialize, Deserialize)]

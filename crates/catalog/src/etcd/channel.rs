@@ -12,7 +12,6 @@ use futures::future::{FutureExt, Shared};
 use h2::client::{ResponseFuture, SendRequest};
 use http::HeaderMap;
 use parking_lot::Mutex;
-use prost::Message;
 use sheaf_net::os::{Keys, Site, explain_shortage};
 use sheaf_net::{Host, Task};
 use tokio::net::TcpStream;
@@ -25,6 +24,7 @@ use super::messages::{Method, Transaction};
 const DIAL_LIMIT: Duration = Duration::from_secs(8);
 /// The bytes that may be in flight towards us.
 const WINDOW: u32 = 8 << 20;
+const MAX_HEADERS: u32 = 64 << 10;
 /// A message starts with a flag for compression, and its length.
 const PREFIX: usize = 5;
 
@@ -44,6 +44,12 @@ pub enum Fault {
 impl Fault {
     fn lost(error: impl ToString) -> Self {
         Self::Lost(error.to_string())
+    }
+}
+
+impl From<h2::Error> for Fault {
+    fn from(error: h2::Error) -> Self {
+        Self::lost(error)
     }
 }
 
@@ -88,10 +94,10 @@ impl Channel {
 
     pub async fn call<M: Method>(&self, request: &M) -> Result<M::Reply, Fault> {
         let exchange = self.connection().await?.exchange(request).await;
-        let (trailers, body) = exchange.inspect_err(|_| self.distrust()).map_err(Fault::lost)?;
+        let (trailers, body) = exchange.inspect_err(|_| self.distrust())?;
         check_status(&trailers)?;
         let message = body.get(PREFIX..).ok_or_else(|| Fault::lost("an empty reply"))?;
-        M::Reply::decode(message).map_err(Fault::lost)
+        M::reply(message).map_err(Fault::Lost)
     }
 
     /// Succeeds if the member is part of a quorum, and has applied all that was committed before.
@@ -139,11 +145,12 @@ impl Connection {
         let stream = stream.ok_or_else(|| Fault::lost("no connection"))??;
         let mut settings = h2::client::Builder::new();
         settings.initial_window_size(WINDOW).initial_connection_window_size(WINDOW);
-        let (requests, driver) = settings.handshake(stream).await.map_err(Fault::lost)?;
+        settings.max_header_list_size(MAX_HEADERS).enable_push(false);
+        let (requests, driver) = settings.handshake(stream).await?;
         Ok(Arc::new(Self { requests, _driver: host.task(driver) }))
     }
 
-    async fn exchange<M: Method>(&self, request: &M) -> Result<(HeaderMap, Vec<u8>), h2::Error> {
+    async fn exchange<M: Method>(&self, request: &M) -> Result<(HeaderMap, Vec<u8>), Fault> {
         let head = http::Request::post(format!("https://{}{}", Keys::NAME, M::PATH))
             .header("content-type", "application/grpc")
             .header("te", "trailers")
@@ -155,14 +162,17 @@ impl Connection {
         let (response, mut stream) =
             self.requests.clone().ready().await?.send_request(head, false)?;
         stream.send_data(body.into(), true)?;
-        receive(response).await
+        receive(response, PREFIX + M::MAX_REPLY).await
     }
 }
 
-async fn receive(response: ResponseFuture) -> Result<(HeaderMap, Vec<u8>), h2::Error> {
+async fn receive(response: ResponseFuture, limit: usize) -> Result<(HeaderMap, Vec<u8>), Fault> {
     let (head, mut stream) = response.await?.into_parts();
     let mut body = Vec::new();
     while let Some(chunk) = stream.data().await.transpose()? {
+        if body.len() + chunk.len() > limit {
+            return Err(Fault::Rejected("its answer is too long".into()));
+        }
         stream.flow_control().release_capacity(chunk.len())?;
         body.extend_from_slice(&chunk);
     }

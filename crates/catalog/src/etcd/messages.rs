@@ -1,15 +1,26 @@
 //! The few fields of etcd's protobuf messages that Sheaf uses.
 //!
-//! A `oneof` is written as optional fields, which is the same on the wire.
+//! A `oneof` is written as optional fields, which is the same on the wire. A list of messages that
+//! is written as one optional message is merged as it is read, and the lists within them are joined.
+
+use std::fmt::Debug;
 
 use prost::Message;
 
+use crate::kv::{MAX_ANSWER, MAX_ITEMS};
 use crate::{Selector, Version};
 
 /// A gRPC method.
 pub trait Method: Message {
     const PATH: &str;
+    /// The most bytes that a reply may have.
+    const MAX_REPLY: usize = 64 << 10;
     type Reply: Message + Default + 'static;
+
+    /// Decodes a reply, in memory that is bounded whatever it holds.
+    fn reply(bytes: &[u8]) -> Result<Self::Reply, String> {
+        Self::Reply::decode(bytes).map_err(|error| error.to_string())
+    }
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -35,7 +46,17 @@ impl Transaction {
 
 impl Method for Transaction {
     const PATH: &str = "/etcdserverpb.KV/Txn";
+    const MAX_REPLY: usize = MAX_ANSWER;
     type Reply = Outcome;
+
+    /// Two bytes can make an entry of 56. So they are first counted, as things of no size.
+    fn reply(bytes: &[u8]) -> Result<Outcome, String> {
+        let outline = Outcome::<()>::decode(bytes).map_err(|error| error.to_string())?;
+        match outline.into_entries().len() {
+            ..=MAX_ITEMS => Outcome::decode(bytes).map_err(|error| error.to_string()),
+            count => Err(format!("its answer has {count} items, and the limit is {MAX_ITEMS}")),
+        }
+    }
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -102,30 +123,30 @@ struct Put {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub struct Outcome {
+pub struct Outcome<E: Message + Default + Debug = Entry> {
     #[prost(bool, tag = "2")]
     pub conditions_held: bool,
-    #[prost(message, repeated, tag = "3")]
-    results: Vec<OperationResult>,
+    #[prost(message, optional, tag = "3")]
+    results: Option<Results<E>>,
 }
 
-impl Outcome {
+impl<E: Message + Default + Debug> Outcome<E> {
     /// All that was read, in order.
-    pub fn into_entries(self) -> impl Iterator<Item = Entry> {
-        self.results.into_iter().filter_map(|result| result.read).flat_map(|read| read.entries)
+    pub fn into_entries(self) -> Vec<E> {
+        self.results.and_then(|results| results.reads).unwrap_or_default().entries
     }
 }
 
 #[derive(Clone, PartialEq, Message)]
-struct OperationResult {
+struct Results<E: Message + Default + Debug> {
     #[prost(message, optional, tag = "1")]
-    read: Option<Entries>,
+    reads: Option<Reads<E>>,
 }
 
 #[derive(Clone, PartialEq, Message)]
-struct Entries {
+struct Reads<E: Message + Default + Debug> {
     #[prost(message, repeated, tag = "2")]
-    entries: Vec<Entry>,
+    entries: Vec<E>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -184,4 +205,23 @@ pub struct AddMember {
 impl Method for AddMember {
     const PATH: &str = "/etcdserverpb.Cluster/MemberAdd";
     type Reply = ();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The result of one operation, that found `count` empty entries.
+    fn result(count: usize) -> Vec<u8> {
+        let reads = Some(Reads { entries: vec![(); count] });
+        Outcome { conditions_held: true, results: Some(Results { reads }) }.encode_to_vec()
+    }
+
+    #[test]
+    fn too_many_entries_are_refused_however_they_are_divided() {
+        let count = |bytes: Vec<u8>| Transaction::reply(&bytes).map(|all| all.into_entries().len());
+        assert_eq!(count(result(MAX_ITEMS / 4).repeat(4)), Ok(MAX_ITEMS));
+        assert!(count(result(MAX_ITEMS + 1)).is_err());
+        assert!(count(result(1).repeat(MAX_ITEMS + 1)).is_err());
+    }
 }

@@ -17,7 +17,6 @@ pub(crate) use launch::{identify, run};
 /// Reads `bytes` as each thing that comes from etcd: a reply to a transaction, a list of members,
 /// and a segment of its log. This is the fuzzer's way in.
 pub fn decode_as_etcd(bytes: &[u8]) -> impl std::fmt::Debug {
-    use prost::Message;
-    let entries = messages::Outcome::decode(bytes).map(|outcome| outcome.into_entries().count());
-    (entries, messages::Members::decode(bytes), data::Position::Blank.after(bytes))
+    use messages::{ListMembers, Method, Transaction};
+    (Transaction::reply(bytes), ListMembers::reply(bytes), data::Position::Blank.after(bytes))
 }
