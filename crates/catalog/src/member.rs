@@ -86,13 +86,12 @@ async fn run_embedded(
     }
     let (disk, writer) =
         embedded::Disk::open(host, &folder.path).map_err(|error| folder.failure(error))?;
+    let serve = embedded::serve(host, &member.address, Arc::new(disk));
     tokio::select! {
-           biased;
-           error = writer.run() => Err(folder.failure(error)),
-           Err(error) = embedded::serve(host, &member.address, Arc::new(disk)) => {
-    Err(cannot_listen(&member.address, &error))
+        biased;
+        error = writer.run() => Err(folder.failure(error)),
+        Err(error) = serve => Err(cannot_listen(&member.address, &error)),
     }
-       }
 }
 
 pub(crate) fn cannot_listen(address: &str, error: &io::Error) -> Failure {
