@@ -31,7 +31,7 @@ pub enum Fallback<'a> {
 }
 
 /// Manifests on their way to being secured.
-struct Draft<'a> {
+struct Candidate<'a> {
     manifests: Vec<Manifest>,
     fallback: Fallback<'a>,
     /// Parts of segments that were left as they were.
@@ -48,12 +48,12 @@ impl Attempt<'_> {
         fallback: Fallback<'_>,
     ) -> Result<Vec<Root>, Failure> {
         let host = &self.context.host;
-        let mut draft =
-            Draft { manifests, fallback, forgiven: BTreeSet::new(), warned: BTreeSet::new() };
+        let mut candidate =
+            Candidate { manifests, fallback, forgiven: BTreeSet::new(), warned: BTreeSet::new() };
         let (mut rounds, mut first_failure) = (0, None);
         let mut backoff = Backoff::up_to(self.patience() / 12);
         loop {
-            let failure = match self.try_to_secure(&mut draft).await {
+            let failure = match self.try_to_secure(&mut candidate).await {
                 Ok(roots) => return Ok(roots),
                 Err(failure) if matches!(failure.status, Status::Unavailable | Status::NoSpace) => {
                     failure
@@ -71,9 +71,9 @@ impl Attempt<'_> {
         }
     }
 
-    async fn try_to_secure(&mut self, draft: &mut Draft<'_>) -> Result<Vec<Root>, Failure> {
-        let roots = self.store(&draft.manifests).await?;
-        let lacking = self.vouch_for(draft, &roots).await;
+    async fn try_to_secure(&mut self, candidate: &mut Candidate<'_>) -> Result<Vec<Root>, Failure> {
+        let roots = self.store(&candidate.manifests).await?;
+        let lacking = self.vouch_for(candidate, &roots).await;
         let Some(((server, _), refusal)) = lacking.first_key_value() else { return Ok(roots) };
         let why = refusal.as_ref().map_or("it does not answer".into(), Refusal::to_string);
         let status =
@@ -82,8 +82,8 @@ impl Attempt<'_> {
             status.because(format!("server {server} cannot vouch for what it was given: {why}"));
         let (attempt, parts) = (self.id, lacking.len());
         tracing::warn!(event = "mend", %attempt, parts, reason = %failure, "mending");
-        self.shun_failing_disks(&lacking, &mut draft.warned);
-        self.mend(draft, lacking.into_keys().collect()).await?;
+        self.shun_failing_disks(&lacking, &mut candidate.warned);
+        self.mend(candidate, lacking.into_keys().collect()).await?;
         Err(failure)
     }
 
@@ -99,10 +99,10 @@ impl Attempt<'_> {
     }
 
     /// Syncs what is new, and only then has everything confirmed.
-    async fn vouch_for(&self, draft: &Draft<'_>, roots: &[Root]) -> Lacking {
+    async fn vouch_for(&self, candidate: &Candidate<'_>, roots: &[Root]) -> Lacking {
         let crate::Context { host, cluster, servers, .. } = self.context;
-        let mut parts = distinct_parts(&draft.manifests, roots);
-        parts.retain(|part| !draft.forgiven.contains(part));
+        let mut parts = distinct_parts(&candidate.manifests, roots);
+        parts.retain(|part| !candidate.forgiven.contains(part));
         let new: Vec<_> =
             parts.iter().copied().filter(|part| part.object.attempt == self.id).collect();
         if host.flawed(Flaw::CommitBeforeSync) {
@@ -121,7 +121,7 @@ impl Attempt<'_> {
         parts.retain(|part| !lacking.contains_key(&(part.server, part.object)));
         let is_retired =
             |part: &&&Part| cluster.server(part.server).is_some_and(|server| server.retired);
-        if matches!(draft.fallback, Fallback::Leave) {
+        if matches!(candidate.fallback, Fallback::Leave) {
             lacking.extend(
                 parts.iter().filter(is_retired).map(|part| ((part.server, part.object), None)),
             );
@@ -146,9 +146,9 @@ impl Attempt<'_> {
     }
 
     /// Replaces every segment that has a `lost` part, or says why one could not be.
-    async fn mend(&mut self, draft: &mut Draft<'_>, lost: Lost) -> Result<(), Failure> {
+    async fn mend(&mut self, candidate: &mut Candidate<'_>, lost: Lost) -> Result<(), Failure> {
         let segments: BTreeMap<_, _> =
-            draft.manifests.iter().flat_map(Manifest::segments).collect();
+            candidate.manifests.iter().flat_map(Manifest::segments).collect();
         let harmed: Vec<_> =
             segments.into_values().filter(|segment| any_lost(&segment.parts, &lost)).collect();
         let chore = |segment: &Arc<Segment>| {
@@ -171,13 +171,13 @@ impl Attempt<'_> {
             }
         }
         self.report.mended += mended.len() as u32;
-        draft.manifests.iter_mut().for_each(|manifest| manifest.replace(&mended));
-        self.fall_back(draft, unmended).await
+        candidate.manifests.iter_mut().for_each(|manifest| manifest.replace(&mended));
+        self.fall_back(candidate, unmended).await
     }
 
     async fn fall_back(
         &mut self,
-        draft: &mut Draft<'_>,
+        candidate: &mut Candidate<'_>,
         unmended: Vec<(Arc<Segment>, Failure)>,
     ) -> Result<(), Failure> {
         let (mut again, mut failures) = (BTreeSet::new(), Vec::new());
@@ -186,8 +186,8 @@ impl Attempt<'_> {
             let made_it = |chore: &Chore| {
                 chore.cell().is_some_and(|cell| cell.intersect(segment.hull).is_some())
             };
-            match draft.fallback {
-                Fallback::Redo(saves) if draft.is_on_top(&segment) => {
+            match candidate.fallback {
+                Fallback::Redo(saves) if candidate.is_on_top(&segment) => {
                     match saves.iter().position(made_it) {
                         Some(save) => _ = again.insert(save),
                         None => failures.push(failure),
@@ -196,16 +196,16 @@ impl Attempt<'_> {
                 Fallback::Leave if !segment.parts.iter().any(is_new) => {
                     let (event, id, reason) = ("unmendable", segment.id, failure);
                     tracing::error!(event, segment = %id, %reason, "cannot mend for now");
-                    draft.forgiven.extend(&segment.parts);
+                    candidate.forgiven.extend(&segment.parts);
                 }
                 _ => failures.push(failure),
             }
         }
-        if let Fallback::Redo(saves) = draft.fallback {
+        if let Fallback::Redo(saves) = candidate.fallback {
             let again: Vec<_> = again.into_iter().map(|save| saves[save].clone()).collect();
             for (chore, done) in again.iter().zip(self.dispatch(&again, Domains::Local).await?) {
                 let (cell, top) =
-                    (chore.cell().unwrap_or_default(), &mut draft.manifests[0].layers[0]);
+                    (chore.cell().unwrap_or_default(), &mut candidate.manifests[0].layers[0]);
                 top.retain(|slice| slice.range.intersect(cell).is_none());
                 top.extend(done?.segments.into_iter().map(Slice::whole));
                 top.sort_by_key(|slice| slice.range);
@@ -216,7 +216,7 @@ impl Attempt<'_> {
     }
 }
 
-impl Draft<'_> {
+impl Candidate<'_> {
     /// Whether a segment is in the layer that a save has added.
     fn is_on_top(&self, segment: &Segment) -> bool {
         self.manifests[0].layers[0].iter().any(|slice| slice.segment.id == segment.id)
