@@ -95,7 +95,7 @@ impl Args {
         let copier = Copier { job, file, number: kept.number, out, buffer: Vec::new() };
         let (copier, host) = (Arc::new(Mutex::new(copier)), client.runtime.host());
         let (mut batch, mut bytes, bar) = (Batch::default(), 0, show::bar("Exporting", kept.size));
-        let visit = async |_: &Kept, mut range: ByteRange| {
+        let visit = async |mut range: ByteRange| {
             bytes += range.len();
             while let Some(full) = batch.fill_from(&mut range) {
                 let copier = copier.clone();

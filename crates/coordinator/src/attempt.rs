@@ -1,20 +1,19 @@
 //! One attempt, from its opening in the catalog to its outcome.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
-use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use sheaf_core::arrays::Contents;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{AttemptId, Epoch, Failure, FileName, Outcome, Report, ServerId, Status};
-use sheaf_net::{Backoff, Step};
+use sheaf_core::{AttemptId, Epoch, Failure, FileName, Outcome, Report, ServerId};
+use sheaf_net::Step;
 
-use crate::Context;
 use crate::crew::Crew;
+use crate::lease::Lease;
+use crate::patience::Patience;
+use crate::{Context, events};
 
 /// An attempt in the hands of its coordinator.
 pub struct Attempt<'a> {
@@ -29,40 +28,19 @@ pub struct Attempt<'a> {
     /// Servers that answer, but have kept failing to make this attempt's objects durable.
     pub shunned: BTreeSet<ServerId>,
     pub report: Report,
-    /// Until when the catalog last seemed to be out of reach.
-    pub cut_off_until: Arc<Mutex<Duration>>,
+    pub patience: Patience<'a>,
 }
 
 impl<'a> Attempt<'a> {
     pub fn new(context: &'a Context, crew: &'a Crew, id: AttemptId, silence: Duration) -> Self {
-        let (last_epoch, shunned, report, cut_off_until) = Default::default();
-        Self {
-            context,
-            crew,
-            id,
-            silence,
-            yielding: None,
-            last_epoch,
-            shunned,
-            report,
-            cut_off_until,
-        }
+        let (yielding, last_epoch, shunned, report) = Default::default();
+        let patience = Patience::new(context);
+        Self { context, crew, id, silence, yielding, last_epoch, shunned, report, patience }
     }
 
     /// Longer than the silence, so that a run's own ranks are the first to give up on it.
     fn lease(&self) -> Duration {
         self.silence * 3 / 2
-    }
-
-    /// How long trouble with servers or aggregators may last before the attempt is refused.
-    pub fn patience(&self) -> Duration {
-        self.context.cluster.suspicion() * 3
-    }
-
-    /// Whether trouble that has outlasted the patience is the cluster's. If the catalog has lately
-    /// been out of reach too, it may be this node that is cut off, which is for the job to judge.
-    pub fn may_refuse(&self) -> bool {
-        self.context.host.now() >= self.cut_off_until.lock().saturating_add(self.patience())
     }
 
     /// Opens the attempt, and gives the checkpoints that it holds.
@@ -76,8 +54,8 @@ impl<'a> Attempt<'a> {
 
     /// What keeps the attempt open while work goes on.
     pub fn lease_holder(&self) -> Lease<'a> {
-        let cut_off_until = self.cut_off_until.clone();
-        Lease { context: self.context, id: self.id, every: self.lease() / 6, cut_off_until }
+        let every = (self.lease() / 6).min(self.context.cluster.suspicion());
+        Lease { context: self.context, id: self.id, every, patience: self.patience.clone() }
     }
 
     /// Servers that nothing may be written to.
@@ -87,34 +65,12 @@ impl<'a> Attempt<'a> {
 
     /// Reads a manifest, waiting a while for servers to return if that is what it takes.
     pub async fn manifest(&self, root: &Root) -> Result<Manifest, Failure> {
-        let (host, reader) = (&self.context.host, self.context.reader());
-        let (deadline, mut backoff) =
-            (host.now() + self.patience(), Backoff::up_to(self.patience() / 12));
+        let (reader, mut tries) = (self.context.reader(), self.patience.tries(1));
         loop {
-            let is_last_try = host.now() >= deadline && self.may_refuse();
             match reader.manifest(root).await {
-                Err(failure) if failure.status == Status::Unavailable && !is_last_try => {
-                    backoff.wait(host).await
-                }
-                result => return result,
+                Ok(manifest) => return Ok(manifest),
+                Err(failure) => tries.bear(failure).await?,
             }
-        }
-    }
-
-    /// What to try after `failure` in using a checkpoint. One that seems to have lost too much may
-    /// have been repaired since it was held, between one loss and the next.
-    pub async fn repaired(
-        &self,
-        file: &FileName,
-        held: &Kept,
-        failure: Failure,
-    ) -> Result<Kept, Failure> {
-        if !matches!(failure.status, Status::Corrupt | Status::Unavailable) {
-            return Err(failure);
-        }
-        match self.context.ledger.hold_anew(self.id, file, held).await {
-            Some(now) if now.root != held.root => Ok(now),
-            _ => Err(failure),
         }
     }
 
@@ -130,46 +86,21 @@ impl<'a> Attempt<'a> {
         servers.witness(commits, Some(self.id)).await;
         outcome
     }
-}
 
-/// Keeps an attempt open.
-pub struct Lease<'a> {
-    context: &'a Context,
-    id: AttemptId,
-    every: Duration,
-    cut_off_until: Arc<Mutex<Duration>>,
-}
-
-impl Lease<'_> {
-    /// Does `work`, unless the attempt is found to be over first.
-    pub async fn during<T>(
+    /// Commits the checkpoint that the report describes, if `base` is still the newest of `file`.
+    pub async fn commit_checkpoint(
         &self,
-        work: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<T, Failure> {
-        tokio::select! {
-            biased;
-            result = work => result,
-            Err(over) = self.renew() => Err(over),
-        }
-    }
-
-    async fn renew(&self) -> Result<Infallible, Failure> {
-        let (Context { host, cluster, ledger, .. }, no_fences) = (self.context, BTreeSet::new());
-        loop {
-            host.sleep(self.every.min(cluster.suspicion())).await;
-            let mut renewal = pin!(ledger.renew(self.id, &no_fences));
-            let is_open = match host.timeout(cluster.suspicion(), &mut renewal).await {
-                Some(is_open) => is_open,
-                None => {
-                    *self.cut_off_until.lock() = Duration::MAX;
-                    let is_open = renewal.await;
-                    *self.cut_off_until.lock() = host.now();
-                    is_open
-                }
-            };
-            if !is_open {
-                return Err(Status::PeerLost.because(format!("attempt {} was given up", self.id)));
-            }
-        }
+        file: &FileName,
+        base: Option<&Kept>,
+        root: Root,
+        arrays: Contents,
+    ) -> Outcome {
+        let Context { host, cluster, .. } = self.context;
+        let Report { checkpoint: number, file_size: size, bytes: declared, .. } = self.report;
+        let (time, report) = (host.date(), self.report.clone());
+        let new = Kept { number, attempt: self.id, size, declared, time, report, root, arrays };
+        let base = base.map(|base| base.attempt);
+        let add = |record: &mut File| record.commit(file, base, new.clone(), cluster.keep);
+        self.commit(file, add).await.inspect(|report| events::committed(self.id, file, report))
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use sheaf_core::arrays::Contents;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::layers::{Fold, plan_folds, stack};
 use sheaf_core::message::aggregator::{Cell, Done, Work};
@@ -18,6 +18,7 @@ use sheaf_net::Step;
 use crate::attempt::Attempt;
 use crate::crew::Crew;
 use crate::dispatch::Chore;
+use crate::hold::Hold;
 use crate::secure::Fallback;
 use crate::{Context, events};
 
@@ -64,10 +65,8 @@ impl Coordinator {
 
     /// A call has one list of servers and aggregators throughout: that in the file as it begins.
     async fn follow_cluster_file(&mut self) {
-        let Context { host, cluster, ledger, .. } = &self.context;
-        if let Some(latest) = host.latest_cluster().await.filter(|latest| latest != cluster) {
-            self.context = Context::new(host, latest, ledger.clone());
-            self.crew = Crew::new(&self.context, self.crew.nodes());
+        if let Some(context) = self.context.renewed().await {
+            (self.crew, self.context) = (Crew::new(&context, self.crew.nodes()), context);
         }
     }
 }
@@ -79,7 +78,7 @@ struct Conduct<'a> {
     phase_began: Duration,
 }
 
-impl Conduct<'_> {
+impl<'a> Conduct<'a> {
     /// Gives an outcome that is on record, or a failure that has yet to be.
     async fn run(mut self, summary: Summary) -> Result<Outcome, Failure> {
         let demand = summary?;
@@ -95,13 +94,13 @@ impl Conduct<'_> {
                 let inherited = base.as_ref().filter(|_| inherit && demand.bytes < size);
                 let inherited = inherited.filter(|base| arrays.is_empty() || base.arrays == arrays);
                 let root = lease.during(self.save_over(&file, demand, size, inherited)).await?;
-                Ok(self.commit(&file, base, root, arrays).await)
+                Ok(self.attempt.commit_checkpoint(&file, base.as_ref(), root, arrays).await)
             }
             Intent::Load { file, number, saved_by } => {
-                let mut kept = self.hold(&file, number, saved_by).await?;
-                while let Err(failure) = lease.during(self.load(demand.clone(), &kept)).await {
-                    kept = self.attempt.repaired(&file, &kept, failure).await?;
-                }
+                let mut hold = self.hold(&file, number, saved_by).await?;
+                let load =
+                    hold.lend(&mut self, |call, kept| call.load(demand.clone(), kept).boxed());
+                lease.during(load).await?;
                 let Attempt { context, id, report, .. } = self.attempt;
                 let outcome = context.ledger.decide(id, Ok(report)).await;
                 Ok(outcome.inspect(|report| events::loaded(id, &file, report)))
@@ -109,7 +108,6 @@ impl Conduct<'_> {
         }
     }
 
-    /// Saves, and does so again if what it inherits fails it and has been repaired meanwhile.
     async fn save_over(
         &mut self,
         file: &FileName,
@@ -117,13 +115,9 @@ impl Conduct<'_> {
         size: u64,
         base: Option<&Kept>,
     ) -> Result<Root, Failure> {
-        let Some(mut base) = base.cloned() else { return self.save(demand, size, None).await };
-        loop {
-            base = match self.save(demand.clone(), size, Some(&base)).await {
-                Ok(root) => return Ok(root),
-                Err(failure) => self.attempt.repaired(file, &base, failure).await?,
-            };
-        }
+        let Some(base) = base else { return self.save(demand, size, None).await };
+        let mut hold = Hold::new(&self.attempt, file, base.clone());
+        hold.lend(self, |call, base| call.save(demand.clone(), size, Some(base)).boxed()).await
     }
 
     async fn save(
@@ -159,24 +153,6 @@ impl Conduct<'_> {
         Ok(roots.remove(0))
     }
 
-    async fn commit(
-        &self,
-        file: &FileName,
-        base: Option<Kept>,
-        root: Root,
-        arrays: Contents,
-    ) -> Outcome {
-        let Attempt { context, id, report, .. } = &self.attempt;
-        let (number, size, declared) = (report.checkpoint, report.file_size, report.bytes);
-        let (time, report) = (context.host.date(), report.clone());
-        let new = Kept { number, attempt: *id, size, declared, time, report, root, arrays };
-        let base = base.map(|base| base.attempt);
-        self.attempt
-            .commit(file, |record| record.commit(file, base, new.clone(), context.cluster.keep))
-            .await
-            .inspect(|report| events::committed(*id, file, report))
-    }
-
     /// Opens a read. A checkpoint that is known by its attempt was committed once, so if it is
     /// missing, or another has its number, it has expired.
     async fn hold(
@@ -184,7 +160,7 @@ impl Conduct<'_> {
         file: &FileName,
         number: Option<Checkpoint>,
         saved_by: Option<AttemptId>,
-    ) -> Result<Kept, Failure> {
+    ) -> Result<Hold<'a>, Failure> {
         let found = self.attempt.open(file, Purpose::Load(number)).await;
         let found = found.map(|mut holds| holds.remove(0));
         let is_gone = |saved_by| match &found {
@@ -194,7 +170,7 @@ impl Conduct<'_> {
         if saved_by.is_some_and(is_gone) {
             return Err(Status::Expired.because(format!("{file} was removed while it was read")));
         }
-        found
+        Ok(Hold::new(&self.attempt, file, found?))
     }
 
     async fn load(&mut self, demand: Demand, kept: &Kept) -> Result<(), Failure> {

@@ -1,6 +1,6 @@
 //! Getting tasks done by aggregators that may fail. The [`Schedule`] decides; this carries it out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -134,8 +134,10 @@ impl Round<'_, '_> {
                 running.push(async move { (grant, answer.await) });
             }
             let now = host.now();
-            let wake =
-                self.schedule.next_wake(now).map_or(self.attempt.patience(), |wake| wake - now);
+            let wake = self
+                .schedule
+                .next_wake(now)
+                .map_or(self.attempt.patience.length(), |wake| wake - now);
             tokio::select! {
                 biased;
                 Some(fenced) = self.fences.next() => {
@@ -219,7 +221,7 @@ impl Round<'_, '_> {
         self.revoke(revoked, Some(&trouble));
         let Drought { length, blames_a_node, .. } = self.lengthen_drought(now, &trouble);
         let extra = if blames_a_node { self.attempt.silence } else { Duration::ZERO };
-        match length > self.attempt.patience() + extra && self.attempt.may_refuse() {
+        match self.attempt.patience.is_over(length.saturating_sub(extra)) {
             true => Err(trouble.into_failure()),
             false => Ok(()),
         }
@@ -243,8 +245,7 @@ impl Round<'_, '_> {
     fn revoke(&mut self, grants: Vec<Grant>, trouble: Option<&Trouble>) {
         let Some(first) = grants.first() else { return };
         let writes = !matches!(*self.chores[first.task].work, Work::Load(_));
-        let epochs: std::collections::BTreeSet<_> =
-            grants.iter().map(|grant| grant.epoch).collect();
+        let epochs: BTreeSet<_> = grants.iter().map(|grant| grant.epoch).collect();
         epochs
             .iter()
             .filter_map(|epoch| self.withdrawals.remove(epoch))

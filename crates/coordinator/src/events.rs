@@ -1,7 +1,7 @@
 //! The log's account of a call. Programs read these fields: `docs/watching.md` lists them.
 
 use sheaf_core::message::aggregator::Trouble;
-use sheaf_core::{AggregatorId, AttemptId, Epoch, Failure, FileName, Report};
+use sheaf_core::{AggregatorId, AttemptId, Epoch, Failure, FileName, Report, RunId};
 use tracing::field::display;
 
 /// What is saved to a draft is no checkpoint yet, and so has an event of its own.
@@ -41,6 +41,10 @@ fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) 
 pub fn refused(attempt: AttemptId, failure: &Failure) {
     let (status, reason) = (failure.status, display(failure));
     tracing::info!(event = "refusal", %attempt, ?status, reason, "the call failed");
+}
+
+pub fn lost(run: RunId, reason: &str) {
+    tracing::warn!(event = "loss", run = %format_args!("{:016x}", run.0), reason, "giving up");
 }
 
 /// A grant was taken back: because of `trouble`, or else because a rival finished first.

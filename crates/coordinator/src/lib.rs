@@ -9,7 +9,10 @@ mod call;
 mod crew;
 mod dispatch;
 mod events;
+mod hold;
 mod keeper;
+mod lease;
+mod patience;
 mod secure;
 
 use std::sync::Arc;
@@ -18,7 +21,7 @@ pub use call::{Coordinator, Surveyor};
 pub use keeper::{Draft, Keeper, Opening, Verdict};
 use sheaf_catalog::Ledger;
 use sheaf_core::records::Fate;
-use sheaf_core::{Cluster, RunId};
+use sheaf_core::{Cluster, RunId, ServerId};
 use sheaf_net::Host;
 use sheaf_store::{Reader, Servers};
 
@@ -45,7 +48,7 @@ impl Context {
 
     /// Declares a run lost, and waits to learn what had become of its calls by then.
     pub async fn give_up(&self, run: RunId, reason: &str) -> Fate {
-        tracing::warn!(event = "loss", run = %format_args!("{:016x}", run.0), reason, "giving up");
+        events::lost(run, reason);
         // A silence has already used most of the time that the ranks were promised an outcome in,
         // so silent servers get less than usual.
         let (host, haste) = (&self.host, self.cluster.suspicion() / 3);
@@ -59,6 +62,16 @@ impl Context {
             host.timeout(haste, self.servers.witness(commits, None)).await;
         }
         fate
+    }
+
+    /// The same with the cluster file as it is now, if that has changed.
+    async fn renewed(&self) -> Option<Self> {
+        let latest = self.host.latest_cluster().await.filter(|latest| *latest != self.cluster)?;
+        Some(Self::new(&self.host, latest, self.ledger.clone()))
+    }
+
+    fn is_retired(&self, server: ServerId) -> bool {
+        self.cluster.server(server).is_some_and(|server| server.retired)
     }
 
     fn reader(&self) -> Reader {

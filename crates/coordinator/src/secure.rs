@@ -12,9 +12,10 @@ use sheaf_core::message::aggregator::Work;
 use sheaf_core::message::server::Refusal;
 use sheaf_core::plan::{Domains, Tally};
 use sheaf_core::{Failure, ObjectId, ServerId, Status};
-use sheaf_net::{Backoff, Flaw, Step};
+use sheaf_net::{Flaw, Step};
 use sheaf_store::{Lacking, Writer};
 
+use crate::Context;
 use crate::attempt::Attempt;
 use crate::dispatch::Chore;
 
@@ -47,27 +48,14 @@ impl Attempt<'_> {
         manifests: Vec<Manifest>,
         fallback: Fallback<'_>,
     ) -> Result<Vec<Root>, Failure> {
-        let host = &self.context.host;
-        let mut candidate =
-            Candidate { manifests, fallback, forgiven: BTreeSet::new(), warned: BTreeSet::new() };
-        let (mut rounds, mut first_failure) = (0, None);
-        let mut backoff = Backoff::up_to(self.patience() / 12);
+        let (forgiven, warned) = Default::default();
+        let mut candidate = Candidate { manifests, fallback, forgiven, warned };
+        let mut rounds = self.patience.tries(LEAST_ROUNDS);
         loop {
-            let failure = match self.try_to_secure(&mut candidate).await {
+            match self.try_to_secure(&mut candidate).await {
                 Ok(roots) => return Ok(roots),
-                Err(failure) if matches!(failure.status, Status::Unavailable | Status::NoSpace) => {
-                    failure
-                }
-                Err(failure) => return Err(failure),
-            };
-            rounds += 1;
-            if host.now() > *first_failure.get_or_insert(host.now()) + self.patience()
-                && rounds >= LEAST_ROUNDS
-                && self.may_refuse()
-            {
-                return Err(failure);
+                Err(failure) => rounds.bear(failure).await?,
             }
-            backoff.wait(host).await;
         }
     }
 
@@ -100,7 +88,7 @@ impl Attempt<'_> {
 
     /// Syncs what is new, and only then has everything confirmed.
     async fn vouch_for(&self, candidate: &Candidate<'_>, roots: &[Root]) -> Lacking {
-        let crate::Context { host, cluster, servers, .. } = self.context;
+        let Context { host, cluster, servers, .. } = self.context;
         let mut parts = distinct_parts(&candidate.manifests, roots);
         parts.retain(|part| !candidate.forgiven.contains(part));
         let new: Vec<_> =
@@ -119,12 +107,9 @@ impl Attempt<'_> {
         host.step(Step::Sealed).await;
         // What is known to be lacking need not be waited for again.
         parts.retain(|part| !lacking.contains_key(&(part.server, part.object)));
-        let is_retired =
-            |part: &&&Part| cluster.server(part.server).is_some_and(|server| server.retired);
         if matches!(candidate.fallback, Fallback::Leave) {
-            lacking.extend(
-                parts.iter().filter(is_retired).map(|part| ((part.server, part.object), None)),
-            );
+            let retired = parts.iter().filter(|part| self.context.is_retired(part.server));
+            lacking.extend(retired.map(|part| ((part.server, part.object), None)));
         }
         lacking.extend(servers.confirm(parts.into_iter().copied()).await);
         if host.flawed(Flaw::NoRewrite) { Lacking::new() } else { lacking }

@@ -14,16 +14,27 @@ fn given_up(owner: AttemptId) -> Failure {
 }
 
 impl Ledger {
-    /// Makes the draft of an open attempt, with `first` as its only checkpoint.
-    pub async fn start_draft(&self, owner: AttemptId, first: &Kept) -> Result<(), Failure> {
+    /// Makes the draft of an open attempt, with `first` as its only checkpoint. If that is one of
+    /// the `real` file's, the draft gets the benefit of any repair since it was held.
+    pub async fn start_draft(
+        &self,
+        owner: AttemptId,
+        real: &FileName,
+        first: &Kept,
+    ) -> Result<(), Failure> {
         let name = FileName::of_draft(owner.run);
-        self.change(&Self::keys_of(owner.run, Some(&name)), |transaction| {
+        let keys = [Self::keys_of(owner.run, Some(&name)), vec![Key::file(real).into()]].concat();
+        self.change(&keys, |transaction| {
             if transaction.get(&Key::open(owner.run))?.is_none() {
                 return Ok(Err(given_up(owner)));
             }
             if transaction.get(&Key::file(&name))?.is_none() {
+                let now = transaction.as_kept_now(real, first)?;
                 let mut file = File::default();
-                file.kept.push(first.clone());
+                file.kept.push(Kept {
+                    root: now.as_ref().unwrap_or(first).root.clone(),
+                    ..first.clone()
+                });
                 transaction.put_file(&name, &file)?;
             }
             Ok(Ok(()))

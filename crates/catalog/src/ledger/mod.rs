@@ -150,8 +150,7 @@ impl Ledger {
     pub async fn hold_anew(&self, id: AttemptId, file: &FileName, held: &Kept) -> Option<Kept> {
         self.change(&[Key::open(id.run).into(), Key::file(file).into()], |transaction| {
             let open = transaction.get(&Key::open(id.run))?.filter(|open| open.id == id);
-            let kept = transaction.get(&Key::file(file))?.unwrap_or_default().kept;
-            let now = kept.into_iter().find(|kept| kept.attempt == held.attempt);
+            let now = transaction.as_kept_now(file, held)?;
             let (Some(open), Some(now)) = (open, now) else { return Ok(None) };
             transaction.put(&Key::open(id.run), &OpenAttempt { holds: vec![now.clone()], ..open });
             Ok(Some(now))
@@ -235,15 +234,13 @@ impl Ledger {
         .await
     }
 
-    /// Removes a file's record. Says how far the catalog has come, if there was one.
-    pub async fn remove(&self, file: &FileName) -> Result<Option<Commits>, Unknown> {
-        let mut existed = false;
+    /// Removes a file's record, if there is one.
+    pub async fn remove(&self, file: &FileName) -> Result<(), Unknown> {
         self.try_change(&[Key::file(file).into(), Key::commits().into()], |transaction| {
-            if transaction.get(&Key::file(file))?.is_some() {
-                existed = true;
-                transaction.put_file(file, &File::default())?;
+            match transaction.get(&Key::file(file))? {
+                Some(_) => transaction.put_file(file, &File::default()),
+                None => Ok(()),
             }
-            Ok(existed.then_some(transaction.commits()?))
         })
         .await
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sheaf_core::codec::{decode, encode};
-use sheaf_core::records::{Duty, File, OpenAttempt, Rendezvous, Run};
+use sheaf_core::records::{Duty, File, Kept, OpenAttempt, Rendezvous, Run};
 use sheaf_core::{Commits, Failure, FileName, RunId};
 use sheaf_net::Backoff;
 
@@ -125,6 +125,12 @@ impl Transaction {
     pub fn run(&self, run: RunId) -> Result<Run, Unknown> {
         self.get(&Key::run(run))?
             .ok_or_else(|| Unknown::Unreachable(format!("it has no record of run {:016x}", run.0)))
+    }
+
+    /// A checkpoint that was `held`, with any repair since, if it is still kept.
+    pub fn as_kept_now(&self, file: &FileName, held: &Kept) -> Result<Option<Kept>, Unknown> {
+        let kept = self.get(&Key::file(file))?.unwrap_or_default().kept;
+        Ok(kept.into_iter().find(|kept| kept.attempt == held.attempt))
     }
 
     /// Every change to a file counts as a commit.

@@ -7,15 +7,16 @@
 //! ends like any save: it secures a manifest, which is the draft's, and commits it if the base is
 //! still the newest. If the lease lapses instead, the real file has never been touched.
 
+use futures::FutureExt;
 use sheaf_catalog::Snapshot;
-use sheaf_core::image::Manifest;
-use sheaf_core::records::{File, Kept, Purpose};
+use sheaf_core::image::{Manifest, Root};
+use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, Failure, FileName, Report, RunId, Status};
 use sheaf_net::Task;
 
 use super::Keeper;
 use crate::attempt::Attempt;
-use crate::events;
+use crate::hold::Hold;
 use crate::secure::Fallback;
 
 /// How a draft begins.
@@ -46,12 +47,8 @@ const UNTOUCHED: Checkpoint = Checkpoint(1);
 impl Keeper {
     /// Begins a draft of the next checkpoint of `file`.
     pub async fn draft(&self, file: &FileName, opening: Opening) -> Result<Draft, Failure> {
-        let attempt = self.begin().await?;
-        let base = match attempt.open(file, Purpose::Draft).await {
-            Ok(mut holds) => holds.pop(),
-            Err(failure) => return self.end(&attempt, Err(failure)).await,
-        };
-        let (keeper, id) = (self.clone(), attempt.id);
+        let (Attempt { id, .. }, mut holds) = self.begin(file, Purpose::Draft).await?;
+        let (keeper, base) = (self.clone(), holds.pop());
         let keep_lease =
             async move { keeper.resume(id).lease_holder().during(std::future::pending()).await };
         let mut draft = Draft {
@@ -65,7 +62,7 @@ impl Keeper {
         };
         match draft.start(opening).await {
             Ok(()) => Ok(draft),
-            Err(failure) => self.end(&attempt, Err(failure)).await,
+            Err(failure) => self.end(id, Err(failure)).await,
         }
     }
 
@@ -97,14 +94,14 @@ impl Draft {
             Some(base) if !self.is_blank => Kept { number: UNTOUCHED, ..base },
             _ => {
                 let mut attempt = self.keeper.resume(self.id);
-                let empty = vec![Manifest::default()];
-                let root = attempt.secure(empty, Fallback::Redo(&[])).await?.remove(0);
+                let lease = attempt.lease_holder();
+                let root = lease.throughout(secure(&mut attempt, Manifest::default())).await?;
                 self.last_epoch = attempt.last_epoch;
                 let (number, (size, declared, time, report, arrays)) = (UNTOUCHED, <_>::default());
                 Kept { number, attempt: self.id, size, declared, time, report, root, arrays }
             }
         };
-        context.ledger.start_draft(self.id, &first).await
+        context.ledger.start_draft(self.id, file, &first).await
     }
 
     /// Commits the draft as the file's next checkpoint, unless nothing has changed it. The caller
@@ -132,20 +129,29 @@ impl Draft {
         let number = number.map(Checkpoint).ok_or_else(|| {
             Status::Conflict.because(format!("{file} has used the highest checkpoint number"))
         })?;
-        let manifest = attempt.manifest(&newest.root).await?;
-        let root = attempt.secure(vec![manifest], Fallback::Redo(&[])).await?.remove(0);
         let Report { checkpoint, file_size, bytes, .. } = &mut attempt.report;
         (*checkpoint, *file_size, *bytes) = (number, newest.size, declared);
-        let (time, report) = (context.host.date(), attempt.report.clone());
-        let new = Kept { number, attempt: self.id, declared, time, report, root, ..newest };
-        let base = self.base.as_ref().map(|base| base.attempt);
-        let add = |record: &mut File| record.commit(file, base, new.clone(), context.cluster.keep);
-        attempt.commit(file, add).await.map(|report| events::committed(self.id, file, &report))
+        let (lease, arrays) = (attempt.lease_holder(), newest.arrays.clone());
+        let mut hold = Hold::new(&attempt, &FileName::of_draft(self.id.run), newest);
+        let secured = hold.lend(&mut attempt, |attempt, newest| secure_as(attempt, newest).boxed());
+        let root = lease.throughout(secured).await?;
+        attempt.commit_checkpoint(file, self.base.as_ref(), root, arrays).await.map(drop)
     }
 
     /// Ends the draft. Whatever the catalog does not take now, the keeper clears up later.
     pub async fn discard(self) {
         self.keeper.context.ledger.remove(&FileName::of_draft(self.id.run)).await.ok();
-        self.keeper.end(&self.keeper.resume(self.id), Ok(())).await.ok();
+        self.keeper.end(self.id, Ok(())).await.ok();
     }
+}
+
+/// Secures a manifest of the same bytes as `kept`.
+async fn secure_as(attempt: &mut Attempt<'_>, kept: &Kept) -> Result<Root, Failure> {
+    let manifest = attempt.manifest(&kept.root).await?;
+    secure(attempt, manifest).await
+}
+
+/// No rank has a draft's bytes any more, so what cannot be mended cannot be made again.
+async fn secure(attempt: &mut Attempt<'_>, manifest: Manifest) -> Result<Root, Failure> {
+    Ok(attempt.secure(vec![manifest], Fallback::Redo(&[])).await?.remove(0))
 }

@@ -9,7 +9,7 @@ use sheaf_core::records::{Duty, OpenAttempt, Purpose};
 use sheaf_core::{AttemptId, Boot, Commits, Failure, ServerId};
 
 use super::Keeper;
-use crate::Context;
+use crate::{Context, events};
 
 /// Ticks without a renewal after which another server takes the duty.
 const TAKE_OVER: u32 = 5;
@@ -90,8 +90,7 @@ impl Keeper {
             for OpenAttempt { id, lease, .. } in lapsed {
                 let reason = format!("the coordinator of attempt {id} was silent for {lease:?}");
                 if ledger.give_up(id.run, &reason, servers.roll_call().await).await.is_ok() {
-                    let run = format!("{:016x}", id.run.0);
-                    tracing::warn!(event = "loss", run, reason, "giving up");
+                    events::lost(id.run, &reason);
                 }
             }
         }

@@ -5,21 +5,22 @@
 
 mod draft;
 mod duty;
+mod extents;
 mod forget;
-mod inspect;
 mod reclaim;
 mod repair;
+mod verify;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use draft::{Draft, Opening};
-pub use inspect::Verdict;
 use sheaf_catalog::{Ledger, Snapshot, Unknown, refuse_rollback};
-use sheaf_core::records::File;
+use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{AttemptId, Call, Cluster, Failure, FileName, RunId, Status};
 use sheaf_net::Host;
+pub use verify::Verdict;
 
 use crate::Context;
 use crate::attempt::Attempt;
@@ -39,7 +40,10 @@ pub struct Keeper {
 impl Keeper {
     /// A keeper that does nothing until it is asked.
     pub fn new(host: &Host, cluster: Arc<Cluster>, ledger: Ledger) -> Self {
-        let context = Context::new(host, cluster, ledger);
+        Self::within(Context::new(host, cluster, ledger))
+    }
+
+    fn within(context: Context) -> Self {
         Self { crew: Arc::new(Crew::new(&context, Vec::new())), context, tell: Arc::new(|_| {}) }
     }
 
@@ -50,9 +54,7 @@ impl Keeper {
 
     /// A keeper of the servers and aggregators that the cluster file has now.
     pub async fn up_to_date(&self) -> Self {
-        let Context { host, cluster, ledger, .. } = &self.context;
-        let latest = host.latest_cluster().await.filter(|latest| latest != cluster);
-        latest.map_or_else(|| self.clone(), |latest| Self::new(host, latest, ledger.clone()))
+        self.context.renewed().await.map_or_else(|| self.clone(), Self::within)
     }
 
     /// Every file, with its kept checkpoints. Drafts are left out.
@@ -91,11 +93,20 @@ impl Keeper {
         self.context.cluster.suspicion() / 4
     }
 
-    /// Starts a run of one attempt.
-    async fn begin(&self) -> Result<Attempt<'_>, Failure> {
+    /// Starts a run of one attempt, and opens that. Gives it, and the checkpoints that it holds.
+    async fn begin(
+        &self,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<(Attempt<'_>, Vec<Kept>), Failure> {
         let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
-        self.persistently(|| self.context.ledger.start_run(JOB, id.run, None)).await?;
-        Ok(self.resume(id))
+        let (attempt, ledger) = (self.resume(id), &self.context.ledger);
+        // This stands for a job's joining, and so outwaits a hiccup as that does.
+        ledger.ask_for(attempt.patience.length(), || ledger.start_run(JOB, id.run, None)).await?;
+        match attempt.open(file, purpose).await {
+            Ok(holds) => Ok((attempt, holds)),
+            Err(failure) => self.end(id, Err(failure)).await,
+        }
     }
 
     /// The attempt of such a run.
@@ -104,13 +115,9 @@ impl Keeper {
     }
 
     /// Ends such a run. Nobody else will ask for its outcome, so its record can go.
-    async fn end<T>(
-        &self,
-        attempt: &Attempt<'_>,
-        result: Result<T, Failure>,
-    ) -> Result<T, Failure> {
+    async fn end<T>(&self, id: AttemptId, result: Result<T, Failure>) -> Result<T, Failure> {
         // If this fails, the attempt's lease will lapse instead.
-        self.context.ledger.forget_run(JOB, attempt.id.run).await.ok();
+        self.context.ledger.forget_run(JOB, id.run).await.ok();
         result
     }
 }

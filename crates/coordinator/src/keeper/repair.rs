@@ -39,10 +39,11 @@ impl Keeper {
             for file in snapshot.files.values() {
                 bytes += self.damage(file).await.bytes();
             }
-            if bytes == 0
-                || std::mem::replace(&mut snapshot, self.snapshot().await?).commits
-                    == snapshot.commits
-            {
+            if bytes == 0 {
+                break;
+            }
+            let before = std::mem::replace(&mut snapshot, self.snapshot().await?);
+            if before.commits == snapshot.commits {
                 break;
             }
         }
@@ -59,9 +60,9 @@ impl Keeper {
             }
         }
         let lacking = self.context.servers.confirm(damage.parts.iter().copied()).await;
-        let is_retired = |id| self.context.cluster.server(id).is_some_and(|server| server.retired);
         damage.parts.retain(|part| {
-            is_retired(part.server) || lacking.contains_key(&(part.server, part.object))
+            self.context.is_retired(part.server)
+                || lacking.contains_key(&(part.server, part.object))
         });
         damage
     }
@@ -91,14 +92,19 @@ impl Keeper {
             {
                 (self.tell)(Some(degraded));
                 tracing::info!(event = "degraded", file = %name, parts = lacking.len(), "repairing");
-                let mut attempt = Attempt { yielding: Some(busy), ..self.begin().await? };
-                let repaired = repair_file(&mut attempt, &name).await;
-                result = self.end(&attempt, repaired).await.and(result);
+                result = self.repair_file(&name, busy).await.and(result);
             }
             result = result.map(|nothing_to_do| nothing_to_do && lacking.is_empty());
         }
         (self.tell)(Some(degraded));
         result
+    }
+
+    async fn repair_file(&self, name: &FileName, busy: &AtomicBool) -> Result<(), Failure> {
+        let (attempt, holds) = self.begin(name, Purpose::Repair).await?;
+        let mut attempt = Attempt { yielding: Some(busy), ..attempt };
+        let repaired = secure_and_repoint(&mut attempt, name, holds).await;
+        self.end(attempt.id, repaired).await
     }
 
     /// A server that is not in this keeper's list is not lost: the list may be out of date.
@@ -113,9 +119,12 @@ impl Keeper {
     }
 }
 
-async fn repair_file(attempt: &mut Attempt<'_>, name: &FileName) -> Result<(), Failure> {
+async fn secure_and_repoint(
+    attempt: &mut Attempt<'_>,
+    name: &FileName,
+    holds: Vec<Kept>,
+) -> Result<(), Failure> {
     let began = attempt.context.host.now();
-    let holds = attempt.open(name, Purpose::Repair).await?;
     let lease = attempt.lease_holder();
     let (mut readable, mut manifests) = (Vec::new(), Vec::new());
     let secured = async {

@@ -1,4 +1,4 @@
-//! Looking into checkpoints, under a hold that keeps them from being reclaimed meanwhile.
+//! Checking every stored byte of checkpoints, under a hold that keeps them from being reclaimed.
 
 use std::collections::BTreeSet;
 
@@ -6,14 +6,12 @@ use futures::StreamExt;
 use sheaf_core::image::{Blob, Index, Lost, Manifest, Part, Segment};
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, Failure, FileName, ServerId};
-use sheaf_store::{Image, Reader};
+use sheaf_store::Reader;
 
 use super::Keeper;
 
 /// Segments that are verified at a time.
 const AT_ONCE: usize = 16;
-/// Extents that are read of a layer at a time.
-const BATCH: usize = 1 << 16;
 
 /// What verifying one checkpoint found.
 #[derive(Debug, Clone, Default, PartialEq, Eq, serde::Serialize)]
@@ -55,15 +53,15 @@ impl Keeper {
         file: &FileName,
         mut progress: impl FnMut(u64, u64),
     ) -> Result<Vec<Verdict>, Failure> {
-        let attempt = self.begin().await?;
+        let (attempt, holds) = self.begin(file, Purpose::Repair).await?;
         let verify_all = async {
             let mut verdicts = Vec::new();
-            for kept in attempt.open(file, Purpose::Repair).await? {
+            for kept in holds {
                 verdicts.push(self.verify_checkpoint(&kept, &mut progress).await);
             }
             Ok(verdicts)
         };
-        self.end(&attempt, attempt.lease_holder().during(verify_all).await).await
+        self.end(attempt.id, attempt.lease_holder().throughout(verify_all).await).await
     }
 
     async fn verify_checkpoint(&self, kept: &Kept, progress: &mut impl FnMut(u64, u64)) -> Verdict {
@@ -124,50 +122,4 @@ impl Keeper {
         }
         (bad, unreadable)
     }
-
-    /// Gives `visit` the ranges in which a checkpoint holds data: in order, disjoint, and with
-    /// neighbours merged. Everything else in it is zero. Returns the checkpoint's record.
-    pub async fn extents(
-        &self,
-        file: &FileName,
-        number: Option<Checkpoint>,
-        mut visit: impl AsyncFnMut(&Kept, ByteRange) -> Result<(), Failure>,
-    ) -> Result<Kept, Failure> {
-        let attempt = self.begin().await?;
-        let walk = async {
-            let kept = attempt.open(file, Purpose::Load(number)).await?.remove(0);
-            let image = Image::new(self.context.reader(), attempt.manifest(&kept.root).await?);
-            let (mut rest, mut open) = (ByteRange::new(0, kept.size), ByteRange::default());
-            while !rest.is_empty() {
-                for range in next_extents(&image, &mut rest).await? {
-                    if range.start <= open.end {
-                        open.end = open.end.max(range.end);
-                    } else if let done = std::mem::replace(&mut open, range)
-                        && !done.is_empty()
-                    {
-                        visit(&kept, done).await?;
-                    }
-                }
-            }
-            if !open.is_empty() {
-                visit(&kept, open).await?;
-            }
-            Ok(kept)
-        };
-        self.end(&attempt, attempt.lease_holder().during(walk).await).await
-    }
-}
-
-/// What all the layers hold of the start of `rest`, sorted, and moves `rest` past it.
-async fn next_extents(image: &Image, rest: &mut ByteRange) -> Result<Vec<ByteRange>, Failure> {
-    let (mut known, mut ranges) = (*rest, Vec::new());
-    for layer in 0..image.depth() {
-        let (until, extents) = image.list(layer, known, BATCH).await?;
-        known.end = until;
-        ranges.retain(|range: &ByteRange| range.start < until);
-        ranges.extend(extents.iter());
-    }
-    ranges.sort_unstable();
-    rest.start = known.end;
-    Ok(ranges)
 }

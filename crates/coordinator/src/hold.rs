@@ -1,0 +1,44 @@
+//! Using a checkpoint that repair may change meanwhile.
+//!
+//! A hold keeps a checkpoint's parts from being reclaimed, but only the catalog's copy of it is
+//! repaired. So one that seems to have lost too much may have been made whole between one loss and
+//! the next.
+
+use futures::future::BoxFuture;
+use sheaf_catalog::Ledger;
+use sheaf_core::records::Kept;
+use sheaf_core::{AttemptId, Failure, FileName, Status};
+
+use crate::attempt::Attempt;
+
+/// The one checkpoint that an attempt still needs.
+pub struct Hold<'a> {
+    ledger: &'a Ledger,
+    holder: AttemptId,
+    file: FileName,
+    kept: Kept,
+}
+
+impl<'a> Hold<'a> {
+    /// The caller vouches that the catalog has `attempt` holding `kept`.
+    pub fn new(attempt: &Attempt<'a>, file: &FileName, kept: Kept) -> Self {
+        Self { ledger: &attempt.context.ledger, holder: attempt.id, file: file.clone(), kept }
+    }
+
+    /// Has `user` do `work` on the checkpoint, and again whenever that fails for want of parts and
+    /// there has been a repair.
+    pub async fn lend<U, T>(
+        &mut self,
+        user: &mut U,
+        work: impl for<'u> Fn(&'u mut U, &'u Kept) -> BoxFuture<'u, Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        loop {
+            let failure = match work(user, &self.kept).await {
+                Err(why) if matches!(why.status, Status::Corrupt | Status::Unavailable) => why,
+                result => return result,
+            };
+            let now = self.ledger.hold_anew(self.holder, &self.file, &self.kept).await;
+            self.kept = now.filter(|now| now.root != self.kept.root).ok_or(failure)?;
+        }
+    }
+}

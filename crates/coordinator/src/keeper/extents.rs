@@ -1,0 +1,75 @@
+//! Listing where a checkpoint holds data, in bounded memory.
+
+use futures::FutureExt;
+use sheaf_core::records::{Kept, Purpose};
+use sheaf_core::{ByteRange, Checkpoint, Failure, FileName};
+use sheaf_store::Image;
+
+use super::Keeper;
+use crate::attempt::Attempt;
+use crate::hold::Hold;
+
+/// Extents that are read of a layer at a time.
+const BATCH: usize = 1 << 16;
+
+impl Keeper {
+    /// Gives `visit` the ranges in which a checkpoint holds data: in order, disjoint, and with
+    /// neighbours merged. Everything else in it is zero.
+    pub async fn extents(
+        &self,
+        file: &FileName,
+        number: Option<Checkpoint>,
+        mut visit: impl AsyncFnMut(ByteRange) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let (attempt, mut holds) = self.begin(file, Purpose::Load(number)).await?;
+        let list = async {
+            let kept = holds.remove(0);
+            let rest = ByteRange::new(0, kept.size);
+            let mut walk = Walk { attempt: &attempt, image: None, rest };
+            let (mut hold, mut growing) = (Hold::new(&attempt, file, kept), None::<ByteRange>);
+            while !walk.rest.is_empty() {
+                for range in hold.lend(&mut walk, |walk, kept| walk.step(kept).boxed()).await? {
+                    if let Some(last) = growing.as_mut().filter(|last| range.start <= last.end) {
+                        last.end = last.end.max(range.end);
+                    } else if let Some(complete) = growing.replace(range) {
+                        visit(complete).await?;
+                    }
+                }
+            }
+            match growing {
+                Some(last) => visit(last).await,
+                None => Ok(()),
+            }
+        };
+        self.end(attempt.id, attempt.lease_holder().throughout(list).await).await
+    }
+}
+
+/// How far a listing has come.
+struct Walk<'a> {
+    attempt: &'a Attempt<'a>,
+    /// Kept from step to step, until one fails.
+    image: Option<Image>,
+    rest: ByteRange,
+}
+
+impl Walk<'_> {
+    /// What all the layers hold of the start of the rest, sorted. Moves on unless it fails.
+    async fn step(&mut self, kept: &Kept) -> Result<Vec<ByteRange>, Failure> {
+        let Self { attempt, image: last, rest } = self;
+        let image = match last.take() {
+            Some(image) => image,
+            None => Image::new(attempt.context.reader(), attempt.manifest(&kept.root).await?),
+        };
+        let (mut known, mut ranges) = (*rest, Vec::new());
+        for layer in 0..image.depth() {
+            let (until, extents) = image.list(layer, known, BATCH).await?;
+            known.end = until;
+            ranges.retain(|range: &ByteRange| range.start < until);
+            ranges.extend(extents.iter());
+        }
+        ranges.sort_unstable();
+        (*last, rest.start) = (Some(image), known.end);
+        Ok(ranges)
+    }
+}

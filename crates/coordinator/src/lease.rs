@@ -1,0 +1,58 @@
+//! Keeping an attempt open.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use sheaf_core::{AttemptId, Failure, Status};
+
+use crate::Context;
+use crate::patience::Patience;
+
+/// While it is renewed, no keeper takes the attempt for abandoned.
+pub struct Lease<'a> {
+    pub context: &'a Context,
+    pub id: AttemptId,
+    /// The time between two renewals.
+    pub every: Duration,
+    pub patience: Patience<'a>,
+}
+
+impl Lease<'_> {
+    /// Does `work`, unless the attempt is found to be over first.
+    pub async fn during<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        tokio::select! {
+            biased;
+            result = work => result,
+            Err(over) = self.keep_renewing() => Err(over),
+        }
+    }
+
+    /// Likewise, but also asks afterwards. What an attempt held is reclaimed once it is over, which
+    /// looks like damage. So a result that the catalog will not decide on must pass through here.
+    pub async fn throughout<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let result = self.during(work).await;
+        self.renew().await.and(result)
+    }
+
+    async fn keep_renewing(&self) -> Result<Infallible, Failure> {
+        loop {
+            self.context.host.sleep(self.every).await;
+            self.renew().await?;
+        }
+    }
+
+    async fn renew(&self) -> Result<(), Failure> {
+        let (id, no_fences) = (self.id, BTreeSet::new());
+        match self.patience.with_catalog(self.context.ledger.renew(id, &no_fences)).await {
+            true => Ok(()),
+            false => Err(Status::PeerLost.because(format!("attempt {id} was given up"))),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! When trouble with servers or aggregators has lasted long enough to refuse an attempt.
+//!
+//! Never while the catalog has lately been out of reach too. It may then be this node that is cut
+//! off, which is for the job to judge.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sheaf_core::{Failure, Status};
+use sheaf_net::Backoff;
+
+use crate::Context;
+
+/// One attempt's patience. Its clones share what they learn.
+#[derive(Clone)]
+pub struct Patience<'a> {
+    context: &'a Context,
+    /// Until when the catalog last seemed to be out of reach.
+    cut_off_until: Arc<Mutex<Duration>>,
+}
+
+/// A series of tries at one thing.
+pub struct Tries<'a> {
+    patience: Patience<'a>,
+    backoff: Backoff,
+    /// How many more there are to be, however long they take.
+    owed: u32,
+    first_failure: Option<Duration>,
+    is_last: bool,
+}
+
+impl<'a> Patience<'a> {
+    pub fn new(context: &'a Context) -> Self {
+        Self { context, cut_off_until: Arc::default() }
+    }
+
+    pub fn length(&self) -> Duration {
+        self.context.cluster.suspicion() * 3
+    }
+
+    /// Whether to refuse, when nothing has worked for the length of `trouble`.
+    pub fn is_over(&self, trouble: Duration) -> bool {
+        let in_touch = self.context.host.now().saturating_sub(*self.cut_off_until.lock());
+        trouble.min(in_touch) > self.length()
+    }
+
+    /// Waits for an `answer` from the catalog, and takes note if it is overdue.
+    pub async fn with_catalog<T>(&self, answer: impl Future<Output = T>) -> T {
+        let (Context { host, cluster, .. }, mut answer) = (self.context, pin!(answer));
+        if let Some(prompt) = host.timeout(cluster.suspicion(), &mut answer).await {
+            return prompt;
+        }
+        *self.cut_off_until.lock() = Duration::MAX;
+        let overdue = answer.await;
+        *self.cut_off_until.lock() = host.now();
+        overdue
+    }
+
+    /// Begins a series of at `least` so many tries.
+    pub fn tries(&self, least: u32) -> Tries<'a> {
+        let (patience, backoff) = (self.clone(), Backoff::up_to(self.length() / 12));
+        Tries { patience, backoff, owed: least, first_failure: None, is_last: false }
+    }
+}
+
+impl Tries<'_> {
+    /// Waits until the next try is due, or gives `failure` back if there is to be none.
+    ///
+    /// The last is one that *began* when patience was over, so a pause cannot use them up.
+    pub async fn bear(&mut self, failure: Failure) -> Result<(), Failure> {
+        let host = &self.patience.context.host;
+        let trouble = host.now() - *self.first_failure.get_or_insert(host.now());
+        let is_over = self.patience.is_over(trouble);
+        let may_pass = matches!(failure.status, Status::Unavailable | Status::NoSpace);
+        self.owed = self.owed.saturating_sub(1);
+        if !may_pass || (is_over && self.is_last && self.owed == 0) {
+            return Err(failure);
+        }
+        self.is_last = is_over;
+        self.backoff.wait(host).await;
+        Ok(())
+    }
+}
