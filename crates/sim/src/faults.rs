@@ -281,16 +281,8 @@ impl Nemesis {
         }
     }
 
-    fn switch_off(&self, site: Site) {
-        let World { executor, dice, .. } = &*self.world;
-        executor.living(|other| other == site).iter().for_each(|one| one.kill(Death::PowerLost));
-        if let Site::Server(id) = site {
-            self.world.disk(id).crash(dice.any());
-        }
-    }
-
     async fn cut_power(&self, site: Site, length: Duration) {
-        self.switch_off(site);
+        self.world.switch_off(site);
         let dark = [Condition::Down(site), Condition::Cut(Some(site), None)];
         let is_node = matches!(site, Site::Node { .. });
         self.suffer(site, if is_node { Effect::Fatal } else { Effect::Impaired }, &dark, length)

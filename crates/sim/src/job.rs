@@ -7,17 +7,18 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use sheaf::{Domains, Member, Request, Settings};
 use sheaf_coordinator::Context;
+use sheaf_core::summary::Intent;
 use sheaf_core::{Checkpoint, Failure, Rank, Status};
 use sheaf_net::{Host, Watched};
 
 use crate::Promise;
-use crate::check::{Call, Loan, check_durability};
+use crate::check::{Call, Loan, check_durability, check_promptness};
 use crate::harm::{Effect, Span};
 use crate::pattern::{Defect, File, Plan, Verb, add_overlaps, draw_layout};
 use crate::world::{Cue, Process, Site, World};
 
 /// The contract's.
-const SILENCE: Duration = Duration::from_secs(20);
+pub const SILENCE: Duration = Duration::from_secs(20);
 const VERDICT_ON_DEATH: Duration = Duration::from_secs(30);
 /// Shorter than the contract's, which would only make more virtual time pass.
 const LATENESS: Duration = Duration::from_secs(60);
@@ -200,7 +201,9 @@ impl Job {
         *call.last_entry.lock() = entered;
         let (plan, loan) = (&call.plan, Loan::new(world, &call.plan, rank));
         let pieces = plan.file.pieces(&plan.layout[rank]);
-        let outcome = member.call(self.request(plan, rank), &pieces, loan.clone()).await;
+        let on_draft = intent_on_draft(plan);
+        let request = self.request(plan, rank, on_draft.as_ref());
+        let outcome = member.call(request, &pieces, loan.clone()).await;
         tracing::info!("call {} returns {outcome:?}", call.attempt);
         let is_first_success = outcome.is_ok() && call.status().is_none();
         world.history.returned(world, &call, rank, &outcome, &loan.end());
@@ -208,7 +211,7 @@ impl Job {
         if is_first_success && matches!(plan.verb, Verb::Save { .. }) {
             let processes = self.processes.lock().clone();
             let sealed = processes.iter().map(|process| *process.sealed_at.lock()).max();
-            check_durability(world, host, call.attempt, sealed.unwrap_or_default());
+            check_durability(world, host, &plan.file, call.attempt, sealed.unwrap_or_default());
             world.cues.give(Cue::Success, &processes[rank]);
         }
     }
@@ -226,18 +229,18 @@ impl Job {
                 );
             }
         }
-        let took = now - *call.last_entry.lock();
-        if world.harms.time_allowed(span).is_some_and(|allowed| took > allowed) {
-            world.violate(
-                Promise::Progress,
-                format!("a call took {took:?}, waiting for what it can do without"),
-            );
-        }
+        check_promptness(world, span, now - *call.last_entry.lock());
     }
 
-    fn request<'a>(&self, plan: &'a Plan, rank: usize) -> Request<'a> {
-        let file = match plan.defect {
-            Some(Defect::Name(name)) if rank + 1 == self.nodes.len() => name,
+    fn request<'a>(
+        &self,
+        plan: &'a Plan,
+        rank: usize,
+        on_draft: Option<&'a Intent>,
+    ) -> Request<'a> {
+        let file = match (plan.defect, on_draft) {
+            (Some(Defect::Name(name)), _) if rank + 1 == self.nodes.len() => name,
+            (_, Some(intent)) => return Request::Draft(intent),
             _ => &plan.file.name,
         };
         match plan.verb {
@@ -290,4 +293,16 @@ impl Job {
             self.world.count("repeated layouts");
         }
     }
+}
+
+/// What the library makes of `plan`, if that is a call on a draft.
+fn intent_on_draft(plan: &Plan) -> Option<Intent> {
+    let file = Some(plan.file.key()).filter(|name| name.draft_owner().is_some())?;
+    Some(match plan.verb {
+        Verb::Save { number, inherit } => {
+            let (size, arrays) = (plan.file.size(plan.size), Default::default());
+            Intent::Save { file, number, size, inherit, arrays, replicated: 0 }
+        }
+        Verb::Load(number) => Intent::Load { file, number, saved_by: None },
+    })
 }

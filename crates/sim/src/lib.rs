@@ -5,8 +5,8 @@
 //! small file has many windows, cells and segments. A seed decides everything, so it replays.
 //!
 //! - `world`: processes, virtual time, the network, the disks and the catalog.
-//! - `story`, `job` and `pattern`: what the applications do.
-//! - `faults`: what is done to them, and `harm`: which failures that excuses.
+//! - `story`, `job`, `owner` and `pattern`: what the applications do.
+//! - `faults` and `relay`: what is done to them, and `harm`: which failures that excuses.
 //! - `check`: the promises.
 
 mod check;
@@ -14,7 +14,9 @@ mod dice;
 mod faults;
 mod harm;
 mod job;
+mod owner;
 mod pattern;
+mod relay;
 mod story;
 mod sweep;
 mod world;
@@ -34,6 +36,17 @@ use tracing_subscriber::fmt::time::FormatTime;
 use crate::dice::Dice;
 pub use crate::sweep::{Sweep, sweep};
 use crate::world::World;
+
+/// What kind of story a seed is made into.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Jobs save and load, under all manner of faults.
+    Jobs,
+    /// The same, but most of them work on drafts, as MPI-IO does.
+    Drafts,
+    /// While one call stands still, more disks are lost than parity covers, and repair keeps up.
+    Relay,
+}
 
 /// What users may rely on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -92,7 +105,7 @@ thread_local! {
 }
 
 /// Runs one seed, perhaps with a deliberate bug. If there is a `log` level, prints what happens.
-pub fn simulate(seed: u64, flaw: Option<Flaw>, log: Option<Level>) -> Record {
+pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<Level>) -> Record {
     notice_panics();
     let dice = Dice::new(seed);
     let cluster = Arc::new(world::draw_cluster(&dice));
@@ -103,7 +116,7 @@ pub fn simulate(seed: u64, flaw: Option<Flaw>, log: Option<Level>) -> Record {
     };
     let _logger = log.map(logger);
     WORLD.set(Some(world.clone()));
-    let run = AssertUnwindSafe(|| world.run(|host| story::direct(world.clone(), host)));
+    let run = AssertUnwindSafe(|| world.run(|host| story::direct(world.clone(), host, scenario)));
     let record = panic::catch_unwind(run).unwrap_or_else(|_| world.finish());
     WORLD.take();
     record

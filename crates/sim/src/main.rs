@@ -5,12 +5,16 @@ use std::time::Instant;
 
 use clap::Parser;
 use sheaf_net::Flaw;
+use sheaf_sim::Scenario;
 use tracing::Level;
 
 /// Runs Sheaf under simulated faults, and checks its promises. Build it without --release, which
 /// leaves out the steps at which faults strike.
 #[derive(Parser)]
 struct Options {
+    /// What the seeds are made into.
+    #[arg(long, default_value = "jobs")]
+    scenario: Scenario,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     from: u64,
@@ -37,18 +41,18 @@ fn parse_flaw(name: &str) -> Result<Flaw, String> {
 }
 
 fn main() -> ExitCode {
-    let Options { from, seeds, enough, replay, log, flaw } = Options::parse();
+    let Options { scenario, from, seeds, enough, replay, log, flaw } = Options::parse();
     if !cfg!(debug_assertions) {
         eprintln!("a release build has no steps to strike at: build without --release");
         return ExitCode::FAILURE;
     }
     let is_sound = if let Some(seed) = replay {
-        let record = sheaf_sim::simulate(seed, flaw, Some(log));
+        let record = sheaf_sim::simulate(scenario, seed, flaw, Some(log));
         println!("seed {seed} has the trace {:016x}", record.trace);
         record.violation.inspect(|violation| println!("{violation}")).is_none()
     } else {
         let began = Instant::now();
-        let sweep = sheaf_sim::sweep(from..from.saturating_add(seeds), flaw, enough);
+        let sweep = sheaf_sim::sweep(scenario, from..from.saturating_add(seeds), flaw, enough);
         let rate = sweep.seeds as f64 / began.elapsed().as_secs_f64();
         println!("{sweep}, at {rate:.0} seeds a second");
         sweep.violations.is_empty()

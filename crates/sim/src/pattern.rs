@@ -3,7 +3,8 @@
 //! Patterns and images are made in *dense* offsets, so that an image is a plain array. A [`File`]
 //! turns those into real ones by opening a gap, which can be nearly as large as any file may be.
 
-use sheaf_core::{ByteRange, Checkpoint, Piece};
+use sheaf_core::extents::Extents;
+use sheaf_core::{ByteRange, Checkpoint, FileName, Piece, RunId};
 
 use crate::dice::Dice;
 
@@ -23,9 +24,26 @@ impl File {
         Self { name: name.into(), limit, gap_at: dice.within(0..=limit), gap }
     }
 
+    /// The draft of it that `owner` keeps.
+    pub fn draft(&self, owner: RunId) -> Self {
+        Self { name: FileName::of_draft(owner).to_string(), ..self.clone() }
+    }
+
+    /// Its name in the catalog.
+    pub fn key(&self) -> FileName {
+        self.name.clone().try_into().expect("these names are good")
+    }
+
     /// The real size of the file that has `size` dense bytes.
     pub fn size(&self, size: u64) -> u64 {
         if size > self.gap_at { size + self.gap } else { size }
+    }
+
+    /// The real ranges of its first `size` dense bytes.
+    pub fn extents(&self, size: u64) -> Extents {
+        let pieces = self.pieces(&[ByteRange::new(0, size)]);
+        let ranges = pieces.iter().map(|piece| ByteRange::at(piece.offset, piece.length));
+        ranges.filter(|range| !range.is_empty()).collect()
     }
 
     /// Each range becomes two pieces, of which one is usually empty.
@@ -71,6 +89,12 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// One rank's call on the first `size` bytes of a file.
+    pub fn whole(dice: &Dice, file: &File, verb: Verb, size: u64) -> Self {
+        let layout = vec![vec![ByteRange::new(0, size)]];
+        Self { file: file.clone(), verb, size, layout, defect: None, salt: dice.any() }
+    }
+
     /// What a save puts in `range`. No byte of it is zero.
     pub fn content(&self, range: ByteRange) -> impl Iterator<Item = u8> {
         let byte = |offset| (sheaf_core::codec::scramble(self.salt ^ offset) as u8).max(1);

@@ -4,51 +4,59 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sheaf_coordinator::Keeper;
-use sheaf_core::FileName;
+use sheaf_coordinator::{Keeper, Opening};
 use sheaf_net::Host;
 
-use crate::Promise;
 use crate::check::check_aftermath;
 use crate::faults::{Nemesis, Phase};
 use crate::job::{Job, Script};
+use crate::owner::{Ending, Owner};
 use crate::pattern::File;
 use crate::world::{Cue, Site, World};
+use crate::{Promise, Scenario, relay};
 
 /// Far longer than all the faults of a simulation, and all that is waited for after them, can last.
 const FOR_EVER: Duration = Duration::from_secs(4000);
+/// The most lanes that an act has. Each may have a second beside it, for a draft's second writer.
+const LANES: usize = 3;
 
-pub async fn direct(world: Arc<World>, host: Host) {
+pub async fn direct(world: Arc<World>, host: Host, scenario: Scenario) {
     let sheaf_core::Cluster { servers, aggregators, parity, stripe, keep, .. } = &*world.cluster;
     let (servers, aggregators, width) = (servers.len(), aggregators.len(), world.cluster.width());
     tracing::info!(servers, aggregators, width, parity, stripe, keep, "the cluster");
     world.start_cluster(&host);
     host.sleep(Duration::from_millis(50)).await;
-    if host.timeout(FOR_EVER, tell(&world, &host)).await.is_none() {
+    if host.timeout(FOR_EVER, tell(&world, &host, scenario)).await.is_none() {
         let waiting = world.executor.living(|site| matches!(site, Site::Node { .. }));
         let names: Vec<_> = waiting.iter().map(|process| &process.name).collect();
         world.violate(Promise::Progress, format!("it hangs, with these ranks alive: {names:?}"));
     }
 }
 
-async fn tell(world: &Arc<World>, host: &Host) {
+async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
     let dice = &world.dice;
     let names = dice.pick(&[&["climate"][..], &["climate"], &["climate", "ocean"]]);
     let files: Vec<_> =
         names.iter().map(|name| File::draw(dice, name, world.cluster.stripe)).collect();
-    act(world, host, &files).await;
+    if scenario == Scenario::Relay {
+        return relay::tell(world, host, &files[0]).await;
+    }
+    act(world, host, &files, scenario).await;
     // What has been repaired must stand up to fresh losses.
     while !world.harms.is_ruinous() && dice.one_in(8) {
         world.count("second acts");
-        act(world, host, &files).await;
+        act(world, host, &files, scenario).await;
     }
 }
 
-async fn act(world: &Arc<World>, host: &Host, files: &[File]) {
+async fn act(world: &Arc<World>, host: &Host, files: &[File], scenario: Scenario) {
     let (dice, nemesis) = (&world.dice, Nemesis::new(world));
     let work = async {
-        let lanes =
-            join_all((0..dice.pick(&[1, 1, 2, 2, 3])).map(|lane| run_lane(world, lane, files)));
+        let run = async |lane| match scenario == Scenario::Drafts && (lane == 0 || dice.one_in(2)) {
+            true => run_drafts(world, lane, files).await,
+            false => run_lane(world, lane, files).await,
+        };
+        let lanes = join_all((0..dice.pick(&[1, 1, 2, 2, LANES])).map(run));
         tokio::join!(biased; lanes, remove_a_file(world, host, files));
         // The keeper goes on working, and can be struck as well.
         host.sleep(dice.time(Duration::from_secs(8))).await;
@@ -73,13 +81,40 @@ async fn run_lane(world: &Arc<World>, lane: usize, files: &[File]) {
     join_all(jobs.iter().map(|job| job.ended())).await;
 }
 
+/// One draft after another. Jobs work on each, in turn or side by side, and may outlive its owner.
+async fn run_drafts(world: &Arc<World>, lane: usize, files: &[File]) {
+    let dice = &world.dice;
+    for _ in 0..dice.pick(&[1, 2, 2, 3]) {
+        let (create, exclusive, truncate) = (!dice.one_in(8), dice.one_in(12), dice.one_in(5));
+        let opening = Opening { create, exclusive, truncate };
+        let Some(owner) = Owner::begin(world, lane, dice.pick(files), opening).await else {
+            continue;
+        };
+        let start = |lane: &usize| {
+            Job::start(world, *lane, Script::Drawn(vec![owner.draft.clone()], 1 + dice.below(3), 6))
+        };
+        let lanes = &[lane, lane + LANES][..dice.pick(&[0, 1, 1, 1, 1, 2, 2])];
+        let jobs: Vec<_> = lanes.iter().map(start).collect();
+        let work = || join_all(jobs.iter().map(|job| job.ended()));
+        if dice.one_in(8) {
+            world.sleep(dice.time(Duration::from_secs(1))).await;
+            owner.end(dice.pick(&[Ending::Discard, Ending::Abandon])).await;
+        } else {
+            work().await;
+            let all_have_returned = jobs.iter().all(|job| !job.statuses().contains(&None));
+            owner.end(if all_have_returned { Ending::Commit } else { Ending::Discard }).await;
+        }
+        work().await;
+    }
+}
+
 /// Now and then, in the midst of the jobs. It may fail: the model follows what the catalog does.
 async fn remove_a_file(world: &Arc<World>, host: &Host, files: &[File]) {
     let World { dice, cues, cluster, .. } = &**world;
     let success = host.timeout(Duration::from_secs(5), cues.wait_for(Cue::Success, 0));
     if dice.one_in(8) && success.await.is_some() {
         host.sleep(dice.time(Duration::from_millis(200))).await;
-        let name = FileName::new(&dice.pick(files).name).expect("these names are good");
+        let name = dice.pick(files).key();
         let removed = Keeper::new(host, cluster.clone(), world.ledger(host)).remove(&name).await;
         tracing::info!("removing {name}: {removed:?}");
     }

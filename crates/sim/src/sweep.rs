@@ -7,7 +7,7 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use sheaf_net::Flaw;
 
-use crate::{Violation, simulate};
+use crate::{Scenario, Violation, simulate};
 
 /// What a range of seeds came to.
 #[derive(Debug, Default)]
@@ -21,12 +21,12 @@ pub struct Sweep {
 }
 
 /// Runs `seeds` in order, but begins no more once `enough` have broken a promise.
-pub fn sweep(seeds: Range<u64>, flaw: Option<Flaw>, enough: usize) -> Sweep {
+pub fn sweep(scenario: Scenario, seeds: Range<u64>, flaw: Option<Flaw>, enough: usize) -> Sweep {
     let (seeds, sweep) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
     let next = || seeds.lock().next().filter(|_| sweep.lock().violations.len() < enough);
     let work = || {
         while let Some(seed) = next() {
-            let record = simulate(seed, flaw, None);
+            let record = simulate(scenario, seed, flaw, None);
             let mut sweep = sweep.lock();
             sweep.seeds += 1;
             sweep.violations.extend(record.violation.map(|violation| (seed, violation)));

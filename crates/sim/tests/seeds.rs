@@ -1,6 +1,7 @@
 //! The promises hold, the checks can fail, and a seed replays.
 
 use sheaf_net::{Flaw, Step};
+use sheaf_sim::Scenario::{self, Drafts, Jobs, Relay};
 use sheaf_sim::{Promise, simulate, sweep};
 
 const SEEDS: u64 = 10_000;
@@ -18,15 +19,36 @@ const WORTH_REACHING: &str = "\
     folded, mended, regrouped, repaired, revoked, replaced epochs, \
     deaths timed, second acts, removed files, repeated layouts, trees of two levels";
 
-#[test]
-fn every_promise_holds() {
-    let sweep = sweep(0..SEEDS, None, 10);
+/// Runs `seeds` of a scenario, which must keep every promise, and reach all that is `listed`.
+fn holds(scenario: Scenario, seeds: u64, listed: &str) {
+    let sweep = sweep(scenario, 0..seeds, None, 10);
     println!("{sweep}");
-    assert!(sweep.violations.is_empty(), "replay with: cargo run -p sheaf-sim -- --replay SEED");
-    let steps = Step::ALL.map(|step| format!("struck at Step({step:?})"));
-    for what in WORTH_REACHING.split(", ").chain(steps.iter().map(String::as_str)) {
+    let name = format!("{scenario:?}").to_lowercase();
+    let replay = format!("cargo run -p sheaf-sim -- --scenario {name} --replay SEED");
+    assert!(sweep.violations.is_empty(), "replay with: {replay}");
+    for what in listed.split(", ") {
         assert!(sweep.coverage.contains_key(what), "no seed reached: {what}");
     }
+}
+
+#[test]
+fn every_promise_holds() {
+    let steps = Step::ALL.map(|step| format!("struck at Step({step:?})")).join(", ");
+    holds(Jobs, SEEDS, &format!("{WORTH_REACHING}, {steps}"));
+}
+
+#[test]
+fn every_promise_holds_for_drafts() {
+    let listed = "\
+        begin Ok(()), begin Err(NotCommitted), begin Err(Conflict), begin Err(Unavailable), \
+        close Ok(()), close Err(Conflict), close Err(PeerLost), close Err(Unavailable), \
+        untouched drafts, removed drafts";
+    holds(Drafts, SEEDS / 4, listed);
+}
+
+#[test]
+fn whatever_holds_a_checkpoint_follows_its_repairs() {
+    holds(Relay, 300, "held by Load, held by Save, held by Begin, held by Close, held by Listing");
 }
 
 #[test]
@@ -39,12 +61,12 @@ fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
                 Promise::Durable
             }
         };
-        let caught = sweep(0..SEEDS, Some(flaw), 8).violations;
+        let caught = sweep(Jobs, 0..SEEDS, Some(flaw), 8).violations;
         let found = caught.iter().find(|(_, violation)| violation.promise == promise);
         let (seed, violation) = found.unwrap_or_else(|| panic!("{flaw:?} gave only {caught:?}"));
         println!("{flaw:?}: seed {seed}: {violation}");
-        assert_eq!(simulate(*seed, Some(flaw), None).violation.as_ref(), Some(violation));
-        assert_eq!(simulate(*seed, None, None).violation, None);
+        assert_eq!(simulate(Jobs, *seed, Some(flaw), None).violation.as_ref(), Some(violation));
+        assert_eq!(simulate(Jobs, *seed, None, None).violation, None);
     }
 }
 
@@ -52,11 +74,11 @@ fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
 fn a_seed_replays_exactly_on_another_thread() {
     let run = |seeds: &mut dyn Iterator<Item = u64>| {
         seeds
-            .map(|seed| (seed, simulate(seed, None, None)))
+            .map(|seed| (seed, [Jobs, Drafts].map(|scenario| simulate(scenario, seed, None, None))))
             .collect::<std::collections::BTreeMap<_, _>>()
     };
     let backward = std::thread::spawn(move || run(&mut (0..200).rev()));
     let (forward, backward) = (run(&mut (0..200)), backward.join().unwrap());
     forward.iter().zip(&backward).for_each(|(first, again)| assert_eq!(first, again));
-    assert_ne!(forward[&0].trace, forward[&1].trace);
+    assert_ne!(forward[&0][0].trace, forward[&1][0].trace);
 }

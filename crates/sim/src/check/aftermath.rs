@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sheaf_coordinator::{Keeper, Verdict};
 use sheaf_core::message::server::Scrub;
-use sheaf_core::{ByteRange, Checkpoint, Status};
+use sheaf_core::{Checkpoint, Status};
 use sheaf_net::Host;
 use sheaf_server::format::Kind;
 use sheaf_store::{Reader, Servers};
@@ -30,22 +30,17 @@ pub async fn check_aftermath(world: &Arc<World>, host: &Host, files: &[File]) {
     } else {
         convalesce(world, host).await;
         world.harms.forget();
-        let oldest = images.first().map(|image| image.attempt);
-        oldest.inspect(|attempt| check_durability(world, host, *attempt, world.now()));
+        if let Some(oldest) = images.first() {
+            check_durability(world, host, &oldest.file, oldest.attempt, world.now());
+        }
     }
     let read = |image: &Arc<super::history::Image>| {
-        whole(world, &image.file, Verb::Load(Some(image.number)), image.size())
+        Plan::whole(&world.dice, &image.file, Verb::Load(Some(image.number)), image.size())
     };
     Job::start(world, LANE, Script::Fixed(images.iter().map(read).collect())).ended().await;
     if !is_ruined && world.dice.one_in(16) {
         roll_back(world, &files[0]).await;
     }
-}
-
-/// A call on all of a file.
-fn whole(world: &World, file: &File, verb: Verb, size: u64) -> Plan {
-    let layout = vec![vec![ByteRange::new(0, size)]];
-    Plan { file: file.clone(), verb, size, layout, defect: None, salt: world.dice.any() }
 }
 
 async fn convalesce(world: &World, host: &Host) {
@@ -73,6 +68,9 @@ async fn examine(
         (Servers::new(host, &world.cluster, 0, 1), world.records.snapshot(host));
     if let Some(open) = snapshot.open.first() {
         return Err(format!("attempt {} is open", open.id).into());
+    }
+    if let Some(draft) = snapshot.files.keys().find(|name| name.draft_owner().is_some()) {
+        return Err(format!("{draft} is left over").into());
     }
     let degraded = keeper.degraded_bytes().await?;
     if degraded > 0 {
@@ -109,7 +107,8 @@ async fn roll_back(world: &Arc<World>, file: &File) {
     let newest = world.history.kept(&file.name).pop().map_or(0, |image| image.number.0);
     let save = Verb::Save { number: Checkpoint(newest + 1), inherit: true };
     let run = async |verbs: &[Verb]| {
-        let plans = verbs.iter().map(|verb| whole(world, file, *verb, file.limit)).collect();
+        let plans =
+            verbs.iter().map(|verb| Plan::whole(&world.dice, file, *verb, file.limit)).collect();
         let job = Job::start(world, LANE, Script::Fixed(plans));
         job.ended().await;
         job.statuses()

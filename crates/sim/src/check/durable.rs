@@ -8,28 +8,31 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_core::extents::Extents;
 use sheaf_core::image::Root;
-use sheaf_core::{AttemptId, ByteRange, ServerId};
+use sheaf_core::{AttemptId, ServerId};
 use sheaf_net::{Budget, Host};
 use sheaf_store::{Reader, Servers};
 
 use super::history::Image;
 use crate::Promise;
 use crate::dice::Dice;
+use crate::pattern::File;
 use crate::world::{Site, World};
 
 /// Checks the checkpoint of `attempt`, if it is still kept. A loss since it was `sealed`, and any
 /// rot, is a loss that it has already had.
-pub fn check_durability(world: &World, host: &Host, attempt: AttemptId, sealed: Duration) {
-    let files = world.records.snapshot(host).files;
-    let roots =
-        files.iter().flat_map(|(name, file)| file.kept.iter().map(move |kept| (name, kept)));
-    for (name, kept) in roots.filter(|(_, kept)| kept.attempt == attempt) {
-        let image = world.history.kept(name.as_str()).into_iter().find(|i| i.attempt == attempt);
-        if let Some(image) = image.filter(|_| !world.harms.is_ruinous()) {
-            survive(world, kept.root.clone(), image, sealed);
-        }
+pub fn check_durability(
+    world: &World,
+    host: &Host,
+    file: &File,
+    attempt: AttemptId,
+    sealed: Duration,
+) {
+    let record = world.records.snapshot(host).files.remove(&file.key()).unwrap_or_default();
+    let kept = record.kept.into_iter().find(|kept| kept.attempt == attempt);
+    let image = world.history.kept(&file.name).into_iter().find(|image| image.attempt == attempt);
+    if let Some((kept, image)) = kept.zip(image).filter(|_| !world.harms.is_ruinous()) {
+        survive(world, kept.root, image, sealed);
     }
 }
 
@@ -82,9 +85,7 @@ async fn read_back(
     {
         world.count("regrouped");
     }
-    let pieces = image.file.pieces(&[ByteRange::new(0, image.size())]);
-    let ranges = pieces.iter().map(|piece| ByteRange::at(piece.offset, piece.length));
-    let all: Extents = ranges.filter(|range| !range.is_empty()).collect();
+    let all = image.file.extents(image.size());
     let (mut bytes, memory) = (vec![0; image.bytes.len()], Budget::new(usize::MAX));
     sheaf_store::Image::new(reader, manifest).paint(&all, &all, &mut bytes, &memory).await?;
     if let Some(offset) = bytes.iter().zip(&image.bytes).position(|(found, due)| found != due) {

@@ -9,5 +9,5 @@ mod loan;
 pub use aftermath::check_aftermath;
 pub use durable::check_durability;
 pub use fences::{Fences, WatchedDisk};
-pub use history::{Call, History};
+pub use history::{Call, History, check_promptness};
 pub use loan::Loan;

@@ -12,7 +12,7 @@ use sheaf_core::{AggregatorId, Cluster, Failure, ServerId, Status};
 use sheaf_net::Host;
 
 use super::catalog::Served;
-use super::{Condition, Site, World};
+use super::{Condition, Death, Site, World};
 use crate::check::WatchedDisk;
 use crate::dice::Dice;
 
@@ -67,6 +67,15 @@ impl World {
     pub fn start_cluster(self: &Arc<Self>, director: &Host) {
         for site in [vec![Site::Catalog], self.servers(), self.aggregators()].concat() {
             director.task(self.clone().supervise(site)).detach();
+        }
+    }
+
+    /// Ends every process of `site` without a word, and loses what its disk had not synced.
+    pub fn switch_off(&self, site: Site) {
+        let residents = self.executor.living(|other| other == site);
+        residents.iter().for_each(|process| process.kill(Death::PowerLost));
+        if let Site::Server(id) = site {
+            self.disk(id).crash(self.dice.any());
         }
     }
 

@@ -4,6 +4,8 @@
 //! out by itself, from what the ranks declared. A call's result must fit some state that its file
 //! was in between the first rank's entry and this rank's return.
 
+mod drafts;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,14 +13,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sheaf_catalog::Snapshot;
 use sheaf_core::records::Kept;
-use sheaf_core::{AttemptId, Checkpoint, Failure, Outcome, Report, Status};
+use sheaf_core::{AttemptId, Checkpoint, Failure, Outcome, Report, RunId, Status};
 
+use self::drafts::Draft;
 use crate::Promise;
 use crate::harm::Span;
 use crate::pattern::{File, Plan, Verb};
 use crate::world::World;
 
 /// A committed checkpoint, as it must read.
+#[derive(Clone)]
 pub struct Image {
     pub attempt: AttemptId,
     pub file: File,
@@ -67,13 +71,24 @@ impl Image {
 struct State {
     kept: Vec<Arc<Image>>,
     expired: BTreeSet<Checkpoint>,
+    /// It was a draft, and so cannot be made again.
+    is_gone: bool,
 }
 
 impl State {
     fn find(&self, number: Option<Checkpoint>) -> Result<&Arc<Image>, Status> {
+        if self.is_gone {
+            return Err(Status::PeerLost);
+        }
         let found = self.kept.iter().rfind(|image| number.is_none_or(|n| n == image.number));
         let has_expired = number.is_some_and(|number| self.expired.contains(&number));
         found.ok_or(if has_expired { Status::Expired } else { Status::NotCommitted })
+    }
+
+    fn push(&mut self, image: Image, keep: u32) {
+        self.kept.push(Arc::new(image));
+        let excess = self.kept.len().saturating_sub(keep as usize);
+        self.expired.extend(self.kept.drain(..excess).map(|image| image.number));
     }
 
     fn attempts(&self) -> Vec<AttemptId> {
@@ -108,11 +123,12 @@ struct Model {
     /// Every state that each file has been in.
     files: BTreeMap<String, Vec<State>>,
     calls: BTreeMap<AttemptId, Arc<Call>>,
+    drafts: BTreeMap<RunId, Draft>,
     committed: BTreeSet<AttemptId>,
     is_blind: bool,
 }
 
-type Verdict = Result<(), (Promise, String)>;
+type Verdict<T = ()> = Result<T, (Promise, String)>;
 
 impl History {
     pub fn begin(&self, attempt: AttemptId, plan: Plan, span: Span) -> Arc<Call> {
@@ -120,8 +136,8 @@ impl History {
         tracing::info!("call {attempt} begins: {verb:?} {file:?}, {size} bytes, defect {defect:?}");
         tracing::debug!("its layout is {:?}", plan.layout);
         let mut model = self.0.lock();
-        let states = model.files.entry(file.name.clone()).or_insert_with(|| vec![State::default()]);
-        let (first_state, (last_entry, told, ruled_out)) = (states.len() - 1, Default::default());
+        let (first_state, (last_entry, told, ruled_out)) =
+            (model.present(&file.name), Default::default());
         let call = Arc::new(Call { attempt, plan, span, last_entry, first_state, told, ruled_out });
         model.calls.insert(attempt, call.clone());
         call
@@ -149,6 +165,7 @@ impl History {
                 world.violate(promise, story);
             }
         }
+        snapshot.open.iter().for_each(|open| model.notice_draft(open));
     }
 
     /// Judges what one rank got from a call.
@@ -183,26 +200,55 @@ impl History {
     }
 }
 
+/// Judges a call that `took` so long after the last of its callers had entered it.
+pub fn check_promptness(world: &World, span: Span, took: Duration) {
+    if world.harms.time_allowed(span).is_some_and(|allowed| took > allowed) {
+        let story = format!("a call took {took:?}, waiting for what it can do without");
+        world.violate(Promise::Progress, story);
+    }
+}
+
+fn excuse(world: &World, failure: &Failure, span: Span) -> Verdict {
+    match world.harms.excuse(failure.status, span) {
+        true => Ok(()),
+        false => Err((Promise::Progress, format!("nothing excuses {failure:?}"))),
+    }
+}
+
 fn count_recoveries(world: &World, report: &Report) {
     let recoveries = [(1, "status Ok"), (report.revoked, "revoked"), (report.mended, "mended")];
     recoveries.iter().filter(|(count, _)| *count > 0).for_each(|(_, name)| world.count(*name));
 }
 
 impl Model {
+    /// The number of the state that a file is in.
+    fn present(&mut self, name: &str) -> usize {
+        self.files.entry(name.to_owned()).or_insert_with(|| vec![State::default()]).len() - 1
+    }
+
     fn follow(&mut self, world: &World, name: &str, kept: &[Kept]) -> Verdict {
         let attempts: Vec<_> = kept.iter().map(|kept| kept.attempt).collect();
         let current = self.files[name].last().expect("a file starts with a state");
         if current.attempts() == attempts {
             return Ok(());
         }
-        let next = match attempts.last() {
-            Some(newest) => self.commit(current.clone(), *newest, world.cluster.keep)?,
-            None => {
-                world.count("removed files");
-                State::default()
+        let mut next = current.clone();
+        match attempts.last() {
+            Some(_) if next.is_gone => return Err((Promise::NoMixing, format!("{name} is back"))),
+            Some(newest) => {
+                let image = self.commit(name, &next, *newest)?;
+                next.push(image, world.cluster.keep);
             }
+            None => {
+                let is_gone = next.kept[0].file.key().draft_owner().is_some();
+                world.count(if is_gone { "removed drafts" } else { "removed files" });
+                next = State { is_gone, ..State::default() };
+            }
+        }
+        let is_as_recorded = |(image, kept): (&Arc<Image>, &Kept)| {
+            (image.number, image.file.size(image.size())) == (kept.number, kept.size)
         };
-        if next.attempts() != attempts {
+        if next.attempts() != attempts || !next.kept.iter().zip(kept).all(is_as_recorded) {
             return Err((Promise::NoMixing, format!("{name} keeps the wrong checkpoints")));
         }
         tracing::info!("{name} now has {:?}", kept.iter().map(|k| k.number.0).collect::<Vec<_>>());
@@ -210,12 +256,11 @@ impl Model {
         Ok(())
     }
 
-    fn commit(
-        &mut self,
-        mut state: State,
-        attempt: AttemptId,
-        keep: u32,
-    ) -> Result<State, (Promise, String)> {
+    /// The image that `attempt` adds to the file `name`, which is in `state`.
+    fn commit(&mut self, name: &str, state: &State, attempt: AttemptId) -> Verdict<Image> {
+        if self.drafts.contains_key(&attempt.run) {
+            return self.commit_draft(name, state, attempt);
+        }
         let wrong = |why| Err((Promise::SameOutcome, format!("{attempt} is committed, {why}")));
         let Some(call) = self.calls.get(&attempt) else { return wrong("and was never made") };
         let Verb::Save { number, inherit } = call.plan.verb else { return wrong("and is a read") };
@@ -226,10 +271,7 @@ impl Model {
         if !self.committed.insert(attempt) || newest.is_some_and(|old| old.number >= number) {
             return wrong("out of order");
         }
-        state.kept.push(Arc::new(Image::new(call, number, newest.filter(|_| inherit))));
-        let excess = state.kept.len().saturating_sub(keep as usize);
-        state.expired.extend(state.kept.drain(..excess).map(|image| image.number));
-        Ok(state)
+        Ok(Image::new(call, number, newest.filter(|_| inherit)))
     }
 
     fn states_during(&self, call: &Call) -> &[State] {
@@ -265,10 +307,11 @@ impl Model {
         if self.committed.contains(&call.attempt) {
             return Err((Promise::SameOutcome, format!("{failure:?}, but it is committed")));
         }
-        if self.is_deserved(call, failure.status) || world.harms.excuse(failure.status, call.span) {
-            return Ok(());
+        if self.is_deserved(call, failure.status) {
+            Ok(())
+        } else {
+            excuse(world, failure, call.span)
         }
-        Err((Promise::Progress, format!("nothing excuses {failure:?}")))
     }
 
     /// Whether what a call asked for could fail with `status` if nothing else were wrong.
@@ -276,6 +319,7 @@ impl Model {
         let (plan, states) = (&call.plan, self.states_during(call));
         match (plan.verb, status) {
             (_, Status::Unavailable) => self.is_blind,
+            (_, Status::PeerLost) => states.iter().any(|state| state.is_gone),
             (Verb::Save { .. }, Status::Invalid) => plan.defect.is_some(),
             (Verb::Save { number, .. }, Status::Conflict) => {
                 states.len() > 1 || states[0].find(None).is_ok_and(|newest| newest.number >= number)

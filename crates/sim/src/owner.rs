@@ -1,0 +1,132 @@
+//! The owner of a draft: a process on a compute node that begins it, waits, and ends it as told.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use sheaf_coordinator::{Draft, Keeper, Opening};
+use sheaf_core::Failure;
+use sheaf_net::Host;
+
+use crate::Promise;
+use crate::check::{check_durability, check_promptness};
+use crate::harm::Span;
+use crate::pattern::File;
+use crate::world::{Cue, Site, World};
+
+#[derive(Debug, Clone, Copy)]
+pub enum Ending {
+    Commit,
+    Discard,
+    /// The process exits with the draft open.
+    Abandon,
+}
+
+/// The director's hold on an owner, which may have died.
+pub struct Owner {
+    /// The file that jobs work on.
+    pub draft: File,
+    order: oneshot::Sender<Ending>,
+    /// Is cancelled when the process ends.
+    life: oneshot::Receiver<()>,
+}
+
+impl Owner {
+    /// Gives nothing if the draft is refused, or its owner dies first.
+    pub async fn begin(
+        world: &Arc<World>,
+        lane: usize,
+        file: File,
+        opening: Opening,
+    ) -> Option<Self> {
+        let ((announce, draft), (order, ordered)) = (oneshot::channel(), oneshot::channel());
+        let (alive, life) = oneshot::channel();
+        let (site, began) = (Site::Node { lane, node: 0 }, world.now());
+        let program = |host| Program { world: world.clone(), host, lane, began, file };
+        world.launch(format!("owner@{site}"), site, |host| {
+            let program = program(host);
+            async move {
+                let _alive = alive;
+                let Some(draft) = program.begin(opening).await else { return };
+                announce.send(program.file.draft(draft.owner())).ok();
+                match ordered.await {
+                    Ok(Ending::Commit) => program.close(draft).await,
+                    Ok(Ending::Discard) => draft.discard().await,
+                    Ok(Ending::Abandon) | Err(_) => {}
+                }
+            }
+        });
+        Some(Self { draft: draft.await.ok()?, order, life })
+    }
+
+    /// Returns when the process has ended, one way or another.
+    pub async fn end(self, ending: Ending) {
+        tracing::info!("{} is to end: {ending:?}", self.draft.name);
+        self.order.send(ending).ok();
+        self.life.await.ok();
+    }
+}
+
+/// What runs in the owner's process.
+struct Program {
+    world: Arc<World>,
+    host: Host,
+    lane: usize,
+    began: Duration,
+    file: File,
+}
+
+impl Program {
+    async fn begin(&self, opening: Opening) -> Option<Draft> {
+        let Self { world, host, file, .. } = self;
+        let (since, span) = (world.history.present(file), self.span());
+        let keeper = Keeper::new(host, world.cluster.clone(), world.ledger(host));
+        let result = keeper.draft(&file.key(), opening).await;
+        let owner = result.as_ref().map(Draft::owner).map_err(Failure::clone);
+        tracing::info!("a draft of {}, {opening:?}, begins: {owner:?}", file.name);
+        let verdict = world.history.draft_began(world, (file, opening), (since, span), owner);
+        self.report("begin", span, &result, verdict);
+        // It may be gone already.
+        world.history.observe(world, &world.records.snapshot(host));
+        result.ok()
+    }
+
+    async fn close(&self, draft: Draft) {
+        let Self { world, host, file, .. } = self;
+        let (owner, span) = (draft.owner(), self.span());
+        let due = world.history.closing(file, owner);
+        let result = draft.commit(0).await;
+        tracing::info!("the close returns {result:?}");
+        self.report("close", span, &result, world.history.closed(world, owner, span, &result));
+        match (result, due) {
+            (Ok(()), Some(attempt)) => {
+                let process = world.executor.running().expect("this is running");
+                let sealed = *process.sealed_at.lock();
+                check_durability(world, host, file, attempt, sealed);
+                world.cues.give(Cue::Success, &process);
+            }
+            (Ok(()), None) => world.count("untouched drafts"),
+            (Err(_), _) => {}
+        }
+    }
+
+    /// That of a call which begins now.
+    fn span(&self) -> Span {
+        Span { lane: self.lane, job_began: self.began, call_began: self.world.now() }
+    }
+
+    fn report<T>(
+        &self,
+        call: &str,
+        span: Span,
+        result: &Result<T, Failure>,
+        verdict: Result<(), (Promise, String)>,
+    ) {
+        let (world, status) = (&self.world, result.as_ref().map(drop).map_err(|why| why.status));
+        world.count(format!("{call} {status:?}"));
+        if let Err((promise, story)) = verdict {
+            world.violate(promise, format!("the {call} of a draft of {}: {story}", self.file.name));
+        }
+        check_promptness(world, span, world.now() - span.call_began);
+    }
+}

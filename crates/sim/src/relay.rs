@@ -1,0 +1,123 @@
+//! Disks are lost one after another, and repair keeps up, while whoever holds a checkpoint is
+//! paused. What it holds is then beyond parity, and what the catalog has is whole.
+//!
+//! The losses stay off the record of harm, so they excuse no failure. A pause goes on it only if
+//! it has come to more than a rank may be silent.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::channel::mpsc;
+use sheaf_coordinator::{Keeper, Opening};
+use sheaf_core::{ByteRange, Checkpoint, ServerId};
+use sheaf_net::{Host, Step};
+
+use crate::Promise;
+use crate::check::check_aftermath;
+use crate::harm::Effect;
+use crate::job::{Job, SILENCE, Script};
+use crate::owner::{Ending, Owner};
+use crate::pattern::{File, Plan, Verb};
+use crate::world::{Cue, Site, World};
+
+/// Everything that holds a checkpoint in order to use it.
+#[derive(Debug, Clone, Copy)]
+enum Holder {
+    Load,
+    /// One that inherits.
+    Save,
+    /// Of a draft.
+    Begin,
+    Close,
+    /// Of the extents.
+    Listing,
+}
+
+pub async fn tell(world: &Arc<World>, host: &Host, file: &File) {
+    use Holder::*;
+    let holder = world.dice.pick(&[Load, Save, Begin, Close, Listing]);
+    world.count(format!("held by {holder:?}"));
+    let begin = Owner::begin(world, 0, file.clone(), Opening::default());
+    let opened = lose_disks_at(Step::Opened, world, host);
+    save(world, file, 1).await;
+    match holder {
+        Load => _ = tokio::join!(biased; opened, load(world, file)),
+        Save => _ = tokio::join!(biased; opened, save(world, file, 2)),
+        Listing => _ = tokio::join!(biased; opened, list(world, file)),
+        Begin => {
+            let ((), Some(owner)) = tokio::join!(biased; opened, begin) else { return };
+            load(world, &owner.draft).await;
+            owner.end(Ending::Discard).await;
+        }
+        Close => {
+            let Some(owner) = begin.await else { return };
+            save(world, &owner.draft, 2).await;
+            let sealed = lose_disks_at(Step::Sealed, world, host);
+            tokio::join!(biased; sealed, owner.end(Ending::Commit));
+        }
+    }
+    check_aftermath(world, host, std::slice::from_ref(file)).await;
+}
+
+async fn lose_disks_at(step: Step, world: &World, host: &Host) {
+    let Some(holder) = world.cues.wait_for(Cue::Step(step), 0).await else { return };
+    let paused_at = world.now();
+    holder.pause();
+    let keeper = Keeper::new(host, world.cluster.clone(), world.ledger(host));
+    // Neighbours are in different failure domains.
+    for id in (0..=world.cluster.parity.into()).map(ServerId) {
+        tracing::info!("FAULT: server {id} gets an empty disk");
+        world.disk(id).restore(&Default::default());
+        world.switch_off(Site::Server(id));
+        while keeper.degraded_bytes().await != Ok(0) {
+            host.sleep(Duration::from_millis(250)).await;
+        }
+    }
+    holder.resume();
+    let pause = world.now() - paused_at;
+    if pause > SILENCE {
+        world.count("overlong pauses");
+        world.harms.add(holder.site, Effect::Paused, paused_at, pause);
+    }
+}
+
+/// The first checkpoint fills the file, and the second inherits half.
+async fn save(world: &Arc<World>, file: &File, number: u64) {
+    let verb = Verb::Save { number: Checkpoint(number), inherit: true };
+    let plan = Plan::whole(&world.dice, file, verb, file.limit / number);
+    run(world, Plan { size: file.limit, ..plan }).await;
+}
+
+async fn load(world: &Arc<World>, file: &File) {
+    run(world, Plan::whole(&world.dice, file, Verb::Load(None), file.limit)).await;
+}
+
+async fn run(world: &Arc<World>, plan: Plan) {
+    Job::start(world, 0, Script::Fixed(vec![plan])).ended().await;
+}
+
+async fn list(world: &Arc<World>, file: &File) {
+    let (inside, name, (tell, told)) = (world.clone(), file.key(), mpsc::unbounded());
+    world.launch("lister".into(), Site::Node { lane: 0, node: 0 }, |host| async move {
+        let keeper = Keeper::new(&host, inside.cluster.clone(), inside.ledger(&host));
+        let visit = move |range| {
+            tell.unbounded_send(range).ok();
+            ready(Ok(()))
+        };
+        if let Err(failure) = keeper.extents(&name, None, visit).await {
+            inside.violate(Promise::Progress, format!("listing the extents gave {failure:?}"));
+        }
+    });
+    let listed: Vec<_> = told.collect().await;
+    let mut due: Vec<_> = file.extents(file.limit).iter().collect();
+    if let [first, second] = due[..]
+        && first.end == second.start
+    {
+        due = vec![ByteRange::new(first.start, second.end)];
+    }
+    if listed != due {
+        world.violate(Promise::NoMixing, format!("the extents are not {listed:?}"));
+    }
+}
