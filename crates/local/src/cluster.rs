@@ -154,6 +154,8 @@ pub fn write_site(
         "{} holds a cluster, or the remains of one. Choose another folder, or remove this one",
         dir.display()
     );
+    // Only the key is private. Others must be able to reach the cluster file.
+    fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
     Keys::generate(&secret).with_context(|| format!("cannot write {}", secret.display()))?;
     publish(dir, cluster, prepare)
 }

@@ -1,6 +1,7 @@
 //! `sheaf up`, `down`, `status` and `init`, and the roles in the foreground.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Stdio;
 use std::{fs, thread};
@@ -189,6 +190,16 @@ fn init_describes_real_machines_and_starts_nothing() {
     mentions(&fails(&mut sheaf(folder.0.path(), init)), &["holds a cluster"]);
     mentions(&fails(&mut sheaf(folder.0.path(), "server --cluster .")), &["--id"]);
     mentions(&fails(&mut sheaf(folder.0.path(), "server --cluster . --id 4")), &["no server-4"]);
+}
+
+#[test]
+fn init_hides_the_key_and_nothing_else() {
+    let folder = Folder::new();
+    folder.run("init etc/sheaf --catalog c0 --servers s0,s1 --aggregators n0");
+    fs::create_dir(folder.0.path().join("usual")).unwrap();
+    let mode = |name| folder.0.path().join(name).metadata().unwrap().mode() & 0o777;
+    assert_eq!(["etc", "etc/sheaf"].map(mode), [mode("usual"); 2]);
+    assert_eq!(["etc/sheaf/secret", "etc/sheaf/secret/key.pem"].map(mode), [0o700, 0o600]);
 }
 
 #[test]
