@@ -1,9 +1,9 @@
 //! Clusters on this machine, under load and under attack.
 //!
-//! Each cluster is run by a child process, its [`stage`], in user, process, mount and network
-//! namespaces of its own. So no privilege is needed, the host's network is never touched, and when
-//! the stage ends the kernel ends all that it started. A stage ends when its stdin does, which is
-//! at the latest when this process does.
+//! Each cluster is run by a child process, its [`stage`], in process, mount and network
+//! namespaces of its own. So the host's network is never touched, and when the stage ends the
+//! kernel ends all that it started. With a user namespace too, no privilege is needed. A stage ends
+//! when its stdin does, which is at the latest when this process does.
 //!
 //! The seed decides the faults and the jobs' calls. How they interleave is up to the machine.
 
@@ -32,7 +32,7 @@ use tempfile::TempDir;
 use self::stage::Stage;
 use crate::check::{Allowances, Summary};
 
-const NAMESPACES: &str = "--map-root-user --net --pid --mount-proc --fork --kill-child";
+const NAMESPACES: &str = "--net --pid --mount-proc --fork --kill-child";
 const RECORDS: &str = "records";
 
 #[derive(clap::Args)]
@@ -145,6 +145,10 @@ impl Args {
 fn unshared(program: &Path) -> Command {
     let mut command = Command::new("unshare");
     let path = env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin";
+    // Root needs no user namespace, and a chroot or a hardened kernel would refuse it one.
+    if !nix::unistd::geteuid().is_root() {
+        command.arg("--map-root-user");
+    }
     command.args(NAMESPACES.split(' ')).arg(program).env("PATH", path);
     command
 }
