@@ -2,11 +2,14 @@ CARGO ?= cargo
 # The fault tests run ip and nft, which are not on every user's path.
 export PATH := $(PATH):/usr/sbin:/sbin
 
+# Always built together: another choice of packages has other features, and compiles again.
+PRODUCTS = -p sheaf -p sheaf-cli -p sheaf-mpiio
+
 .PHONY: build fuzz test lint tools clean
 
 # Leaves target/release/sheaf and target/release/libsheaf.so.
 build:
-	$(CARGO) build --release
+	$(CARGO) build --release $(PRODUCTS)
 
 # Everything that must hold before a change is merged.
 test: lint

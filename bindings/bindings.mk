@@ -24,7 +24,7 @@ install: install-c $(if $(shell command -v $(FC)),install-fortran)
 
 # Under sudo there is often no cargo, and then this installs what `make` has built.
 install-c:
-	$(if $(shell command -v $(CARGO)),$(CARGO) build --profile $(PROFILE) -p sheaf -p sheaf-cli)
+	$(if $(shell command -v $(CARGO)),$(CARGO) build --profile $(PROFILE) $(PRODUCTS))
 	install -D -t $(ROOT)/bin $(BUILT)/sheaf
 	install -D -t $(ROOT)/lib $(BUILT)/libsheaf.so
 	install -D -t $(ROOT)/include -m 644 include/sheaf.h
@@ -45,7 +45,7 @@ install-fortran:
 test-bindings: tools
 	$(MAKE) install PROFILE=dev PREFIX=$(TARGET_DIR)/installed DESTDIR= \
 		FFLAGS="-O2 -std=f2018 -Wall -Werror"
-	$(CARGO) build -p sheaf -p sheaf-cli --example arrays
+	$(CARGO) build $(PRODUCTS) --example arrays
 	VIRTUAL_ENV=$(VENV) $(VENV)/bin/maturin develop --quiet --manifest-path bindings/python/Cargo.toml
 	$(VENV)/bin/mypy --strict --cache-dir $(TARGET_DIR)/mypy bindings/python/sheaf examples/arrays.py
 	SHEAF_PREFIX=$(TARGET_DIR)/installed $(VENV)/bin/python -m unittest discover -v -s bindings/tests

@@ -1,6 +1,6 @@
 # MPI-IO: one library for each MPI, made of the shim and the crate. See docs/mpiio.md.
 
-MPIS ?= openmpi mpich
+MPIS ?= $(foreach mpi,openmpi mpich,$(if $(shell command -v mpicc.$(mpi)),$(mpi)))
 MPIIO_SHIM := $(wildcard bindings/mpiio/shim/*.c)
 
 # Links the libraries in the folder $(1), where the crate has been built.
@@ -12,12 +12,15 @@ link_mpiio = for mpi in $(MPIS); do \
 
 .PHONY: mpiio test-mpiio
 
-# Leaves target/release/libsheaf_mpiio_openmpi.so and libsheaf_mpiio_mpich.so.
+# Leaves target/release/libsheaf_mpiio_MPI.so for each MPI that is installed.
 mpiio:
-	$(CARGO) build --release -p sheaf-mpiio
+	$(if $(strip $(MPIS)),,$(error Found neither mpicc.openmpi nor mpicc.mpich. \
+		Install one, or name yours: make mpiio MPIS=name MPICC=/path/to/mpicc))
+	$(MAKE) build
 	$(call link_mpiio,$(TARGET_DIR)/release)
 
+test-mpiio: MPIS = openmpi mpich
 test-mpiio: tools
-	$(CARGO) build -p sheaf-mpiio -p sheaf-cli
+	$(CARGO) build $(PRODUCTS)
 	$(call link_mpiio,$(TARGET_DIR)/debug)
 	SHEAF_BUILD=$(TARGET_DIR)/debug /usr/bin/python3 -m unittest discover -v -s bindings/mpiio/tests
