@@ -48,7 +48,11 @@ impl Up {
         let mut cluster = LocalCluster::open_or_make(&self.dir, describe)?;
         cluster.reshape(self.applied_to(Shape::of(&cluster.site().cluster)))?;
         let (started, all) = (cluster.up()?.len(), cluster.processes().len());
-        show::line(format_args!("Started {started} of {all} processes. To use the cluster:"))?;
+        let news = match started {
+            0 => format!("All {all} processes were running already"),
+            _ => format!("Started {started} of {all} processes"),
+        };
+        show::line(format_args!("{news}. To use the cluster:"))?;
         show::line(format_args!("  export SHEAF_CLUSTER={}", cluster.site().path.display()))
     }
 
