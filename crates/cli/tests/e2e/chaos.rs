@@ -71,8 +71,10 @@ fn an_interrupted_run_leaves_nothing() {
     let mut output = BufReader::new(child.stdout.take().unwrap()).lines();
     output.next().unwrap().unwrap();
     let folder = fs::read_dir(scratch.path()).unwrap().next().unwrap().unwrap().path();
+    // By its random name: in a chroot, a path in another mount namespace is spelled from outside.
+    let name = folder.file_name().unwrap();
     let works_there = |process: fs::DirEntry| {
-        fs::read_link(process.path().join("cwd")).is_ok_and(|dir| dir.starts_with(&folder))
+        fs::read_link(process.path().join("cwd")).is_ok_and(|dir| dir.iter().any(|at| at == name))
     };
     let any_is_left = || fs::read_dir("/proc").unwrap().flatten().any(works_there);
     eventually("the cluster ran", || folder.join("0/records").exists() && any_is_left());
