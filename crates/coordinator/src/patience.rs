@@ -71,7 +71,8 @@ impl Tries<'_> {
     /// The last is one that *began* when patience was over, so a pause cannot use them up.
     pub async fn bear(&mut self, failure: Failure) -> Result<(), Failure> {
         let host = &self.patience.context.host;
-        let trouble = host.now() - *self.first_failure.get_or_insert(host.now());
+        let now = host.now();
+        let trouble = now - *self.first_failure.get_or_insert(now);
         let is_over = self.patience.is_over(trouble);
         let may_pass = matches!(failure.status, Status::Unavailable | Status::NoSpace);
         self.owed = self.owed.saturating_sub(1);
