@@ -48,11 +48,10 @@ impl Up {
         let mut cluster = LocalCluster::open_or_make(&self.dir, describe)?;
         cluster.reshape(self.applied_to(Shape::of(&cluster.site().cluster)))?;
         let (started, all) = (cluster.up()?.len(), cluster.processes().len());
-        let news = match started {
-            0 => format!("All {all} processes were running already"),
-            _ => format!("Started {started} of {all} processes"),
-        };
-        show::line(format_args!("{news}. To use the cluster:"))?;
+        let rest = if started < all { "; the rest were running" } else { "" };
+        show::line(format_args!(
+            "Started {started} of {all} processes{rest}. To use the cluster:"
+        ))?;
         show::line(format_args!("  export SHEAF_CLUSTER={}", cluster.site().path.display()))
     }
 
