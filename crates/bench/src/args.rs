@@ -5,9 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
-use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use sheaf_core::cluster::{CatalogKind, Model};
-use sheaf_local::{Shape, Share, fresh_job_name};
+use sheaf_local::{Shape, Share, fresh_job_name, options};
 
 use crate::fault::Fault;
 use crate::load::{Load, Pattern, Placement, Source, Workload};
@@ -104,12 +103,12 @@ pub struct Args {
     /// Aggregators, on nodes n0, n1 and so on
     #[arg(long, default_value_t = 8, conflicts_with = "cluster", help_heading = THROWAWAY)]
     aggregators: u16,
-    /// The servers' cost model: none or pfs
-    #[arg(long, default_value = "none", value_parser = by_name::<Model>)]
+    /// The servers' cost model
+    #[arg(long, default_value = "none", value_parser = options::model())]
     #[arg(conflicts_with = "cluster", help_heading = THROWAWAY)]
     model: Model,
-    /// The catalog: embedded or etcd
-    #[arg(long, default_value = "embedded", value_parser = by_name::<CatalogKind>)]
+    /// One process, or three etcd members
+    #[arg(long, default_value = "embedded", value_parser = options::catalog_kind())]
     #[arg(conflicts_with = "cluster", help_heading = THROWAWAY)]
     catalog: CatalogKind,
     /// A folder on the disk to measure [default: the temporary folder]
@@ -172,9 +171,4 @@ impl Args {
             nodes: self.node.clone().map_or_else(numbered, |name| vec![name]),
         })
     }
-}
-
-/// A value as the cluster file spells it.
-fn by_name<T: DeserializeOwned>(name: &str) -> Result<T, value::Error> {
-    T::deserialize(name.into_deserializer())
 }

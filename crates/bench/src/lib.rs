@@ -24,7 +24,8 @@ mod table;
 mod yardstick;
 
 use anyhow::Result;
-use sheaf_local::{CLUSTER_FILE, LocalCluster, Throwaway};
+use sheaf_local::options::cluster_file;
+use sheaf_local::{LocalCluster, Throwaway};
 use sheaf_net::os::Site;
 
 pub use self::args::Args;
@@ -44,8 +45,7 @@ pub fn run(args: Args) -> Result<()> {
         return load.emit(dir);
     }
     if let Some(path) = &args.cluster {
-        let file = if path.is_dir() { &path.join(CLUSTER_FILE) } else { path };
-        return measure(&args, &load, &LocalCluster::at(Site::load(file)?));
+        return measure(&args, &load, &LocalCluster::at(Site::load(&cluster_file(path))?));
     }
     let parent = args.dir.clone().unwrap_or_else(std::env::temp_dir);
     let cluster = Throwaway::start(&parent, &std::env::current_exe()?, args.shape())?;

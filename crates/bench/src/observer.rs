@@ -9,19 +9,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::{join_all, join3};
-use sheaf_catalog::Ledger;
-use sheaf_coordinator::Keeper;
 use sheaf_core::message::Identity;
 use sheaf_core::message::server::{Counters, Health};
 use sheaf_core::{Boot, Checkpoint, FileName, ServerId, Status};
-use sheaf_local::{Process, Role};
-use sheaf_net::os::{Runtime, Site};
+use sheaf_local::{Client, Process, Role, limits};
+use sheaf_net::os::Site;
 use sheaf_store::Servers;
 
 use crate::results::{Activity, Memory, Processor, Usage};
-
-/// The contract's limit.
-const SERVER_MEMORY: u64 = 512_000_000;
 
 /// A process that answered, and the limit on its memory.
 struct Seen {
@@ -31,9 +26,6 @@ struct Seen {
 }
 
 pub struct Observer {
-    site: Site,
-    keeper: Keeper,
-    pub ledger: Ledger,
     pub servers: Arc<Servers>,
     /// Each server, as it last answered.
     health: BTreeMap<ServerId, Health>,
@@ -41,35 +33,27 @@ pub struct Observer {
     used: BTreeMap<(Process, u32), Duration>,
     /// Over all lives that have been seen of the cluster's processes.
     pub memory: Memory,
-    pub runtime: Runtime,
+    pub client: Client,
 }
 
 impl Observer {
     pub fn new(site: &Site) -> Result<Self> {
-        let runtime = Runtime::new(site, 1)?;
-        let host = runtime.host();
-        let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, site));
+        let client = Client::new(site.clone(), 1)?;
         Ok(Self {
-            site: site.clone(),
-            keeper: Keeper::new(&host, site.cluster.clone(), ledger.clone()),
-            ledger,
-            servers: Servers::new(&host, &site.cluster, 0, 1),
+            servers: Servers::new(&client.runtime.host(), &site.cluster, 0, 1),
             health: BTreeMap::new(),
             used: BTreeMap::new(),
             memory: Memory::default(),
-            runtime,
+            client,
         })
     }
 
     /// Notes the peaks of memory, and says what the cluster has done since the last look.
     pub fn look(&mut self) -> Activity {
-        let cluster = self.site.cluster.clone();
-        let servers = cluster.servers.iter().map(|one| (one.id.0, SERVER_MEMORY));
-        let aggregators = cluster.aggregators.iter().map(|a| (a.id.0, a.memory_mb * 1_000_000));
-        let (answers, servers, aggregators) = self.runtime.block_on(join3(
+        let (answers, servers, aggregators) = self.client.runtime.block_on(join3(
             self.servers.health(),
-            self.identify(Role::Server, servers),
-            self.identify(Role::Aggregator, aggregators),
+            self.identify(Role::Server),
+            self.identify(Role::Aggregator),
         ));
         self.memory.server = worst(&servers, self.memory.server);
         self.memory.aggregator = worst(&aggregators, self.memory.aggregator);
@@ -83,11 +67,12 @@ impl Observer {
         Activity { counters, processor: Processor { ranks: 0.0, aggregators, servers } }
     }
 
-    async fn identify(&self, role: Role, limits: impl Iterator<Item = (u16, u64)>) -> Vec<Seen> {
-        let host = self.runtime.host();
-        let seen = join_all(limits.map(async |(id, limit)| {
-            let process = Process { role, id };
-            Some(Seen { process, identity: process.identify(&host, &self.site).await?, limit })
+    async fn identify(&self, role: Role) -> Vec<Seen> {
+        let (host, site) = (self.client.runtime.host(), &self.client.site);
+        let processes = Process::all(&site.cluster).into_iter().filter(|one| one.role == role);
+        let seen = join_all(processes.map(async |process| {
+            let limit = limits::of_process(process, &site.cluster)?;
+            Some(Seen { process, identity: process.identify(&host, site).await?, limit })
         }));
         seen.await.into_iter().flatten().collect()
     }
@@ -107,26 +92,26 @@ impl Observer {
     }
 
     pub fn newest(&self, file: &str) -> Result<Checkpoint> {
-        let files = self.runtime.block_on(self.ledger.snapshot())?.files;
-        let newest = files.get(&FileName::new(file)?).and_then(|file| file.kept.last());
+        let newest = self.client.file(&FileName::new(file)?)?.kept.pop();
         Ok(newest.with_context(|| format!("{file} has no checkpoint"))?.number)
     }
 
     /// Removes a file, if there is one, and frees its space.
     pub fn remove(&self, file: &str) -> Result<()> {
-        match self.runtime.block_on(self.keeper.remove(&FileName::new(file)?)) {
+        match self.client.runtime.block_on(self.client.keeper.remove(&FileName::new(file)?)) {
             Err(failure) if failure.status == Status::NotCommitted => Ok(()),
             outcome => Ok(outcome?),
         }
     }
 
     pub fn reclaim(&self) -> Result<()> {
-        Ok(self.runtime.block_on(self.keeper.reclaim()).map(drop)?)
+        Ok(self.client.runtime.block_on(self.client.keeper.reclaim()).map(drop)?)
     }
 
     /// The space that the servers' folders take once reclaiming is done, if they are all here.
     pub fn stored(&self) -> Option<u64> {
-        let folders = self.site.cluster.servers.iter().map(|one| self.site.resolve(&one.dir));
+        let site = &self.client.site;
+        let folders = site.cluster.servers.iter().map(|one| site.resolve(&one.dir));
         if !folders.clone().all(|folder| folder.is_dir()) {
             return None;
         }

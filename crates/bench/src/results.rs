@@ -6,13 +6,9 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::cluster::Model;
 use sheaf_core::message::server::Counters;
 use sheaf_core::{Checkpoint, Report};
+use sheaf_local::limits;
 
 use crate::orders::{Call, Visit};
-
-/// The contract's limits on the library.
-const BYTES_A_NODE: u64 = 128_000_000;
-const BYTES_A_RANK: u64 = 4_000_000;
-const BYTES_A_PIECE: u64 = 32;
 
 /// A peak resident size, and the contract's limit on it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -54,11 +50,11 @@ pub struct Tally {
 impl Tally {
     pub fn of_node<'a>(visits: impl Iterator<Item = &'a Visit> + Clone) -> Option<Self> {
         let peak: Option<u64> = visits.clone().map(|visit| visit.overhead).sum();
-        let allowed: u64 = visits.clone().map(|v| BYTES_A_RANK + BYTES_A_PIECE * v.pieces).sum();
+        let allowed: u64 = visits.clone().map(|visit| limits::of_rank(visit.pieces)).sum();
         let code = visits.clone().map(|visit| visit.code);
         let repeated = code.clone().sum::<u64>() - code.max()?;
         let [memory, unshared] = [repeated, 0].map(|spared| {
-            peak.map(|peak| Usage::new(peak.saturating_sub(spared), BYTES_A_NODE + allowed))
+            peak.map(|peak| Usage::new(peak.saturating_sub(spared), limits::NODE + allowed))
         });
         let of_rank = |visit: &Visit| Self {
             first_entry: visit.entered,

@@ -7,14 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use sheaf_catalog::Ledger;
 use sheaf_coordinator::{Context, Keeper, Verdict};
 use sheaf_core::message::server::{Inventory, Refusal, Scrub, Write};
 use sheaf_core::records::Purpose;
-use sheaf_core::{
-    AggregatorId, AttemptId, Boot, Call, Checkpoint, Epoch, FileName, ObjectId, RunId, ServerId,
-};
-use sheaf_local::{Process, Role};
+use sheaf_core::{AttemptId, Boot, Call, Checkpoint, Epoch, FileName, ObjectId, RunId, ServerId};
+use sheaf_local::options::ClusterOption;
+use sheaf_local::{Client, Process, Role, limits};
 use sheaf_net::os::{Runtime, Site};
 use sheaf_store::Reader;
 
@@ -23,7 +21,6 @@ use crate::record::{Event, Promise, Recorder, now};
 /// Only there so that what would hang fails instead.
 const PATIENCE: Duration = Duration::from_secs(180);
 const POLL: Duration = Duration::from_millis(100);
-const SERVER_MEMORY: u64 = 512_000_000;
 const PROBE: &str = "fence probe";
 const FENCED: Epoch = Epoch(1);
 const SUCCESSOR: Epoch = Epoch(2);
@@ -35,9 +32,8 @@ Examples:
   sheaf chaos audit --records out
   sheaf chaos audit --records out --gone 3,5")]
 pub struct Args {
-    /// The cluster file
-    #[arg(long, env = "SHEAF_CLUSTER", value_name = "FILE", hide_env_values = true)]
-    cluster: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterOption,
     /// The folder for the record
     #[arg(long, value_name = "DIR")]
     records: PathBuf,
@@ -49,7 +45,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<()> {
         let recorder = Recorder::create(&self.records, &format!("audit-{:.0}", now()))?;
-        let mut auditor = Auditor::new(Site::load(&self.cluster)?, recorder)?;
+        let mut auditor = Auditor::new(self.cluster.load()?, recorder)?;
         self.gone.iter().try_for_each(|id| auditor.write_off(ServerId(*id)))?;
         auditor.recorder.count("writes refused as fenced", auditor.fenced_writes())?;
         let audited = auditor.try_fences(|| Ok(())).and_then(|()| auditor.close_the_books());
@@ -85,11 +81,8 @@ pub struct Auditor {
 
 impl Auditor {
     pub fn new(site: Site, recorder: Recorder) -> Result<Self> {
-        let runtime = Runtime::new(&site, 2)?;
-        let host = runtime.host();
-        let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));
-        let keeper = Keeper::new(&host, site.cluster.clone(), ledger.clone());
-        let context = Context::new(&host, site.cluster.clone(), ledger);
+        let Client { site, ledger, keeper, runtime } = Client::new(site, 2)?;
+        let context = Context::new(&runtime.host(), site.cluster.clone(), ledger);
         let servers = site.cluster.servers.iter().map(|server| server.id).collect();
         let (fenced_writes, peaks) = Default::default();
         Ok(Self { recorder, site, context, keeper, servers, fenced_writes, peaks, runtime })
@@ -116,11 +109,7 @@ impl Auditor {
 
     /// Records a process's peak resident size, if it has a limit and the peak is news.
     pub fn weigh(&self, process: Process, bytes: u64) -> Result<()> {
-        let limit = match (process.role, self.site.cluster.aggregator(AggregatorId(process.id))) {
-            (Role::Server, _) => SERVER_MEMORY,
-            (Role::Aggregator, Some(aggregator)) => aggregator.memory_mb * 1_000_000,
-            _ => return Ok(()),
-        };
+        let Some(limit) = limits::of_process(process, &self.site.cluster) else { return Ok(()) };
         if bytes <= *self.peaks.lock().entry(process).or_default() {
             return Ok(());
         }

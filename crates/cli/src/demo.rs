@@ -9,9 +9,8 @@ use anyhow::{Context, Result, ensure};
 use sheaf::{Job, Piece, Settings};
 use sheaf_core::codec::scramble;
 use sheaf_core::{Checkpoint, Rank};
-use sheaf_local::{LocalCluster, Role, Shape, Share, Throwaway};
+use sheaf_local::{Client, LocalCluster, Role, Shape, Share, Throwaway};
 
-use crate::client::Client;
 use crate::show::{self, Size};
 
 const FILE: &str = "climate";
@@ -102,7 +101,7 @@ fn wreck(cluster: &LocalCluster) -> Result<()> {
 
 fn repair(cluster: &LocalCluster) -> Result<()> {
     cluster.up()?;
-    let (client, started) = (Client::at(cluster.site().clone())?, Instant::now());
+    let (client, started) = (Client::new(cluster.site().clone(), 1)?, Instant::now());
     while client.runtime.block_on(client.keeper.degraded_bytes())? > 0 {
         ensure!(started.elapsed() < REPAIR_LIMIT, "repair has not finished in {REPAIR_LIMIT:?}");
         thread::sleep(Duration::from_millis(100));

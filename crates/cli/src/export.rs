@@ -15,10 +15,11 @@ use serde::Serialize;
 use sheaf::{Job, Piece};
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, Failure, FileName, Status};
+use sheaf_local::Client;
+use sheaf_local::options::ClusterOption;
 
-use crate::client::Client;
 use crate::files::file_name;
-use crate::options::{ClusterOption, Output};
+use crate::output::Output;
 use crate::show::{self, Size};
 
 const BATCH_BYTES: u64 = 128 << 20;
@@ -66,7 +67,7 @@ impl fmt::Display for Copied<'_> {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let client = Client::new(&self.cluster)?;
+        let client = self.cluster.connect()?;
         let wanted = self.checkpoint.filter(|number| *number != 0).map(Checkpoint);
         let kept = self.find(&client, wanted)?;
         let data_bytes = replace(&self.out, |out| {

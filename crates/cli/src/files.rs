@@ -10,9 +10,9 @@ use sheaf_coordinator::Verdict;
 use sheaf_core::arrays::Array;
 use sheaf_core::records::{File, Kept};
 use sheaf_core::{Checkpoint, Failure, FileName, Report};
+use sheaf_local::options::ClusterOption;
 
-use crate::client::Client;
-use crate::options::{ClusterOption, Output};
+use crate::output::Output;
 use crate::show::{self, Size};
 
 pub fn file_name(name: &str) -> Result<FileName, Failure> {
@@ -34,7 +34,7 @@ pub struct List {
 
 impl List {
     pub fn run(self) -> Result<()> {
-        let client = Client::new(&self.cluster)?;
+        let client = self.cluster.connect()?;
         let mut files = client.runtime.block_on(client.keeper.files())?;
         if let Some(wanted) = &self.file {
             files.retain(|name, _| name == wanted);
@@ -159,7 +159,7 @@ pub struct Remove {
 
 impl Remove {
     pub fn run(self) -> Result<()> {
-        let (client, _spinner) = (Client::new(&self.cluster)?, show::spinner("Removing"));
+        let (client, _spinner) = (self.cluster.connect()?, show::spinner("Removing"));
         Ok(client.runtime.block_on(client.keeper.remove(&self.file))?)
     }
 }
@@ -182,7 +182,7 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self) -> Result<()> {
-        let (client, bar) = (Client::new(&self.cluster)?, show::bar("Verifying", 0));
+        let (client, bar) = (self.cluster.connect()?, show::bar("Verifying", 0));
         let progress = move |done, total| {
             bar.set_length(total);
             bar.set_position(done);

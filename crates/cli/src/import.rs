@@ -14,10 +14,10 @@ use anyhow::{Context, Result, ensure};
 use nix::unistd::{Whence, lseek};
 use sheaf::Piece;
 use sheaf_core::{Checkpoint, FileName};
+use sheaf_local::options::ClusterOption;
 
-use crate::client::Client;
 use crate::export::Copied;
-use crate::options::{ClusterOption, Output};
+use crate::output::Output;
 use crate::show;
 use crate::sys::{self, Mapping};
 
@@ -55,7 +55,7 @@ impl Args {
         let (input, name) = self.direction()?;
         let image =
             Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
-        let client = Client::new(&self.cluster)?;
+        let client = self.cluster.connect()?;
         let checkpoint = Checkpoint(match self.checkpoint {
             Some(number) => number,
             None => {

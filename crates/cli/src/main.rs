@@ -1,6 +1,5 @@
 //! The `sheaf` command. Results go to stdout, and everything else to stderr.
 
-mod client;
 mod demo;
 mod export;
 mod files;
@@ -8,7 +7,7 @@ mod import;
 mod init;
 mod logging;
 mod metrics;
-mod options;
+mod output;
 mod role;
 mod run;
 mod show;

@@ -12,12 +12,12 @@ use futures::future::{Either, select};
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::Keeper;
 use sheaf_core::{AggregatorId, Cluster, ServerId};
+use sheaf_local::options::ClusterOption;
 use sheaf_local::{Process, Role};
 use sheaf_net::Host;
 use sheaf_net::os::{Runtime, Site};
 use sheaf_server::{OsDisk, Server};
 
-use crate::options::ClusterOption;
 use crate::{metrics, sys};
 
 #[derive(clap::Args)]

@@ -7,9 +7,8 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use sheaf_core::Rank;
+use sheaf_local::options::ClusterOption;
 use sheaf_local::{Share, fresh_job_name};
-
-use crate::options::ClusterOption;
 
 /// Start the ranks of a job on this machine, and wait for them
 ///

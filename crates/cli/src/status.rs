@@ -9,11 +9,12 @@ use futures::future::{join, join_all};
 use serde::Serialize;
 use sheaf_core::Failure;
 use sheaf_core::Status::{Denied, Unavailable};
-use sheaf_local::{Life, LocalCluster, Process};
+use sheaf_local::options::ClusterOption;
+use sheaf_local::{Client, Life, LocalCluster, Process};
+use sheaf_net::os::Site;
 use sheaf_net::{Host, LinkError};
 
-use crate::client::{Client, key_refused};
-use crate::options::{ClusterOption, Output};
+use crate::output::Output;
 use crate::show::{self, Size, cell};
 
 /// Stands for a count that could not be made: the largest that every reader of JSON keeps exact.
@@ -59,7 +60,7 @@ struct Entry {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let client = Client::new(&self.cluster)?;
+        let client = self.cluster.connect()?;
         let (host, cluster) = (client.runtime.host(), LocalCluster::at(client.site.clone()));
         let entries = cluster.processes().into_iter().map(|one| Entry::of(&host, &cluster, one));
         let (processes, degraded) =
@@ -77,6 +78,12 @@ fn is_key_refused(processes: &[Entry], degraded: &Result<u64, Failure>) -> bool 
     let count = |is: fn(&Entry) -> bool| processes.iter().filter(|entry| is(entry)).count();
     degraded.as_ref().is_err_and(|failure| failure.status == Denied)
         || count(|entry| entry.refuses_key) > count(|entry| entry.up)
+}
+
+/// What to say when a cluster will not talk to this process.
+pub fn key_refused(site: &Site) -> String {
+    let secret = site.secret_dir();
+    format!("the cluster refuses the key in {}: copy that folder from a server", secret.display())
 }
 
 async fn degraded_bytes(client: &Client) -> Result<u64, Failure> {

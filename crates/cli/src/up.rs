@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use sheaf_core::cluster::{CatalogKind, Model};
-use sheaf_local::{LocalCluster, Shape};
+use sheaf_local::{LocalCluster, Shape, options};
 
 use crate::show;
 
@@ -29,10 +28,10 @@ pub struct Up {
     #[arg(long, value_name = "N")]
     aggregators: Option<u16>,
     /// One process, or three etcd members [default: embedded]
-    #[arg(long, value_parser = choice([("embedded", CatalogKind::Embedded), ("etcd", CatalogKind::Etcd)]))]
+    #[arg(long, value_parser = options::catalog_kind())]
     catalog: Option<CatalogKind>,
     /// Whether servers add the costs of a disk-based parallel file system [default: none]
-    #[arg(long, value_parser = choice([("none", Model::None), ("pfs", Model::Pfs)]))]
+    #[arg(long, value_parser = options::model())]
     model: Option<Model>,
     /// How many checkpoints of each file to keep [default: 2]
     #[arg(long, value_name = "N")]
@@ -65,13 +64,6 @@ impl Up {
             parity: self.parity.unwrap_or(shape.parity),
         }
     }
-}
-
-fn choice<T: Copy + Send + Sync + 'static>(
-    [first, second]: [(&'static str, T); 2],
-) -> impl TypedValueParser<Value = T> {
-    let pick = move |name: String| if name == first.0 { first.1 } else { second.1 };
-    PossibleValuesParser::new([first.0, second.0]).map(pick)
 }
 
 /// Stop a cluster that `sheaf up` started. Its data stays

@@ -9,9 +9,15 @@
 //! | `data/server-0/` | a process's disk; removing it is the loss of that disk and nothing else |
 //! | `log/server-0.log` | what every life of that process has printed |
 //! | `run/server-0.pid` | its latest life |
+//!
+//! The command, the benchmark and the fault runs also share from here a [`Client`] of any cluster,
+//! some [`options`], and the [`limits`] on memory.
 
+mod client;
 mod cluster;
 mod life;
+pub mod limits;
+pub mod options;
 mod ports;
 mod process;
 mod ranks;
@@ -20,6 +26,7 @@ mod start;
 mod sys;
 mod throwaway;
 
+pub use client::Client;
 pub use cluster::{CLUSTER_FILE, LocalCluster, write_site};
 pub use life::{Life, State};
 pub use nix::sys::signal::Signal;

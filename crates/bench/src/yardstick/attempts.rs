@@ -10,6 +10,7 @@ use sheaf_core::image::Part;
 use sheaf_core::message::server::Refusal;
 use sheaf_core::records::Purpose;
 use sheaf_core::{Checkpoint, Commits, FileName, ObjectId, Report, RunId};
+use sheaf_local::Client;
 use sheaf_net::Task;
 
 use super::{object, require_synced};
@@ -29,7 +30,8 @@ pub struct Attempts {
 
 impl Attempts {
     pub fn begin(observer: &Observer, plan: &Plan) -> Result<Self> {
-        observer.runtime.block_on(observer.ledger.start_run(JOB, plan.run, None))?;
+        let Client { runtime, ledger, .. } = &observer.client;
+        runtime.block_on(ledger.start_run(JOB, plan.run, None))?;
         let file = FileName::new(&plan.file)?;
         Ok(Self { method: plan.method, run: plan.run, file, open: None })
     }
@@ -38,16 +40,16 @@ impl Attempts {
     pub fn open(&mut self, observer: &Observer, checkpoint: Checkpoint) -> Result<()> {
         self.close(observer)?;
         let shared_file = object(self.run, checkpoint, 0);
-        let (id, ledger) = (shared_file.attempt, observer.ledger.clone());
+        let (id, ledger) = (shared_file.attempt, observer.client.ledger.clone());
         let opening = ledger.open(id, &self.file, Purpose::Save(checkpoint), LEASE, Commits(0));
-        observer.runtime.block_on(opening)?;
-        let host = observer.runtime.host();
+        observer.client.runtime.block_on(opening)?;
+        let host = observer.client.runtime.host();
         let renew = async move {
             while ledger.renew(id, &BTreeSet::new()).await {
                 host.sleep(LEASE / 6).await;
             }
         };
-        self.open = Some((shared_file, observer.runtime.host().task(renew)));
+        self.open = Some((shared_file, observer.client.runtime.host().task(renew)));
         Ok(())
     }
 
@@ -58,7 +60,7 @@ impl Attempts {
         };
         let parts = observer.boots().map(|(server, boot)| Part { server, object, boot, bytes: 0 });
         let started = Instant::now();
-        let mut lacking = observer.runtime.block_on(observer.servers.seal(parts));
+        let mut lacking = observer.client.runtime.block_on(observer.servers.seal(parts));
         // A small file leaves servers out. One that has lost its part fails the reading.
         lacking.retain(|_, why| *why != Some(Refusal::Missing));
         require_synced(lacking).map(|()| started.elapsed())
@@ -66,12 +68,14 @@ impl Attempts {
 
     pub fn end(mut self, observer: &Observer) -> Result<()> {
         self.close(observer)?;
-        Ok(observer.runtime.block_on(observer.ledger.forget_run(JOB, self.run))?)
+        let Client { runtime, ledger, .. } = &observer.client;
+        Ok(runtime.block_on(ledger.forget_run(JOB, self.run))?)
     }
 
     fn close(&mut self, observer: &Observer) -> Result<()> {
         let Some((object, _)) = self.open.take() else { return Ok(()) };
-        observer.runtime.block_on(observer.ledger.decide(object.attempt, Ok(Report::default())))?;
+        let Client { runtime, ledger, .. } = &observer.client;
+        runtime.block_on(ledger.decide(object.attempt, Ok(Report::default())))?;
         observer.reclaim()
     }
 }

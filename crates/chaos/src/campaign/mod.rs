@@ -24,8 +24,9 @@ use std::{env, fs, io, process, thread};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use sheaf_core::cluster::CatalogKind;
 use sheaf_core::codec::scramble;
-use sheaf_local::LocalCluster;
+use sheaf_local::{LocalCluster, options};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
 
@@ -59,8 +60,8 @@ struct Plan {
     #[arg(long, value_name = "N", default_value_t = 50)]
     checkpoints: u64,
     /// One process, or three etcd members
-    #[arg(long, default_value = "embedded", value_parser = ["embedded", "etcd"])]
-    catalog: String,
+    #[arg(long, default_value = "embedded", value_parser = options::catalog_kind())]
+    catalog: CatalogKind,
     /// Divide the default times for suspicion, repair and a rank's silence by this
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     haste: u32,

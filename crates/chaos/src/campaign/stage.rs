@@ -14,7 +14,6 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use parking_lot::RwLock;
 use sheaf_core::Cluster;
-use sheaf_core::cluster::CatalogKind;
 use sheaf_local::{LocalCluster, Process, Role, Shape, describe};
 
 use super::jobs::{self, Slot};
@@ -47,10 +46,12 @@ pub struct Stage {
 
 impl Stage {
     pub fn new(plan: Plan, dir: &Path) -> Result<Self> {
-        let catalog =
-            if plan.catalog == "etcd" { CatalogKind::Etcd } else { CatalogKind::Embedded };
-        let shape =
-            Shape { servers: SERVERS, aggregators: AGGREGATORS, catalog, ..Shape::default() };
+        let shape = Shape {
+            servers: SERVERS,
+            aggregators: AGGREGATORS,
+            catalog: plan.catalog,
+            ..Shape::default()
+        };
         let processes = Process::all(&describe(shape, dir, |_| String::new()));
         let machines = processes.iter().map(Process::to_string).chain(jobs::machines());
         let network =

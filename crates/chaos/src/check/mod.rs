@@ -14,6 +14,7 @@ use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use sheaf_local::limits;
 
 use self::history::History;
 use crate::record::{self, Event, Promise, Time, Violation};
@@ -112,9 +113,9 @@ impl Summary {
         let mut nodes = BTreeMap::new();
         for member in history.runs.values().flat_map(BTreeMap::values) {
             let node = nodes.entry((member.who.run, &member.who.node));
-            let (bytes, limit) = node.or_insert((0, 128_000_000));
+            let (bytes, limit) = node.or_insert((0, limits::NODE));
             *bytes += member.library_bytes;
-            *limit += 4_000_000 + 32 * member.pieces;
+            *limit += limits::of_rank(member.pieces);
         }
         nodes.into_values().for_each(|(bytes, limit)| self.weigh("node's library", bytes, limit));
     }

@@ -13,13 +13,14 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use sheaf_local::options::ClusterOption;
 use sheaf_net::os::Runtime;
 
 use self::sample::Sampler;
 pub use self::sample::newest;
 pub use self::view::{name_of, seconds_of};
-use crate::client::key_refused;
-use crate::options::{ClusterOption, Output};
+use crate::output::Output;
+use crate::status::key_refused;
 
 /// Watch checkpoints in progress, throughput, the slowest domains and repair
 ///

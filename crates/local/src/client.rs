@@ -1,4 +1,4 @@
-//! The command's own connection to a cluster.
+//! A program's own connection to a cluster, for what is not a job's call.
 
 use anyhow::Result;
 use sheaf::{Job, Settings};
@@ -6,30 +6,30 @@ use sheaf_catalog::Ledger;
 use sheaf_coordinator::Keeper;
 use sheaf_core::records::File;
 use sheaf_core::{FileName, Rank};
-use sheaf_local::fresh_job_name;
 use sheaf_net::os::{Runtime, Site};
 
-use crate::options::ClusterOption;
+use crate::fresh_job_name;
 
-const THREADS: usize = 4;
-
+/// The means to ask about a cluster, and to look after it.
 pub struct Client {
+    /// The cluster file and the key.
     pub site: Site,
+    /// The catalog's records.
+    pub ledger: Ledger,
+    /// Does nothing until it is asked.
     pub keeper: Keeper,
+    /// What the others run on. It comes last, so that it outlives them.
     pub runtime: Runtime,
 }
 
 impl Client {
     /// Nothing is dialled until it is needed.
-    pub fn new(cluster: &ClusterOption) -> Result<Self> {
-        Self::at(cluster.load()?)
-    }
-
-    pub fn at(site: Site) -> Result<Self> {
-        let runtime = Runtime::new(&site, THREADS)?;
+    pub fn new(site: Site, threads: usize) -> Result<Self> {
+        let runtime = Runtime::new(&site, threads)?;
         let host = runtime.host();
         let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));
-        Ok(Self { keeper: Keeper::new(&host, site.cluster.clone(), ledger), site, runtime })
+        let keeper = Keeper::new(&host, site.cluster.clone(), ledger.clone());
+        Ok(Self { site, ledger, keeper, runtime })
     }
 
     /// A file's record, which is empty if there is no such file.
@@ -41,10 +41,4 @@ impl Client {
     pub fn join_alone(&self) -> Result<Job> {
         Ok(Job::join_with(&Settings::new(&self.site.path, &fresh_job_name(), Rank(0), 1))?)
     }
-}
-
-/// What to say when a cluster will not talk to this process.
-pub fn key_refused(site: &Site) -> String {
-    let secret = site.secret_dir();
-    format!("the cluster refuses the key in {}: copy that folder from a server", secret.display())
 }

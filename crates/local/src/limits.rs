@@ -1,0 +1,25 @@
+//! The promised limits on memory, in bytes, to which the benchmark and the fault runs hold Sheaf.
+
+use sheaf_core::{AggregatorId, Cluster};
+
+use crate::{Process, Role};
+
+const SERVER: u64 = 512_000_000;
+/// What the library may take on each node, besides what [`of_rank`] gives its ranks.
+pub const NODE: u64 = 128_000_000;
+
+/// What the library may take in a rank that has this many pieces.
+pub fn of_rank(pieces: u64) -> u64 {
+    4_000_000 + 32 * pieces
+}
+
+/// The peak resident size that a process may have. The catalog has no limit.
+pub fn of_process(process: Process, cluster: &Cluster) -> Option<u64> {
+    match process.role {
+        Role::Catalog => None,
+        Role::Server => Some(SERVER),
+        Role::Aggregator => {
+            Some(cluster.aggregator(AggregatorId(process.id))?.memory_mb * 1_000_000)
+        }
+    }
+}
