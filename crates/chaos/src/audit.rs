@@ -26,6 +26,8 @@ const FENCED: Epoch = Epoch(1);
 const SUCCESSOR: Epoch = Epoch(2);
 
 /// Wait for an idle cluster to be whole and tidy, verify it, try its fences, and record the findings
+///
+/// Fails if it finds a promise broken.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -49,7 +51,9 @@ impl Args {
         self.gone.iter().try_for_each(|id| auditor.write_off(ServerId(*id)))?;
         auditor.recorder.count("writes refused as fenced", auditor.fenced_writes())?;
         let audited = auditor.try_fences(|| Ok(())).and_then(|()| auditor.close_the_books());
-        auditor.recorder.note_violation(audited)
+        let violation = audited.as_ref().err().and_then(|error| error.downcast_ref()).cloned();
+        violation.map_or(Ok(()), |violation| auditor.recorder.note(Event::Found(violation)))?;
+        audited
     }
 }
 

@@ -115,3 +115,14 @@ fn the_audit_does_without_a_server_only_if_that_is_gone() {
     mentions(&succeeds(&mut rig.sheaf("chaos check out")), &findings);
     assert_eq!(rig.degraded_bytes(), 0);
 }
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has flaws")]
+fn an_audit_that_finds_a_promise_broken_fails_and_records_it() {
+    let rig = Rig::new();
+    succeeds(&mut rig.sheaf("down ."));
+    succeeds(rig.sheaf("up .").env("SHEAF_FLAW", "NoFence"));
+    save_and_read(&rig);
+    mentions(&fails(&mut rig.sheaf("chaos audit --records out")), &["promise 5"]);
+    mentions(&fails(&mut rig.sheaf("chaos check out")), &["promises were broken"]);
+}
