@@ -45,7 +45,7 @@ install-fortran:
 test-bindings: tools
 	$(MAKE) install PROFILE=dev PREFIX=$(TARGET_DIR)/installed DESTDIR= \
 		FFLAGS="-O2 -std=f2018 -Wall -Werror"
-	$(CARGO) build $(PRODUCTS) --example arrays
+	$(CARGO) build $(PRODUCTS) --example arrays --example checkpoint
 	VIRTUAL_ENV=$(VENV) $(VENV)/bin/maturin develop --quiet --manifest-path bindings/python/Cargo.toml
 	$(VENV)/bin/mypy --strict --cache-dir $(TARGET_DIR)/mypy bindings/python/sheaf examples/arrays.py
 	SHEAF_PREFIX=$(TARGET_DIR)/installed $(VENV)/bin/python -m unittest discover -v -s bindings/tests

@@ -1,4 +1,4 @@
-"""The installed C and Fortran libraries under both MPI launchers, and the examples of arrays."""
+"""The installed C and Fortran libraries under both MPI launchers, and the examples."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -75,3 +75,9 @@ class Compiled(ClusterTest):
         for ranks, line in (4, "step 1, at a height of 0.5"), (3, "step 2, at a height of 1"):
             said = self.succeeds(f"sheaf run -n {ranks} -- {PREFIX.parent}/debug/examples/arrays")
             self.assertEqual(said, f"saved {line}\n" * ranks)
+
+    def test_the_rust_example_of_pieces_counts_its_runs(self):
+        for count in 1, 2:
+            said = self.succeeds(f"sheaf run -n 3 -- {PREFIX.parent}/debug/examples/checkpoint")
+            expected = [f"rank {rank} has run {count} times" for rank in range(3)]
+            self.assertEqual(sorted(said.splitlines()), expected)

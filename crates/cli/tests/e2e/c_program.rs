@@ -4,6 +4,9 @@ use std::ffi::OsStr;
 use std::path::Path;
 use std::process::Command;
 
+use nix::unistd::Pid;
+use sheaf_local::{Role, Signal};
+
 use crate::rig::*;
 
 /// Builds `source`, a path in the repository, as `program` in the cluster's folder.
@@ -127,11 +130,8 @@ fn a_crowded_node_stays_within_its_memory_with_the_code_counted_for_every_rank()
 }
 
 #[test]
-#[cfg(debug_assertions)]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
 fn a_reader_follows_the_repairs_that_were_made_while_it_was_paused() {
-    use nix::unistd::Pid;
-    use sheaf_local::{Role, Signal};
-
     let rig = rig_with("examples/checkpoint.c");
     succeeds(&mut rig.sheaf("run -n 2 -- ./program"));
     let mut reader = Command::new("sh");

@@ -46,8 +46,8 @@ fn every_promise_is_kept_with_etcd() {
 }
 
 /// A missing sync of data or of a folder is not here: only a loss of power shows it.
-#[cfg(debug_assertions)]
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has flaws")]
 fn the_drills_catch_each_flaw_that_a_process_can_show() {
     let drill = |flaw, finding| {
         let (mut command, _scratch) = chaos("--faults 0 --checkpoints 0 --no-partitions");

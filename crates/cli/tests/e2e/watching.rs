@@ -180,8 +180,7 @@ fn top_says_when_there_is_no_catalog() {
     assert!(rig.json("top")["catalog_unknown"].is_string());
 }
 
-/// These stop a process in mid-call with a trap, which only a debug build has.
-#[cfg(debug_assertions)]
+/// These stop a process in mid-call with a trap.
 mod in_mid_call {
     use std::process::{Child, Stdio};
 
@@ -224,6 +223,7 @@ mod in_mid_call {
     }
 
     #[test]
+    #[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
     fn top_follows_a_save() {
         let rig = watched();
         let import = Import::paused(&rig);
@@ -243,6 +243,7 @@ mod in_mid_call {
     }
 
     #[test]
+    #[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
     fn a_call_logs_each_event_once() {
         let rig = watched();
         let victim = rig.life(Role::Aggregator.number(1)).unwrap().pid();
