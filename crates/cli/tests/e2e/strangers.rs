@@ -5,10 +5,8 @@ use std::net::TcpStream;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
 use std::process::Command;
-use std::sync::Arc;
 use std::{fs, iter};
 
-use rustls::client::ResolvesClientCert;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use sheaf_core::cluster::CatalogKind;
 use sheaf_core::message::PROTOCOL_VERSION;
@@ -56,17 +54,16 @@ impl Door {
         }
     }
 
-    /// Whether it says anything, in any protocol, to a client that trusts it and shows `key`.
-    fn answers(&self, rig: &Rig, key: &Arc<dyn ResolvesClientCert>) -> bool {
+    /// Whether it says anything, in any protocol, to a client that is set up so.
+    fn answers(&self, client: &ClientConfig) -> bool {
         let openings: [(String, &[u8]); 3] = [
             (format!("sheaf/{PROTOCOL_VERSION}"), b""),
             ("h2".into(), b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0"),
             ("http/1.1".into(), b"GET /version HTTP/1.0\r\n\r\n"),
         ];
         openings.into_iter().any(|(protocol, opening)| {
-            let mut config = ClientConfig::clone(&rig.site().keys.client_config());
-            (config.alpn_protocols, config.client_auth_cert_resolver) =
-                (vec![protocol.into()], key.clone());
+            let mut config = client.clone();
+            config.alpn_protocols = vec![protocol.into()];
             let client = ClientConnection::new(config.into(), Keys::NAME.try_into().unwrap());
             let mut tls = StreamOwned::new(client.unwrap(), self.connect());
             // An old etcd agrees to no protocol rather than refusing, and then waits to be asked.
@@ -84,6 +81,20 @@ impl Door {
             self.connect().write_all(&start.iter().copied().chain(noise).collect::<Vec<_>>()).ok();
         }
     }
+}
+
+/// Clients that trust the cluster. The first shows no key, and the second another cluster's.
+pub fn strangers(rig: &Rig) -> [ClientConfig; 2] {
+    let (ours, other) = (rig.site().keys.client_config(), rig.dir().join("other"));
+    Keys::generate(&other).unwrap();
+    let keyless = ClientConfig::builder_with_provider(ours.crypto_provider().clone());
+    let keyless = keyless.with_safe_default_protocol_versions().unwrap();
+    let keyless = keyless.with_root_certificates(RootCertStore::empty()).with_no_client_auth();
+    [&keyless, &Keys::load(&other).unwrap().client_config()].map(|theirs| {
+        let mut config = ClientConfig::clone(&ours);
+        config.client_auth_cert_resolver = theirs.client_auth_cert_resolver.clone();
+        config
+    })
 }
 
 fn only_the_key_opens_any_door(catalog: CatalogKind, catalog_doors: usize) {
@@ -106,19 +117,12 @@ fn only_the_key_opens_any_door(catalog: CatalogKind, catalog_doors: usize) {
     let doors: Vec<_> = pids.flat_map(Door::all_of).collect();
     assert_eq!(doors.len(), catalog_doors + 3 + 2 + 3, "{doors:?}");
 
-    Keys::generate(&rig.dir().join("other")).unwrap();
-    let key_of = |keys: &Keys| keys.client_config().client_auth_cert_resolver.clone();
-    let foreign = key_of(&Keys::load(&rig.dir().join("other")).unwrap());
-    let provider = rig.site().keys.client_config().crypto_provider().clone();
-    let keyless =
-        ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
-    let keyless = keyless.unwrap().with_root_certificates(RootCertStore::empty());
-    let none = keyless.with_no_client_auth().client_auth_cert_resolver;
+    let [none, foreign] = strangers(&rig);
     for door in &doors {
         door.throw_garbage();
-        assert!(!door.answers(&rig, &none), "{door:?} needs no key");
-        assert!(!door.answers(&rig, &foreign), "{door:?} takes another cluster's key");
-        assert!(door.answers(&rig, &key_of(&rig.site().keys)), "{door:?} answers nobody");
+        assert!(!door.answers(&none), "{door:?} needs no key");
+        assert!(!door.answers(&foreign), "{door:?} takes another cluster's key");
+        assert!(door.answers(&rig.site().keys.client_config()), "{door:?} answers nobody");
     }
 
     let mut second = Share { ranks: 1..2, nodes: vec!["n0".into()], ..job }.start(work).unwrap();

@@ -16,6 +16,7 @@ use sheaf_net::os::Keys;
 
 use crate::image::whole;
 use crate::rig::*;
+use crate::strangers::strangers;
 
 const SIZE: u64 = 48 * MIB + 5;
 const SERVERS: u16 = 5;
@@ -105,23 +106,10 @@ fn metrics_count_what_the_roles_did() {
 #[test]
 fn metrics_are_only_for_those_with_the_key() {
     let rig = watched();
-    let ours = rig.site().keys.client_config();
-    Keys::generate(&rig.dir().join("other")).unwrap();
-    let mut foreign = ClientConfig::clone(&ours);
-    foreign.client_auth_cert_resolver = Keys::load(&rig.dir().join("other"))
-        .unwrap()
-        .client_config()
-        .client_auth_cert_resolver
-        .clone();
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(rig.site().keys.authority().to_vec().into()).unwrap();
-    let keyless = ClientConfig::builder_with_provider(ours.crypto_provider().clone());
-    let keyless = keyless.with_safe_default_protocol_versions().unwrap();
-    let keyless = keyless.with_root_certificates(roots).with_no_client_auth();
-
+    let (ours, strangers) = (rig.site().keys.client_config(), strangers(&rig));
     for process in [Role::Catalog, Role::Server, Role::Aggregator].map(|role| role.number(0)) {
         let address = metrics_address(&rig, process);
-        for stranger in [foreign.clone(), keyless.clone()] {
+        for stranger in strangers.clone() {
             assert!(get(&address, "/metrics", stranger.into()).is_err());
         }
         let (mut plain, mut said) = (TcpStream::connect(&address).unwrap(), Vec::new());
