@@ -96,7 +96,6 @@ const DECODERS: &[fn(&[u8])] = decoders! {
 pub fn messages(dice: &mut Dice) {
     let bytes = dice.take(usize::MAX);
     DECODERS.iter().for_each(|decode| decode(&bytes));
-    // This comes in pages and not in a head, and is as long as the catalog is large.
     Stamp::decode(&bytes).ok();
     let name = String::from_utf8_lossy(&bytes);
     assert!(Kind::parse(&name).is_none_or(|(object, kind)| kind.name(object) == name));

@@ -11,8 +11,9 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use sheaf::{Domains, Member, Memory, Request, Settings};
-use sheaf_catalog::{Ledger, embedded};
+use sheaf_catalog::{Ledger, Swap, embedded};
 use sheaf_coordinator::{Context, Keeper};
+use sheaf_core::message::{Request as _, aggregator, job, server};
 use sheaf_core::{Checkpoint, Cluster, Failure, FileName, Piece, Rank};
 use sheaf_net::{Host, Task};
 use sheaf_server::MemoryDisk;
@@ -25,23 +26,24 @@ const RANKS: usize = 3;
 const SIZE: u64 = 6000;
 
 pub fn server(dice: &mut Dice) {
-    live(dice, 16..=25);
+    live(dice, server::Write::KIND..=server::Probe::KIND);
 }
 
 pub fn tree(dice: &mut Dice) {
-    live(dice, 32..=41);
+    live(dice, job::Greet::KIND..=job::Leave::KIND);
 }
 
 pub fn exchange(dice: &mut Dice) {
-    live(dice, 48..=50);
+    live(dice, job::List::KIND..=job::Deliver::KIND);
 }
 
 pub fn aggregator(dice: &mut Dice) {
-    live(dice, 64..=65);
+    live(dice, aggregator::Introduce::KIND..=aggregator::Task::KIND);
 }
 
 pub fn catalog(dice: &mut Dice) {
-    live(dice, 96..=98);
+    // Its two kinds of read are private, and come just before the swap.
+    live(dice, Swap::KIND - 2..=Swap::KIND);
 }
 
 fn live(dice: &mut Dice, kinds: RangeInclusive<u8>) {
