@@ -112,6 +112,9 @@ instrumentation a whole cluster runs only 12 to 40 times a second.
 | walks | 166,855 | 958 | catalog | 660 | 18,460 |
 | images | 9,948 | 7,188 | | | |
 
+`make fuzz FUZZ_SECONDS=20` was run again before 0.2, at 3182d24, from empty corpora and with no
+sanitizer. All 15 targets passed, with between 328 runs (`exchange`) and 947,326 (`etcd`).
+
 Without guidance (`SHEAF_FUZZ_TIMES=10 cargo test -p sheaf-fuzz`), each live target also passed
 10,000 seeded runs, and `images` 30,000.
 

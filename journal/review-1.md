@@ -65,6 +65,7 @@ files of 197 MB, or of 983 MB in the aggregator's partitions. The record has 171
 
 The servers had refused 55 other writes during the earlier faults. Their counter does not say whose.
 `sheaf chaos audit` cannot finish while a server is gone for good; only its first count was used.
+(Since then it can, with `--gone`.)
 
 ## Findings
 
