@@ -4,29 +4,34 @@
 //! group; to load, the reverse. It holds nothing that cannot be fetched again, so losing it costs
 //! only the cells that it was working on.
 //!
-//! Nothing is sent to it that it did not ask for, and it asks for nothing without room. Room is
-//! always taken in the order of [`Memory`]'s fields, so no two tasks can wait for each other.
+//! Nothing is sent to it that it did not ask for, and it asks for nothing without room in its
+//! [`memory`].
 
 mod listings;
 mod load;
+mod memory;
 mod meter;
 mod nodes;
+mod pipeline;
 mod save;
-mod windows;
+mod walker;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
+use sheaf_core::image::{Lost, Segment};
 use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble, Work};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::{AggregatorId, Cluster, Failure, ObjectId, Status, Traffic};
-use sheaf_net::{Address, Budget, Host, Incoming, Link, Router, Step};
+use sheaf_net::{Address, Host, Incoming, Link, Router, Step};
 use sheaf_store::{Reader, Servers, Writer};
 
-use crate::meter::Meter;
+use crate::memory::Memory;
+use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
+use crate::walker::Walker;
 
 /// Runs aggregator `id` at its address in the cluster file. Ends only if it cannot start.
 pub async fn run(
@@ -54,36 +59,10 @@ pub async fn run(
     let service = Router::new(Arc::new(aggregator))
         .on(Aggregator::introduce)
         .on(Aggregator::task)
-        .on(Aggregator::probe);
-    Ok(sheaf_net::serve(host, listener, service.identifying(host).build(), cluster.suspicion())
-        .await)
-}
-
-/// Where an aggregator's memory goes. The rest of its limit is slack, and the program itself.
-struct Memory {
-    /// One unit for each task, which pays for its piece lists and indexes.
-    tasks: Budget,
-    /// Windows, with their descriptions and parity.
-    windows: Budget,
-    /// Bytes on their way into or out of a window.
-    transit: Budget,
-    /// Piece lists that are kept from call to call. Nothing waits for this.
-    listings: Budget,
-}
-
-impl Memory {
-    fn within(limit_mb: u64, stripe: u64) -> Self {
-        // Shares of the default 256 MB, in stripes. The first 64 MB buy the least that works.
-        let scaled = |share: u64| (share * (limit_mb - 64) / 192) as usize;
-        let (windows, transit) = (scaled(76) * stripe as usize, scaled(52) * stripe as usize);
-        sheaf_net::retain_buffers(windows + transit);
-        Self {
-            tasks: Budget::new(scaled(6)),
-            windows: Budget::new(windows),
-            transit: Budget::new(transit),
-            listings: Budget::new(scaled(20) * stripe as usize),
-        }
-    }
+        .on(Aggregator::probe)
+        .identifying(host)
+        .build();
+    Ok(sheaf_net::serve(host, listener, service, cluster.suspicion()).await)
 }
 
 struct Aggregator {
@@ -118,42 +97,50 @@ impl Aggregator {
         self: Arc<Self>,
         Incoming { request: task, link, .. }: Incoming<Task>,
     ) -> Result<Done, Trouble> {
-        let nodes = self
-            .runs
-            .lock()
-            .iter()
-            .find(|(known, _)| *known == link)
-            .map(|(_, nodes)| nodes.clone());
-        let nodes = nodes.ok_or_else(|| Trouble::Node("the run was not introduced".into()))?;
-        let stint = self.meter.begin(&task);
+        let (nodes, metered) = (self.nodes_of(&link)?, self.meter.begin(&task));
         let _permit = self.memory.tasks.reserve(1).await;
+        let walker = |cell| Walker::new(&self, &task, cell, nodes, metered.counter());
         let done = match &*task.work {
-            Work::Save(cell) => {
-                save::save(self.walker(&task, cell, nodes, stint.tap()), &task).await
-            }
-            Work::Load(cell) => load::load(self.walker(&task, cell, nodes, stint.tap())).await,
-            Work::Mend(segment, lost) => {
-                let (reader, writer) =
-                    (Reader::new(&self.servers, task.avoid.clone()), self.writer(&task, 0));
-                let mended =
-                    sheaf_store::mend(segment, lost, &reader, &writer, &self.memory.windows)
-                        .await
-                        .inspect(|_| stint.tap().count(segment.bytes));
-                let traffic = Traffic { exchange: 0, storage: reader.traffic() + writer.traffic() };
-                let done = |mended| Done { segments: vec![mended], bytes: 0, traffic };
-                mended.map(done).map_err(Trouble::from)
-            }
+            Work::Save(cell) => save::save(walker(cell), &task).await,
+            Work::Load(cell) => load::load(walker(cell)).await,
+            Work::Mend(segment, lost) => self.mend(&task, segment, lost, metered.counter()).await,
         };
         self.host.step(Step::TaskDone).await;
-        stint.end(done.is_ok());
+        metered.end(done.is_ok());
         let (attempt, epoch) = (task.attempt, task.epoch.0);
         done.inspect_err(|reason| {
             tracing::warn!(event = "task_failure", %attempt, epoch, %reason, "a task failed")
         })
     }
 
+    /// The nodes of the run whose coordinator is at the other end of `link`.
+    fn nodes_of(&self, link: &Link) -> Result<Arc<Nodes>, Trouble> {
+        let runs = self.runs.lock();
+        let nodes = runs.iter().find(|(known, _)| known == link).map(|(_, nodes)| nodes.clone());
+        nodes.ok_or_else(|| Trouble::Node("the run was not introduced".into()))
+    }
+
+    async fn mend(
+        &self,
+        task: &Task,
+        segment: &Arc<Segment>,
+        lost: &Lost,
+        counter: ByteCounter,
+    ) -> Result<Done, Trouble> {
+        let (reader, writer) = (self.reader(task), self.writer(task, 0));
+        let room = &self.memory.windows;
+        let mended = sheaf_store::mend(segment, lost, &reader, &writer, room).await?;
+        counter.count(segment.bytes);
+        let traffic = Traffic { exchange: 0, storage: reader.traffic() + writer.traffic() };
+        Ok(Done { segments: vec![mended], bytes: 0, traffic })
+    }
+
     async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {
         self.meter.activity()
+    }
+
+    fn reader(&self, task: &Task) -> Reader {
+        Reader::new(&self.servers, task.avoid.clone())
     }
 
     fn writer(&self, task: &Task, serial: u32) -> Writer {

@@ -10,8 +10,9 @@ use sheaf_core::message::job::{Edition, Listing};
 use sheaf_core::{AttemptId, ByteRange};
 use sheaf_net::{Budget, Permit};
 
-/// For how many calls an unused listing stays. Its cell may have gone to another aggregator only
-/// for once. Nothing is pushed out sooner, or a layout that is too large would never be found.
+/// For how many calls an unused listing stays. Its cell may have gone to another aggregator just
+/// this once. Nothing is pushed out sooner: with a layout too large for the room, each listing
+/// would then push out another just before that one was needed.
 const PATIENCE: u64 = 4;
 /// About what keeping a listing takes, without its lists.
 const OVERHEAD: usize = 192;
@@ -21,10 +22,10 @@ pub struct Listings {
     /// The latest call in which the node has named its edition, and that edition.
     confirmed: Option<(AttemptId, Edition)>,
     /// By the range that was asked for.
-    kept: BTreeMap<ByteRange, Kept>,
+    kept: BTreeMap<ByteRange, Cached>,
 }
 
-struct Kept {
+struct Cached {
     listing: Arc<Listing>,
     last_used: AttemptId,
     _room: Permit,
@@ -52,7 +53,7 @@ impl Listings {
         match self.confirmed.replace((attempt, edition)) {
             Some(last) if last == (attempt, edition) => {}
             Some((last, known)) if (last.run, known) == (attempt.run, edition) => {
-                let age = |kept: &Kept| attempt.call.0.saturating_sub(kept.last_used.call.0);
+                let age = |kept: &Cached| attempt.call.0.saturating_sub(kept.last_used.call.0);
                 self.kept.retain(|_, kept| age(kept) <= PATIENCE);
             }
             _ => self.kept.clear(),
@@ -71,7 +72,7 @@ impl Listings {
         self.confirm(attempt, edition);
         let lists: usize = listing.ranks.iter().map(|(_, extents)| extents.footprint()).sum();
         if let Some(room) = room.try_reserve(OVERHEAD + lists + lists / 4) {
-            let kept = Kept { listing: listing.clone(), last_used: attempt, _room: room };
+            let kept = Cached { listing: listing.clone(), last_used: attempt, _room: room };
             self.kept.insert(range, kept);
         }
     }

@@ -1,4 +1,6 @@
 //! Loading a cell: read each window, and deliver it while the next ones are read.
+//!
+//! A window is read whole, and checked, before any of it goes to a rank.
 
 use std::sync::Arc;
 
@@ -8,7 +10,8 @@ use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Parcel, Window};
 use sheaf_net::{Buffer, Step};
 
-use crate::windows::{Pipeline, Walker, few_at_a_time};
+use crate::pipeline::{Pipeline, few_at_a_time};
+use crate::walker::Walker;
 
 pub async fn load(walker: Arc<Walker>) -> Result<Done, Trouble> {
     let (mut walk, mut pipeline) = (walker.walk(Overlaps::Echo), Pipeline::new());

@@ -29,15 +29,15 @@ struct Counts {
     efforts: BTreeMap<Key, (Effort, Duration)>,
 }
 
-/// One task's counts. Its windows may outlive it by a moment, so they only hold a [`Tap`].
-pub struct Stint {
-    tap: Tap,
+/// One task's counts. Its windows may outlive it by a moment, so they only hold a [`ByteCounter`].
+pub struct MeteredTask {
+    counter: ByteCounter,
     succeeded: Option<bool>,
 }
 
 /// Counts the bytes of one task.
 #[derive(Clone)]
-pub struct Tap {
+pub struct ByteCounter {
     meter: Meter,
     key: Key,
     /// The bytes so far, until the task ends.
@@ -49,7 +49,7 @@ impl Meter {
         Self { host: host.clone(), counts: Arc::default() }
     }
 
-    pub fn begin(&self, task: &Task) -> Stint {
+    pub fn begin(&self, task: &Task) -> MeteredTask {
         let labour = match *task.work {
             Work::Save(_) => Labour::Save,
             Work::Load(_) => Labour::Load,
@@ -62,8 +62,9 @@ impl Meter {
             effort.running += 1;
             effort.goal = task.goal;
         });
-        let tap = Tap { meter: self.clone(), key, bytes: Arc::new(Mutex::new(Some(0))) };
-        Stint { tap, succeeded: None }
+        let counter =
+            ByteCounter { meter: self.clone(), key, bytes: Arc::new(Mutex::new(Some(0))) };
+        MeteredTask { counter, succeeded: None }
     }
 
     pub fn activity(&self) -> Activity {
@@ -104,7 +105,7 @@ fn aged(effort: Effort, since: Duration, now: Duration) -> Effort {
     Effort { busy: effort.busy + more, ..effort }
 }
 
-impl Tap {
+impl ByteCounter {
     pub fn count(&self, bytes: u64) {
         let Some(own) = &mut *self.bytes.lock() else { return };
         *own = own.saturating_add(bytes);
@@ -115,21 +116,21 @@ impl Tap {
     }
 }
 
-impl Stint {
-    pub fn tap(&self) -> Tap {
-        self.tap.clone()
+impl MeteredTask {
+    pub fn counter(&self) -> ByteCounter {
+        self.counter.clone()
     }
 
-    /// A stint that is dropped without this was withdrawn.
+    /// A task that is dropped without this was withdrawn.
     pub fn end(mut self, succeeded: bool) {
         self.succeeded = Some(succeeded);
     }
 }
 
-impl Drop for Stint {
+impl Drop for MeteredTask {
     fn drop(&mut self) {
-        let bytes = self.tap.bytes.lock().take().unwrap_or_default();
-        self.tap.meter.update(self.tap.key, |totals, effort| {
+        let bytes = self.counter.bytes.lock().take().unwrap_or_default();
+        self.counter.meter.update(self.counter.key, |totals, effort| {
             totals.running -= 1;
             effort.running = effort.running.saturating_sub(1);
             match self.succeeded {

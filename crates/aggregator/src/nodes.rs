@@ -1,4 +1,6 @@
-//! The aggregator's side of the exchange.
+//! The aggregator's side of the exchange: asking a run's node leaders for lists and bytes.
+//!
+//! Whatever goes wrong here is a [`Trouble::Node`]. Only the job can say that a node is dead.
 
 use std::sync::Arc;
 

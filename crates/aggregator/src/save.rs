@@ -1,4 +1,7 @@
 //! Saving a cell: pull each window, and write it while the next ones arrive.
+//!
+//! Every byte of a window's buffer is filled before it is written: the gaps from the layers that
+//! are folded, and the rest from the ranks. Nothing here is durable until it is sealed.
 
 use std::sync::Arc;
 
@@ -11,7 +14,8 @@ use sheaf_core::window::{Parcel, Walk, Window};
 use sheaf_net::{Buffer, Permit, Step};
 use sheaf_store::Writer;
 
-use crate::windows::{Pipeline, Walker, few_at_a_time};
+use crate::pipeline::{Pipeline, few_at_a_time};
+use crate::walker::Walker;
 
 /// About what an entry takes in an index, without its extents.
 const ENTRY_SIZE: usize = 256;

@@ -1,0 +1,52 @@
+//! Keeping several requests, and several windows, on their way at once.
+//!
+//! The first failure ends the whole, and whatever is still on its way is then withdrawn.
+
+use futures::stream::{self, FuturesOrdered};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use sheaf_core::message::aggregator::Trouble;
+use sheaf_net::Task;
+
+/// Requests that one window, or one round of listing, has out at a time.
+const AT_ONCE: usize = 8;
+
+/// Runs `requests`, never more than [`AT_ONCE`], and hands over each answer as it comes.
+pub async fn few_at_a_time<T, F: Future<Output = Result<T, Trouble>>>(
+    requests: impl Iterator<Item = F>,
+    mut take: impl FnMut(T),
+) -> Result<(), Trouble> {
+    let mut answers = stream::iter(requests).buffer_unordered(AT_ONCE);
+    while let Some(answer) = answers.try_next().await? {
+        take(answer);
+    }
+    Ok(())
+}
+
+/// Windows that are on their way, each in a task of its own. The memory budget bounds them.
+pub struct Pipeline<T: 'static> {
+    running: FuturesOrdered<Task<Result<T, Trouble>>>,
+    finished: Vec<T>,
+}
+
+impl<T> Pipeline<T> {
+    pub fn new() -> Self {
+        Self { running: FuturesOrdered::new(), finished: Vec::new() }
+    }
+
+    /// Adds a window, unless an earlier one has failed.
+    pub fn push(&mut self, task: Task<Result<T, Trouble>>) -> Result<(), Trouble> {
+        self.running.push_back(task);
+        while let Some(Some(result)) = self.running.next().now_or_never() {
+            self.finished.push(result?);
+        }
+        Ok(())
+    }
+
+    /// Waits for all of them, and gives their results in order.
+    pub async fn drain(mut self) -> Result<Vec<T>, Trouble> {
+        while let Some(finished) = self.running.try_next().await? {
+            self.finished.push(finished);
+        }
+        Ok(self.finished)
+    }
+}
