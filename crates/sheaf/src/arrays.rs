@@ -16,7 +16,7 @@ use sheaf_core::table::Table;
 use sheaf_core::{AttemptId, Checkpoint, Failure, Outcome, Piece, Rank, Status};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use crate::job::{Borrowed, Span};
+use crate::memory::{Borrowed, Region};
 use crate::{Job, Member, Request, View, ViewMut};
 
 /// A table of more rows than this would take more memory than is likely to be there.
@@ -42,9 +42,9 @@ impl Job {
     /// may list several blocks of one. Cells that no rank holds keep their values if the previous
     /// checkpoint had the same arrays, and are otherwise zero.
     pub fn save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Outcome {
-        let (rank, plan) = (self.rank(), Plan::new(views.iter().copied()));
+        let (rank, holdings) = (self.rank(), Holdings::new(views.iter().copied()));
         // SAFETY: the views are borrowed for the whole call.
-        self.run(async |member| unsafe { save(member, rank, file, checkpoint, &plan).await })
+        self.run(async |member| unsafe { save(member, rank, file, checkpoint, &holdings).await })
     }
 
     /// Loads blocks of the arrays of a checkpoint, or of the newest. Ranks may ask for different
@@ -75,10 +75,12 @@ impl Job {
 
     /// As [`Self::load`], from a checkpoint that has been found already.
     pub fn load_pinned(&mut self, pinned: &Pinned, views: &mut [ViewMut<'_>]) -> Outcome {
-        let plan = Plan::new(views.iter().map(|view| view.0));
-        let rows = plan.rows(&pinned.arrays, |_| true);
+        let holdings = Holdings::new(views.iter().map(|view| view.0));
+        let rows = holdings.rows(&pinned.arrays, |_| true);
         // SAFETY: the views are borrowed exclusively for the whole call.
-        self.run(async |member| unsafe { call(member, Request::LoadPinned(pinned), rows).await })
+        self.run(async |member| unsafe {
+            call_with_rows(member, Request::LoadPinned(pinned), rows).await
+        })
     }
 
     /// As [`Self::read_all`], from a checkpoint that has been found already.
@@ -90,19 +92,19 @@ impl Job {
 
 /// One rank's blocks and where they are, or what is wrong with them.
 #[derive(Default)]
-pub(crate) struct Plan {
+pub(crate) struct Holdings {
     blocks: Vec<Block>,
-    pub spans: Vec<Span>,
+    pub regions: Vec<Region>,
     flaw: Option<String>,
 }
 
-impl Plan {
+impl Holdings {
     pub fn new<'a>(views: impl Iterator<Item = View<'a>> + Clone) -> Self {
         if let Err(why) = views.clone().try_for_each(|view| view.check()) {
             return Self { flaw: Some(why), ..Self::default() };
         }
-        let (blocks, spans) = views.map(|view| (view.block.clone(), view.span)).unzip();
-        Self { blocks, spans, flaw: None }
+        let (blocks, regions) = views.map(|view| (view.block.clone(), view.region)).unzip();
+        Self { blocks, regions, flaw: None }
     }
 
     /// A digest of the names of the replicated arrays, in whatever order they were listed.
@@ -120,35 +122,37 @@ impl Plan {
     ) -> Result<Vec<Rows>, String> {
         self.flaw.clone().map_or(Ok(()), Err)?;
         let offsets = arrays.locate(self.blocks.iter().map(Block::array))?;
-        let placed = self.blocks.iter().zip(&self.spans).zip(offsets);
+        let placed = self.blocks.iter().zip(&self.regions).zip(offsets);
         let placed = placed.filter(|((block, _), _)| wanted(block));
-        Ok(placed.map(|((block, span), offset)| block.rows(offset, span.start as u64)).collect())
+        Ok(placed
+            .map(|((block, region), offset)| block.rows(offset, region.start as u64))
+            .collect())
     }
 }
 
 /// # Safety
-/// The plan's spans must be valid for reading until this ends.
+/// The regions of the `holdings` must be valid for reading until this ends.
 pub(crate) async unsafe fn save(
     member: &mut Member,
     rank: Rank,
     file: &str,
     number: Checkpoint,
-    plan: &Plan,
+    holdings: &Holdings,
 ) -> Outcome {
-    let arrays = match Contents::new(plan.blocks.iter().map(|block| block.array().clone())) {
+    let arrays = match Contents::new(holdings.blocks.iter().map(|block| block.array().clone())) {
         Ok(arrays) => arrays,
         Err(why) => return member.refuse(Status::Invalid.because(why)).await,
     };
-    let rows = plan.rows(&arrays, |block| rank == Rank(0) || !block.is_replicated());
+    let rows = holdings.rows(&arrays, |block| rank == Rank(0) || !block.is_replicated());
     let request =
-        Request::SaveArrays { file, number, arrays: &arrays, replicated: plan.replicated() };
-    // SAFETY: the rows lie within the spans, and a save never writes to them.
-    unsafe { call(member, request, rows).await }
+        Request::SaveArrays { file, number, arrays: &arrays, replicated: holdings.replicated() };
+    // SAFETY: the rows lie within the regions, and a save never writes to them.
+    unsafe { call_with_rows(member, request, rows).await }
 }
 
 /// # Safety
 /// The rows' positions must be addresses that stay valid for the request until this ends.
-async unsafe fn call(
+async unsafe fn call_with_rows(
     member: &mut Member,
     request: Request<'_>,
     blocks: Result<Vec<Rows>, String>,

@@ -12,8 +12,10 @@ use std::thread::{self, JoinHandle};
 use memmap2::{MmapMut, MmapOptions};
 use sheaf_core::{Checkpoint, Outcome, Piece, Status};
 
-use crate::arrays::{self, Plan};
-use crate::job::{self, Span};
+use crate::arrays::{self, Holdings};
+use crate::job::{call_with_buffer, internal_error};
+use crate::log::log_failure;
+use crate::memory::Region;
 use crate::{Job, Member, Request, View};
 
 /// Copies begin at multiples of this, which suits every type and the processor's cache.
@@ -64,23 +66,23 @@ impl Background {
         self.thread.take().map(JoinHandle::join);
     }
 
-    /// Waits for the last save. For a snapshot, then copies `spans` and points them at the copies.
+    /// Waits for the last save. For a snapshot, then copies `regions` and points them at the copies.
     ///
     /// # Safety
-    /// The spans must be valid for reading.
-    unsafe fn prepare(&mut self, spans: &mut [Span], buffers: Buffers) -> Result<(), String> {
+    /// The regions must be valid for reading.
+    unsafe fn prepare(&mut self, regions: &mut [Region], buffers: Buffers) -> Result<(), String> {
         self.finish();
         if buffers == Buffers::Lent {
             return Ok(());
         }
-        let room = |span: &Span| span.length.next_multiple_of(ALIGNMENT);
-        let mut next = self.reserve(spans.iter().map(room).fold(0, usize::saturating_add))?;
-        for span in spans.iter_mut().filter(|span| span.length > 0) {
-            // SAFETY: the snapshot has room for all the spans, and no save is reading it.
+        let room = |region: &Region| region.length.next_multiple_of(ALIGNMENT);
+        let mut next = self.reserve(regions.iter().map(room).fold(0, usize::saturating_add))?;
+        for region in regions.iter_mut().filter(|region| region.length > 0) {
+            // SAFETY: the snapshot has room for all the regions, and no save is reading it.
             unsafe {
-                next.copy_from_nonoverlapping(span.pointer(), span.length);
-                *span = Span::new(next, span.length);
-                next = next.add(room(span));
+                next.copy_from_nonoverlapping(region.pointer(), region.length);
+                *region = Region::new(next, region.length);
+                next = next.add(room(region));
             }
         }
         Ok(())
@@ -117,15 +119,15 @@ impl Job {
         checkpoint: Checkpoint,
         views: &[View<'_>],
     ) -> Saving {
-        let (rank, file, mut plan) =
-            (self.rank(), file.to_owned(), Plan::new(views.iter().copied()));
+        let (rank, file, mut holdings) =
+            (self.rank(), file.to_owned(), Holdings::new(views.iter().copied()));
         // SAFETY: the views are borrowed.
-        if let Err(why) = unsafe { self.background.prepare(&mut plan.spans, buffers) } {
+        if let Err(why) = unsafe { self.background.prepare(&mut holdings.regions, buffers) } {
             return self.begin_refusal(why);
         }
         // SAFETY: the job keeps its snapshot until the save has ended, and the caller what it lent.
         self.begin(async move |member| unsafe {
-            arrays::save(member, rank, &file, checkpoint, &plan).await
+            arrays::save(member, rank, &file, checkpoint, &holdings).await
         })
     }
 
@@ -143,19 +145,19 @@ impl Job {
         pieces: &[Piece],
         buffer: &[u8],
     ) -> Saving {
-        let (file, mut spans) = (file.to_owned(), [Span::of(pieces), Span::of(buffer)]);
+        let (file, mut regions) = (file.to_owned(), [Region::of(pieces), Region::of(buffer)]);
         // SAFETY: both are borrowed.
-        if let Err(why) = unsafe { self.background.prepare(&mut spans, buffers) } {
+        if let Err(why) = unsafe { self.background.prepare(&mut regions, buffers) } {
             return self.begin_refusal(why);
         }
-        let ([pieces, buffer], count) = (spans, pieces.len());
+        let ([pieces, buffer], count) = (regions, pieces.len());
         self.begin(async move |member| {
             let request =
                 Request::Save { file: &file, number: checkpoint, size: file_size, inherit: true };
             // SAFETY: as in `begin_save_from`; and a copy is aligned as well as the original.
             unsafe {
                 let pieces = std::slice::from_raw_parts(pieces.pointer().cast(), count);
-                job::call(member, request, pieces, buffer).await
+                call_with_buffer(member, request, pieces, buffer).await
             }
         })
     }
@@ -175,9 +177,9 @@ impl Job {
             (self.member.clone(), self.runtime.clone(), saving.0.clone());
         let work = Arc::new(move || {
             let work = AssertUnwindSafe(|| runtime.block_on(call(&mut member.lock())));
-            let ended = catch_unwind(work).unwrap_or_else(|_| Err(job::internal_error()));
+            let ended = catch_unwind(work).unwrap_or_else(|_| Err(internal_error()));
             // The caller may never ask.
-            job::tell(rank, &ended);
+            log_failure(rank, &ended);
             outcome.set(ended).ok();
         });
         let shared = work.clone();

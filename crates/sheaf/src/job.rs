@@ -1,15 +1,22 @@
 //! The blocking interface: a rank on the real machine, lending real memory.
+//!
+//! A job makes one call at a time. Each first waits for any save in the background to end.
 
+#![allow(unsafe_code)]
+
+use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::Context;
+use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Status};
 use sheaf_net::os::{Runtime, Site, start_lean};
 
 use crate::background::Background;
-use crate::{Member, Memory, Request, Settings};
+use crate::memory::{Borrowed, Region};
+use crate::{Member, Request, Settings};
 
 /// This process's place in a job. Dropping it without [`Job::leave`] is like dying.
 pub struct Job {
@@ -69,11 +76,8 @@ impl Job {
         pieces: &[Piece],
         buffer: &[u8],
     ) -> Outcome {
-        self.write(
-            Request::Save { file, number: checkpoint, size: file_size, inherit: true },
-            pieces,
-            buffer,
-        )
+        let request = Request::Save { file, number: checkpoint, size: file_size, inherit: true };
+        self.write(request, pieces, buffer)
     }
 
     /// As [`Self::write_all`], except that bytes that no rank declares are zero.
@@ -85,14 +89,10 @@ impl Job {
         pieces: &[Piece],
         buffer: &[u8],
     ) -> Outcome {
-        self.write(
-            Request::Save { file, number: checkpoint, size: file_size, inherit: false },
-            pieces,
-            buffer,
-        )
+        let request = Request::Save { file, number: checkpoint, size: file_size, inherit: false };
+        self.write(request, pieces, buffer)
     }
 
-    #[allow(unsafe_code)]
     fn write(&mut self, request: Request<'_>, pieces: &[Piece], buffer: &[u8]) -> Outcome {
         // SAFETY: the buffer is borrowed for the whole call, and a save never writes to it.
         unsafe { self.call(request, pieces, buffer.as_ptr().cast_mut(), buffer.len()) }
@@ -100,7 +100,6 @@ impl Job {
 
     /// Reads `pieces` of a checkpoint, or of the newest, into `buffer`. They may overlap. After a
     /// failure the buffer holds some of the checkpoint's bytes, and otherwise what it held before.
-    #[allow(unsafe_code)]
     pub fn read_all(
         &mut self,
         file: &str,
@@ -108,21 +107,14 @@ impl Job {
         pieces: &[Piece],
         buffer: &mut [u8],
     ) -> Outcome {
+        let request = Request::Load { file, number: checkpoint };
         // SAFETY: the buffer is borrowed exclusively for the whole call.
-        unsafe {
-            self.call(
-                Request::Load { file, number: checkpoint },
-                pieces,
-                buffer.as_mut_ptr(),
-                buffer.len(),
-            )
-        }
+        unsafe { self.call(request, pieces, buffer.as_mut_ptr(), buffer.len()) }
     }
 
     /// # Safety
     /// Until this returns, `start` must be valid for the first `length` bytes or for the sum of
     /// the pieces' lengths, whichever is less: for reading in a save, and for writing in a load.
-    #[allow(unsafe_code)]
     pub(crate) unsafe fn call(
         &mut self,
         request: Request<'_>,
@@ -130,9 +122,9 @@ impl Job {
         start: *mut u8,
         length: usize,
     ) -> Outcome {
-        let buffer = Span::new(start, length);
-        // SAFETY: this function's contract is that of `call`.
-        self.run(async |member| unsafe { call(member, request, pieces, buffer).await })
+        let buffer = Region::new(start, length);
+        // SAFETY: this function's contract is that of `call_with_buffer`.
+        self.run(async |member| unsafe { call_with_buffer(member, request, pieces, buffer).await })
     }
 
     /// Has this rank do `work`, once any save in the background has ended.
@@ -158,16 +150,15 @@ impl Job {
 
 /// # Safety
 /// As for [`Job::call`].
-#[allow(unsafe_code)]
-pub(crate) async unsafe fn call(
+pub(crate) async unsafe fn call_with_buffer(
     member: &mut Member,
     request: Request<'_>,
     pieces: &[Piece],
-    Span { start, length }: Span,
+    Region { start, length }: Region,
 ) -> Outcome {
     let needed = pieces.iter().fold(0u64, |sum, piece| sum.saturating_add(piece.length));
     // An absurd length is refused by the table, which can name the piece.
-    if needed > length as u64 && needed <= sheaf_core::table::MAX_BUFFER {
+    if needed > length as u64 && needed <= MAX_BUFFER {
         let why = format!("its pieces have {needed} bytes, but its buffer has {length}");
         return member.refuse(Status::Invalid.because(why)).await;
     }
@@ -175,7 +166,7 @@ pub(crate) async unsafe fn call(
 }
 
 /// Reads a cluster file, and starts a thread from which to reach that cluster.
-pub(crate) fn connect(cluster: &std::path::Path) -> Result<(Site, Runtime, Context), Failure> {
+pub(crate) fn connect(cluster: &Path) -> Result<(Site, Runtime, Context), Failure> {
     let site = Site::load(cluster)?;
     let runtime = Runtime::new(&site, 1).map_err(|error| {
         Status::Unavailable.because(format!("cannot start a thread: {error}; see ulimit -u and -n"))
@@ -189,66 +180,6 @@ pub(crate) fn connect(cluster: &std::path::Path) -> Result<(Site, Runtime, Conte
 /// What a panic becomes.
 pub(crate) fn internal_error() -> Failure {
     Status::PeerLost.because("an internal error in Sheaf; see standard error")
-}
-
-/// Logs a failure once for the whole job. Finding no checkpoint is how a first run begins.
-pub(crate) fn tell(rank: Rank, outcome: &Outcome) {
-    let is_news = |failure: &&Failure| rank == Rank(0) && failure.status != Status::NotCommitted;
-    outcome.as_ref().err().filter(is_news).inspect(|failure| tracing::error!("{failure}"));
-}
-
-/// Some of this process's memory, by its address, so that another thread can be told of it.
-#[derive(Clone, Copy)]
-pub(crate) struct Span {
-    pub start: usize,
-    pub length: usize,
-}
-
-impl Span {
-    /// There is nothing at a null pointer.
-    pub fn new(start: *const u8, length: usize) -> Self {
-        Self { start: start.expose_provenance(), length: if start.is_null() { 0 } else { length } }
-    }
-
-    pub fn of<T>(items: &[T]) -> Self {
-        Self::new(items.as_ptr().cast(), size_of_val(items))
-    }
-
-    pub fn pointer(self) -> *const u8 {
-        std::ptr::with_exposed_provenance(self.start)
-    }
-}
-
-/// The caller's memory, with position zero at the address `start`. Whoever makes one vouches for
-/// the positions in a call's table. [`Member::call`] uses no others, and none after it ends.
-pub(crate) struct Borrowed {
-    pub start: usize,
-}
-
-impl Borrowed {
-    fn at(&self, position: u64) -> *mut u8 {
-        std::ptr::with_exposed_provenance_mut(self.start + position as usize)
-    }
-}
-
-#[allow(unsafe_code)]
-impl Memory for Borrowed {
-    #[cfg(target_arch = "x86_64")]
-    fn anticipate(&self, position: u64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a prefetch has no effect on the program, whatever its address.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(self.at(position).cast()) }
-    }
-
-    fn read(&self, position: u64, into: &mut [u8]) {
-        // SAFETY: the position is vouched for; and `into` is the library's own memory.
-        unsafe { self.at(position).copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) }
-    }
-
-    fn write(&self, position: u64, from: &[u8]) {
-        // SAFETY: the position is vouched for; and `from` is the library's own memory.
-        unsafe { self.at(position).copy_from_nonoverlapping(from.as_ptr(), from.len()) }
-    }
 }
 
 /// See proc_loadavg(5).

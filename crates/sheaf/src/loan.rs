@@ -11,24 +11,23 @@ use sheaf_core::message::job::{Deliver, Pull, Share, Stale};
 use sheaf_core::table::Table;
 use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, Step};
 
-/// Tiny, unsorted pieces each miss the processor's cache. This many misses are waited for together.
+use crate::Memory;
+
+/// Tiny, unsorted pieces each miss the processor's cache, so each is fetched this many pieces early.
 const AHEAD: usize = 16;
 
-/// Where a rank's bytes are. Positions are those of its [`Table`].
-pub trait Memory: Send + Sync {
-    /// A hint that the bytes at `position` are about to be copied.
-    fn anticipate(&self, _position: u64) {}
-    /// Copies bytes out.
-    fn read(&self, position: u64, into: &mut [u8]);
-    /// Copies bytes in. Never called in a write.
-    fn write(&self, position: u64, from: &[u8]);
+/// What may be done to the buffer: a save reads it, and a load writes to it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Write,
 }
 
 struct Loan {
     attempt: AttemptId,
     table: Arc<Table>,
     memory: Arc<dyn Memory>,
-    is_writable: bool,
+    access: Access,
 }
 
 /// Answers the node leader's requests for this rank's bytes.
@@ -39,9 +38,9 @@ pub struct Lender {
 }
 
 /// Ends a loan when it is dropped.
-pub struct Term<'a>(&'a Lender);
+pub struct LoanGuard<'a>(&'a Lender);
 
-impl Drop for Term<'_> {
+impl Drop for LoanGuard<'_> {
     fn drop(&mut self) {
         *self.0.loan.lock() = None;
     }
@@ -67,10 +66,10 @@ impl Lender {
         attempt: AttemptId,
         table: Arc<Table>,
         memory: Arc<dyn Memory>,
-        is_writable: bool,
-    ) -> Term<'_> {
-        *self.loan.lock() = Some(Loan { attempt, table, memory, is_writable });
-        Term(self)
+        access: Access,
+    ) -> LoanGuard<'_> {
+        *self.loan.lock() = Some(Loan { attempt, table, memory, access });
+        LoanGuard(self)
     }
 
     async fn pull(
@@ -80,9 +79,10 @@ impl Lender {
         let Ok(length) = request.length() else { return Err(Stale).into() };
         let mut bytes = self.budget.buffer(length).await;
         self.host.step(Step::RankCopying).await;
-        match self.copy(&request, false, |memory, position, range| {
-            memory.read(position, &mut bytes[range])
-        }) {
+        let copied = self.copy(&request, Access::Read, |memory, position, range| {
+            memory.read(position, &mut bytes[range]);
+        });
+        match copied {
             Ok(()) => Answer::with_bulk(Ok(()), bytes.freeze()),
             Err(stale) => Err(stale).into(),
         }
@@ -96,18 +96,20 @@ impl Lender {
             return Err(Stale);
         }
         self.host.step(Step::RankCopying).await;
-        self.copy(&request.0, true, |memory, position, range| memory.write(position, &bulk[range]))
+        self.copy(&request.0, Access::Write, |memory, position, range| {
+            memory.write(position, &bulk[range])
+        })
     }
 
     /// Gives `copy` each position in memory, and the range of the message that goes with it.
     fn copy(
         &self,
         request: &Pull,
-        writes: bool,
+        access: Access,
         mut copy: impl FnMut(&dyn Memory, u64, std::ops::Range<usize>),
     ) -> Result<(), Stale> {
         let loan = self.loan.lock();
-        let is_for = |loan: &&Loan| loan.attempt == request.attempt && loan.is_writable == writes;
+        let is_for = |loan: &&Loan| loan.attempt == request.attempt && loan.access == access;
         let Loan { table, memory, .. } = loan.as_ref().filter(is_for).ok_or(Stale)?;
         let mut next = 0;
         for Share { range, bytes, .. } in &request.shares {
@@ -115,9 +117,10 @@ impl Lender {
             let mut ahead = table.within(*range).skip(AHEAD);
             for placed in table.within(*range) {
                 ahead.next().inspect(|soon| memory.anticipate(soon.position));
-                let length =
-                    usize::try_from(placed.range.len()).ok().filter(|length| *length <= end - next);
-                let length = length.ok_or(Stale)?;
+                let length = placed.range.len() as usize;
+                if length > end - next {
+                    return Err(Stale);
+                }
                 copy(&**memory, placed.position, next..next + length);
                 next += length;
             }

@@ -8,101 +8,27 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use sheaf_coordinator::Context;
-use sheaf_core::arrays::Contents;
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave};
 use sheaf_core::records::Fate;
 use sheaf_core::summary::{Demand, Intent, Summary};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
-use sheaf_core::{
-    AttemptId, Call, Checkpoint, Failure, FileName, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId,
-    Status,
-};
+use sheaf_core::{AttemptId, Call, Failure, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, Status};
 use sheaf_net::{Address, Backoff, Flaw, Link, LinkError, Service, Step, Task};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::leader::Leader;
-use crate::loan::{Lender, echo};
-use crate::{Memory, Pinned, Settings};
+use crate::loan::{Access, Lender, echo};
+use crate::{Memory, Request, Settings};
 
 /// How long leaving waits for the other ranks, so that the run's record can be removed.
 const FAREWELL: Duration = Duration::from_secs(5);
-
-/// The arguments of a collective call, not yet checked.
-#[derive(Debug, Clone, Copy)]
-pub enum Request<'a> {
-    /// Save a checkpoint.
-    Save {
-        /// The file.
-        file: &'a str,
-        /// The checkpoint's number.
-        number: Checkpoint,
-        /// The file's size.
-        size: u64,
-        /// Whether undeclared bytes keep their values, or become zero.
-        inherit: bool,
-    },
-    /// Read a checkpoint.
-    Load {
-        /// The file.
-        file: &'a str,
-        /// The checkpoint, or the newest.
-        number: Option<Checkpoint>,
-    },
-    /// Save a checkpoint that consists of arrays.
-    SaveArrays {
-        /// The file.
-        file: &'a str,
-        /// The checkpoint's number.
-        number: Checkpoint,
-        /// The arrays.
-        arrays: &'a Contents,
-        /// A digest of which are replicated, on which the ranks must agree too.
-        replicated: u64,
-    },
-    /// Read this very checkpoint.
-    LoadPinned(&'a Pinned),
-    /// Save to a draft, or read from one. The library has made the arguments itself.
-    Draft(&'a Intent),
-}
-
-impl Request<'_> {
-    fn check(self) -> Result<Intent, Failure> {
-        match self {
-            Self::Save { number: Checkpoint(0), .. }
-            | Self::SaveArrays { number: Checkpoint(0), .. } => {
-                Err(Status::Invalid.because("checkpoints are numbered from 1"))
-            }
-            Self::Save { size, .. } if size > MAX_FILE_SIZE => {
-                Err(Status::Invalid.because(format!("a file of {size} bytes is larger than 2^60")))
-            }
-            Self::Save { file, number, size, inherit } => {
-                let (file, arrays) = (FileName::new(file)?, Contents::default());
-                Ok(Intent::Save { file, number, size, inherit, arrays, replicated: 0 })
-            }
-            Self::SaveArrays { file, number, arrays, replicated } => {
-                let (file, size, arrays) =
-                    (FileName::new(file)?, arrays.file_size(), arrays.clone());
-                Ok(Intent::Save { file, number, size, inherit: true, arrays, replicated })
-            }
-            Self::Load { file, number } => {
-                Ok(Intent::Load { file: FileName::new(file)?, number, saved_by: None })
-            }
-            Self::LoadPinned(Pinned { file, number, saved_by, .. }) => Ok(Intent::Load {
-                file: FileName::new(file)?,
-                number: Some(*number),
-                saved_by: *saved_by,
-            }),
-            Self::Draft(intent) => Ok(intent.clone()),
-        }
-    }
-}
 
 /// The pieces of the last call. A model repeats them, and then they are neither sorted nor
 /// described again.
 struct Layout {
     digest: u128,
     table: Arc<Table>,
-    /// Without its intent.
+    /// Its intent is that of the first call, and is replaced in each.
     demand: Demand,
 }
 
@@ -139,12 +65,14 @@ impl Member {
         let Settings { rank, size, .. } = *settings;
         let (call, layout, fate) = Default::default();
         let mut member = Self { context, rank, run, call, link, lender, layout, fate, leader };
-        let joined =
-            match member.link.call(&Arrive { rank, size, crowd: 1 }).await {
-                Ok(false) => Err(Status::Invalid
-                    .because(format!("job {} already has a rank {rank}", settings.job))),
-                _ => member.enter(None).await,
-            };
+        let joined = match member.link.call(&Arrive { rank, size, crowd: 1 }).await {
+            Ok(false) => {
+                let job = &settings.job;
+                Err(Status::Invalid.because(format!("job {job} already has a rank {rank}")))
+            }
+            // If the link has closed, entering will find that.
+            _ => member.enter(None).await,
+        };
         match joined {
             Ok(_) => Ok(member),
             Err(failure) => {
@@ -184,10 +112,14 @@ impl Member {
             Ok(described) => described,
             Err(failure) => return self.enter(Some(Err(failure))).await,
         };
-        let (lender, is_load) = (self.lender.clone(), matches!(demand.intent, Intent::Load { .. }));
-        let term = lender.lend(self.next_attempt(), table.clone(), memory.clone(), is_load);
+        let access = match demand.intent {
+            Intent::Save { .. } => Access::Read,
+            Intent::Load { .. } => Access::Write,
+        };
+        let lender = self.lender.clone();
+        let loan = lender.lend(self.next_attempt(), table.clone(), memory.clone(), access);
         let outcome = self.enter(Some(Ok(demand))).await;
-        drop(term);
+        drop(loan);
         outcome.inspect(|_| echo(&table, &*memory))
     }
 
@@ -245,6 +177,7 @@ impl Member {
         Ok(())
     }
 
+    /// Enters the next call, and waits for its outcome. Joining is the call without a summary.
     async fn enter(&mut self, summary: Option<Summary>) -> Outcome {
         let (host, call) = (&self.context.host, self.call);
         self.call.0 += 1;

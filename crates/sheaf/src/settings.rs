@@ -1,4 +1,6 @@
 //! Who a rank is, as its environment or its launcher says.
+//!
+//! Sheaf's own variables come first, and an empty variable counts as not set.
 
 use std::path::PathBuf;
 use std::str::FromStr;

@@ -1,4 +1,6 @@
 //! A block of an array, together with the memory that holds it.
+//!
+//! Making a view checks nothing. A bad one is found in the call, so that it fails on all ranks.
 
 #![allow(unsafe_code)]
 
@@ -6,7 +8,7 @@ use std::marker::PhantomData;
 
 use sheaf_core::arrays::{Block, Element};
 
-use crate::job::Span;
+use crate::memory::Region;
 
 /// A type of which arrays can be made. A complex number is a pair, with its real part first.
 pub trait Cell: bytemuck::Pod {
@@ -30,7 +32,7 @@ cells! {
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     pub(crate) block: &'a Block,
-    pub(crate) span: Span,
+    pub(crate) region: Region,
     element: Element,
     cells: PhantomData<&'a [u8]>,
 }
@@ -41,7 +43,7 @@ pub struct ViewMut<'a>(pub(crate) View<'a>);
 impl<'a> View<'a> {
     /// `cells` are the block with its halo. If they do not fit it, the call fails on all ranks.
     pub fn new<T: Cell>(block: &'a Block, cells: &'a [T]) -> Self {
-        Self { block, span: Span::of(cells), element: T::ELEMENT, cells: PhantomData }
+        Self { block, region: Region::of(cells), element: T::ELEMENT, cells: PhantomData }
     }
 
     /// As [`Self::new`], for memory that another language holds.
@@ -50,13 +52,13 @@ impl<'a> View<'a> {
     /// `start` must be null, or valid for reading `bytes` for as long as the view is used.
     pub unsafe fn from_raw(block: &'a Block, start: *const u8, bytes: usize) -> Self {
         let element = block.array().element;
-        Self { block, span: Span::new(start, bytes), element, cells: PhantomData }
+        Self { block, region: Region::new(start, bytes), element, cells: PhantomData }
     }
 
     /// What is wrong with it, if anything.
     pub(crate) fn check(&self) -> Result<(), String> {
         let (array, needed, held) =
-            (self.block.array(), self.block.memory_bytes()?, self.span.length);
+            (self.block.array(), self.block.memory_bytes()?, self.region.length);
         if self.element != array.element {
             return Err(format!("its memory for {array} holds {}", self.element));
         }
@@ -72,8 +74,8 @@ impl<'a> View<'a> {
 impl<'a> ViewMut<'a> {
     /// `cells` are the block with its halo. If they do not fit it, the call fails on all ranks.
     pub fn new<T: Cell>(block: &'a Block, cells: &'a mut [T]) -> Self {
-        let span = Span::new(cells.as_mut_ptr().cast(), size_of_val(cells));
-        Self(View { block, span, element: T::ELEMENT, cells: PhantomData })
+        let region = Region::new(cells.as_mut_ptr().cast(), size_of_val(cells));
+        Self(View { block, region, element: T::ELEMENT, cells: PhantomData })
     }
 
     /// As [`Self::new`], for memory that another language holds.

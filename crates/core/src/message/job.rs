@@ -30,7 +30,7 @@ pub struct Enlist {
     /// The node.
     pub node: Node,
     /// Where its own children can attach.
-    pub door: String,
+    pub tree_address: String,
 }
 
 /// One node of a run.

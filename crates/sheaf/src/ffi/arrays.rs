@@ -1,4 +1,6 @@
 //! Arrays and saves in the background, for C.
+//!
+//! [`Described`] has the layout of the header's `sheaf_array`, and must be changed with it.
 
 use std::ffi::{c_char, c_int, c_void};
 
@@ -7,7 +9,7 @@ use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Failure, Piece, Status};
 
 use super::{guarded, list, text, the_job};
-use crate::job::tell;
+use crate::log::log_failure;
 use crate::{Buffers, Job, Saving, View, ViewMut};
 
 /// `sheaf_array`.
@@ -109,7 +111,7 @@ unsafe extern "C" fn sheaf_save(
             Ok(arguments) => job.save(arguments.file, Checkpoint(checkpoint), &arguments.views()),
             Err(why) => job.refuse(why),
         };
-        tell(job.rank(), &outcome);
+        log_failure(job.rank(), &outcome);
         outcome.map(drop)
     })
 }
@@ -137,7 +139,7 @@ unsafe extern "C" fn sheaf_load(
                     .inspect(|report| *number = report.checkpoint.0)
             }
         };
-        tell(job.rank(), &outcome);
+        log_failure(job.rank(), &outcome);
         outcome.map(drop)
     })
 }

@@ -9,14 +9,12 @@ mod arrays;
 
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
-use std::io::{self, IsTerminal};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Status};
-use sheaf_net::os::GuestStderr;
-use tracing::level_filters::LevelFilter;
 
-use crate::job::{internal_error, tell};
+use crate::job::internal_error;
+use crate::log::{log_failure, log_to_stderr};
 use crate::{Job, Request};
 
 const DESCRIPTIONS: [&CStr; 10] = [
@@ -43,15 +41,6 @@ fn guarded(body: impl FnOnce() -> Result<(), Failure>) -> c_int {
         result.as_ref().err().map_or(String::new(), |failure| failure.message.replace('\0', ""));
     LAST_ERROR.try_with(|last| last.replace(CString::new(message).unwrap_or_default())).ok();
     result.map_or_else(|failure| failure.status as c_int, |()| 0)
-}
-
-/// Logs on standard error at the level in `SHEAF_LOG`, unless there is a subscriber already. A
-/// program in another language has none, and must still be told why a rank is waiting.
-pub fn log_to_stderr() {
-    let level = std::env::var("SHEAF_LOG").ok().and_then(|level| level.parse().ok());
-    let subscriber = tracing_subscriber::fmt().with_ansi(io::stderr().is_terminal());
-    let subscriber = subscriber.with_writer(|| GuestStderr).log_internal_errors(false);
-    subscriber.with_max_level(level.unwrap_or(LevelFilter::WARN)).try_init().ok();
 }
 
 unsafe fn the_job<'a>(job: *mut Job) -> Result<&'a mut Job, Failure> {
@@ -95,7 +84,7 @@ unsafe fn collective<'a>(
         Ok((request, pieces)) => unsafe { job.call(request, pieces, buffer.cast(), length) },
         Err(why) => job.refuse(why),
     };
-    tell(job.rank(), &outcome);
+    log_failure(job.rank(), &outcome);
     outcome
 }
 

@@ -28,7 +28,7 @@ const LINGER: Duration = Duration::from_secs(5);
 /// The root's record of who has arrived.
 pub struct Roll {
     size: u32,
-    /// By number, each with its door.
+    /// By number, each with the address at which its children attach.
     nodes: Vec<(Node, String)>,
     arrived: BTreeSet<Rank>,
     flaw: Option<Failure>,
@@ -40,11 +40,12 @@ impl Roll {
     }
 
     /// Asking twice gets the same seat.
-    fn seat(&mut self, node: Node, door: String) -> Seat {
-        let number = self.nodes.iter().position(|(_, known)| *known == door).unwrap_or_else(|| {
-            self.nodes.push((node, door));
-            self.nodes.len() - 1
-        });
+    fn seat(&mut self, node: Node, tree_address: String) -> Seat {
+        let number =
+            self.nodes.iter().position(|(_, known)| *known == tree_address).unwrap_or_else(|| {
+                self.nodes.push((node, tree_address));
+                self.nodes.len() - 1
+            });
         Seat {
             node: NodeId(number as u32),
             parent: self.nodes[number.saturating_sub(1) / FAN_IN as usize].1.clone(),
@@ -110,11 +111,11 @@ impl Leader {
 
     async fn found_run(&self) -> Result<RunId, Failure> {
         let run = RunId(self.context.host.random());
-        let nodes = vec![(self.node.clone(), self.door.clone())];
+        let nodes = vec![(self.node.clone(), self.tree_address.clone())];
         let roll = Roll { size: self.settings.size, nodes, arrived: BTreeSet::new(), flaw: None };
         self.state.update(|state| state.roll = Some(roll));
         self.ask_catalog(|| {
-            self.context.ledger.start_run(&self.settings.job, run, Some(&self.door))
+            self.context.ledger.start_run(&self.settings.job, run, Some(&self.tree_address))
         })
         .await?;
         Ok(run)
@@ -129,7 +130,11 @@ impl Leader {
             if let Some(Rendezvous { run, address }) =
                 self.ask_catalog(|| ledger.rendezvous(&self.settings.job)).await?
             {
-                let request = Enlist { run, node: self.node.clone(), door: self.door.clone() };
+                let request = Enlist {
+                    run,
+                    node: self.node.clone(),
+                    tree_address: self.tree_address.clone(),
+                };
                 if let Ok(Some(seat)) =
                     Peer::new(host, &address, cluster.suspicion()).call(&request).await
                 {
@@ -172,7 +177,7 @@ impl Leader {
         self.state.wait_for(|state| state.roll.as_ref().map(Roll::verdict)).await
     }
 
-    async fn run(&self) -> Result<RunId, Failure> {
+    async fn own_run(&self) -> Result<RunId, Failure> {
         self.state.wait_for(|state| state.seat.clone()).await.map(|(run, _)| run)
     }
 
@@ -187,7 +192,7 @@ impl Leader {
             }
             _ => link.close(),
         });
-        self.run().await
+        self.own_run().await
     }
 
     pub(super) async fn enlist(
@@ -196,10 +201,10 @@ impl Leader {
     ) -> Option<Seat> {
         // An old root's port may now be that of a leader that wants a seat, even the asker's own.
         self.state.read(|state| state.roll.is_some()).then_some(())?;
-        self.run().await.ok().filter(|run| *run == request.run)?;
+        self.own_run().await.ok().filter(|run| *run == request.run)?;
         self.state.update(|state| {
             let roll = state.roll.as_mut().filter(|roll| !roll.is_full())?;
-            Some(roll.seat(request.node, request.door))
+            Some(roll.seat(request.node, request.tree_address))
         })
     }
 
@@ -207,7 +212,7 @@ impl Leader {
         self: Arc<Self>,
         Incoming { request, link, .. }: Incoming<Attach>,
     ) -> bool {
-        let is_ours = self.run().await == Ok(request.run);
+        let is_ours = self.own_run().await == Ok(request.run);
         self.state.update(|state| {
             let is_welcome = is_ours && state.call == Call(0) && state.fate.lost.is_none();
             is_welcome.then(|| state.adopt(link, format!("node {}", request.name), true)).is_some()

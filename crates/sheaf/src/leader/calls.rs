@@ -9,21 +9,44 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join_all, try_join_all};
-use sheaf_coordinator::{Coordinator, Surveyor};
-use sheaf_core::message::job::{Edition, Enter, Leave, Mourn, Seat, Stale, Stir, Survey};
-use sheaf_core::plan::Census;
+use futures::future::join_all;
+use sheaf_coordinator::Coordinator;
+use sheaf_core::message::job::{Enter, Leave, Mourn, Seat, Stir};
 use sheaf_core::summary::Summary;
-use sheaf_core::{AttemptId, ByteRange, Call, NodeId, Outcome, Report, RunId, Status};
-use sheaf_net::{Incoming, Link, Step, Task};
+use sheaf_core::{AttemptId, Call, NodeId, Outcome, Report, RunId, Status};
+use sheaf_net::{Incoming, Link, Step};
 
-use super::{Leader, Presence, State};
+use super::{Child, Leader, Presence, State, unless_breached};
 
-/// This node's part of a census, and all that it depends on.
-pub(super) struct Counted {
-    edition: Edition,
-    survey: Arc<Survey>,
-    census: Census,
+/// The most late ranks or nodes that a message names.
+const MAX_NAMED: usize = 4;
+
+impl State {
+    /// Why the call in progress cannot be completed. Between calls a breach harms nobody.
+    fn breach_in_a_call(&self) -> Option<String> {
+        self.breach.clone().filter(|_| self.stirred >= self.call)
+    }
+
+    /// Takes the outcome of `call` from above, unless the run has been lost meanwhile.
+    fn conclude(&mut self, call: Call, outcome: Outcome) {
+        match outcome {
+            Err(lost) if lost.status == Status::PeerLost => self.fate.give_up(&lost.message),
+            _ if self.fate.lost.is_some() => {}
+            outcome => (self.fate.decided, self.call) = (Some((call, outcome)), Call(call.0 + 1)),
+        }
+    }
+
+    fn yet_to_enter(&self, call: Call) -> impl Iterator<Item = &Child> {
+        self.children.iter().filter(move |child| child.entered < call)
+    }
+
+    /// The names of those who are keeping `call` waiting.
+    fn latecomers(&self, call: Call) -> Vec<String> {
+        match &self.roll {
+            Some(roll) if call == Call(0) => roll.absentees(),
+            _ => self.yet_to_enter(call).map(|child| child.name.clone()).collect(),
+        }
+    }
 }
 
 impl Leader {
@@ -42,7 +65,7 @@ impl Leader {
     }
 
     async fn all_gone(&self) {
-        let is_gone = |child: &super::Child| child.presence != Presence::Here;
+        let is_gone = |child: &Child| child.presence != Presence::Here;
         self.state
             .wait_until(|state| !state.children.is_empty() && state.children.iter().all(is_gone))
             .await;
@@ -50,27 +73,26 @@ impl Leader {
 
     /// If every rank of the job has left in good order, nobody can ask for an outcome again.
     async fn sign_off(&self, run: RunId) {
-        let in_good_order = |state: &State| {
-            state.call > Call(0)
-                && state.children.iter().all(|child| child.presence == Presence::Left)
-        };
-        match self
-            .state
-            .read(|state| (in_good_order(state), state.parent.clone(), state.roll.is_some()))
-        {
-            (true, Some(parent), _) => _ = parent.call(&Leave).await,
-            (true, _, true) => _ = self.context.ledger.forget_run(&self.settings.job, run).await,
-            _ => {}
+        let (in_good_order, parent, is_root) = self.state.read(|state| {
+            let all_left = state.children.iter().all(|child| child.presence == Presence::Left);
+            (state.call > Call(0) && all_left, state.parent.clone(), state.roll.is_some())
+        });
+        match parent {
+            _ if !in_good_order => {}
+            Some(parent) => _ = parent.call(&Leave).await,
+            None if is_root => _ = self.context.ledger.forget_run(&self.settings.job, run).await,
+            None => {}
         }
     }
 
+    /// Conducts calls until the run is lost, and then passes that on to the leaders next to it.
     async fn take_part(self: &Arc<Self>, run: RunId, seat: Option<Seat>) -> Infallible {
         let is_lost = |state: &State| state.fate.lost.is_some();
         let until_lost = async {
             let reason = tokio::select! {
                 biased;
                 reason = self.conduct_calls(run, seat.is_none()) => reason,
-                reason = self.state.wait_for(|state| state.breach.clone().filter(|_| state.stirred >= state.call)) => reason,
+                reason = self.state.wait_for(|state| state.breach_in_a_call()) => reason,
             };
             self.give_up(run, &reason).await;
         };
@@ -81,13 +103,14 @@ impl Leader {
                 () = until_lost => {}
             }
             let (fate, leaders) =
-                self.state.read(|state| (Mourn(state.fate.clone()), state.neighbours(true)));
+                self.state.read(|state| (Mourn(state.fate.clone()), state.leaders()));
             join_all(leaders.iter().map(|link| link.call(&fate))).await;
         };
         tokio::join!(biased; self.keep_parent(run, seat.as_ref()), mourn);
         std::future::pending().await
     }
 
+    /// Attaches to the parent, if there is one, and notes a breach when that link closes.
     async fn keep_parent(self: &Arc<Self>, run: RunId, seat: Option<&Seat>) {
         let Some(seat) = seat else { return };
         let error = match self.attach_to(run, seat).await {
@@ -101,11 +124,12 @@ impl Leader {
         self.state.update(|state| _ = state.breach.get_or_insert(breach));
     }
 
+    /// Declares the run lost in the catalog, and takes on what that says of its calls.
     async fn give_up(&self, run: RunId, reason: &str) {
         // If this node cannot reach the catalog, others may: a closed link sends them to try.
         let pass_it_on = async {
             self.context.host.sleep(self.context.cluster.suspicion()).await;
-            self.state.read(|state| state.neighbours(true)).iter().for_each(Link::close);
+            self.state.read(|state| state.leaders()).iter().for_each(Link::close);
             std::future::pending::<Infallible>().await
         };
         tokio::select! {
@@ -127,17 +151,12 @@ impl Leader {
                 reason = self.keep_watch(call) => return reason,
             };
             self.context.host.step(Step::LeaderAnnouncing).await;
-            self.state.update(|state| match outcome {
-                Err(lost) if lost.status == Status::PeerLost => state.fate.give_up(&lost.message),
-                _ if state.fate.lost.is_some() => {}
-                outcome => {
-                    (state.fate.decided, state.call) = (Some((call, outcome)), Call(call.0 + 1))
-                }
-            });
+            self.state.update(|state| state.conclude(call, outcome));
         }
         unreachable!("a run makes fewer than 2^64 calls")
     }
 
+    /// Once all below have entered a call: enters it at the parent or, as the root, decides it.
     async fn conduct(
         &self,
         id: AttemptId,
@@ -147,7 +166,7 @@ impl Leader {
         let summary = self.gather(id.call).await;
         if !is_root {
             let parent = self.state.wait_for(|state| state.parent.clone()).await;
-            return or_breach(parent.call(&Enter { call: id.call, summary }).await).await;
+            return unless_breached(parent.call(&Enter { call: id.call, summary }).await).await;
         }
         if let (Some(coordinator), Some(summary)) = (coordinator.as_mut(), summary) {
             return coordinator.conduct(id, summary, self).await;
@@ -162,87 +181,28 @@ impl Leader {
 
     /// What all the children ask for, once they have all entered `call`.
     async fn gather(&self, call: Call) -> Option<Summary> {
-        let all_entered = |state: &State| state.children.iter().all(|child| child.entered >= call);
+        let all_entered = |state: &State| state.yet_to_enter(call).next().is_none();
         self.state.wait_for(|state| all_entered(state).then(|| state.summary.take())).await
     }
 
     /// Wakes the rest of the tree, and listens for silence. Ends if a rank is too late.
     async fn keep_watch(&self, call: Call) -> String {
-        let (all, leaders) =
-            self.state.read(|state| (state.neighbours(false), state.neighbours(true)));
+        let (all, leaders) = self.state.read(|state| (state.neighbours(), state.leaders()));
         let _vigils: Vec<_> = all.iter().map(Link::vigil).collect();
         let (lateness, stir) = (self.settings.lateness, Stir(call));
         let stirred = join_all(leaders.iter().map(|link| link.call(&stir)));
         tokio::join!(biased; stirred, self.context.host.sleep(lateness));
-        if self.state.read(|state| state.children.iter().all(|c| c.is_leader || c.entered >= call))
-        {
+        if self.state.read(|state| state.yet_to_enter(call).all(|child| child.is_leader)) {
             // The leader that is next to the late rank can name it, so it should go first.
             self.context.host.sleep(self.context.cluster.suspicion() / 4).await;
         }
-        let mut late = self.state.read(|state| match &state.roll {
-            Some(roll) if call == Call(0) => roll.absentees(),
-            _ => {
-                state.children.iter().filter(|c| c.entered < call).map(|c| c.name.clone()).collect()
-            }
-        });
-        let count = late.len();
-        late.truncate(4);
-        match count {
-            0 => std::future::pending().await,
-            1..=4 => format!("{} did not arrive within {lateness:?}", late.join(", ")),
-            _ => format!(
-                "{} and {} more did not arrive within {lateness:?}",
-                late.join(", "),
-                count - 4
-            ),
-        }
-    }
-
-    async fn count(&self, survey: Survey) -> Result<Census, Stale> {
-        let (seat, below) = self.state.read(|state| {
-            let below = state
-                .children
-                .iter()
-                .filter(|child| child.is_leader)
-                .map(|child| child.link.clone());
-            (state.seat.clone(), below.collect::<Vec<_>>())
-        });
-        let (_, node) = seat.and_then(Result::ok).ok_or(Stale)?;
-        let (survey, total) = (Arc::new(survey), parking_lot::Mutex::new(Census::default()));
-        let ask = async |link: &Link| {
-            let census = link.call(&*survey).await.unwrap_or(Err(Stale))?;
-            total.lock().merge(census);
-            Ok(())
+        let late = self.state.read(|state| state.latecomers(call));
+        let names = match late.split_at(late.len().min(MAX_NAMED)) {
+            ([], _) => std::future::pending().await,
+            (all, []) => all.join(", "),
+            (some, rest) => format!("{} and {} more", some.join(", "), rest.len()),
         };
-        let own = self.count_own(node, survey.clone());
-        try_join_all(below.iter().map(ask)).await?;
-        let (own, mut total) = (own.await, total.into_inner());
-        total.merge(own.census.clone());
-        self.state.update(|state| state.counted = Some(own));
-        Ok(total)
-    }
-
-    /// Starts to count this node's pieces, unless they and the cells are the same as last time.
-    fn count_own(&self, node: NodeId, survey: Arc<Survey>) -> Task<Arc<Counted>> {
-        let (lists, last) = self.state.read(|state| (state.lists.clone(), state.counted.clone()));
-        self.context.host.task(async move {
-            let (edition, cells) = (lists.edition(), &survey.0);
-            let repeated = last.filter(|last| last.edition == edition && last.survey.0 == *cells);
-            repeated.unwrap_or_else(|| {
-                Arc::new(Counted {
-                    edition,
-                    census: lists.census(node, cells),
-                    survey: survey.clone(),
-                })
-            })
-        })
-    }
-
-    pub(super) async fn survey(
-        self: Arc<Self>,
-        incoming: Incoming<Survey>,
-    ) -> Result<Census, Stale> {
-        self.count(incoming.request).await
+        format!("{names} did not arrive within {lateness:?}")
     }
 
     pub(super) async fn enter(
@@ -284,19 +244,5 @@ impl Leader {
 
     pub(super) async fn leave(self: Arc<Self>, Incoming { link, .. }: Incoming<Leave>) {
         self.state.update(|state| state.part_from(&link, Presence::Left, "has left the job"));
-    }
-}
-
-impl Surveyor for Leader {
-    fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census> {
-        self.count(Survey(cells)).then(or_breach).boxed()
-    }
-}
-
-/// Within the tree a request fails only if a link has closed, and that is dealt with elsewhere.
-async fn or_breach<T, E>(result: Result<T, E>) -> T {
-    match result {
-        Ok(value) => value,
-        Err(_) => std::future::pending().await,
     }
 }

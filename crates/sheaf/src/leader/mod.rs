@@ -1,14 +1,16 @@
-//! A node's leader: one point of the job's tree, and the node's face to the aggregators.
+//! A node's leader: its place in the job's tree, and what aggregators ask for its bytes.
 //!
 //! It runs inside the first rank to arrive on the node, and shares that rank's fate. If it dies,
 //! application data has died with it, so nobody takes over: the rest only agree on the outcome.
 //!
 //! - [`assemble`]: finding a place in the tree.
 //! - [`calls`]: gathering each call upward, passing its outcome downward, and noticing loss.
+//! - [`census`]: counting who holds how much of each cell.
 //! - [`exchange`]: serving piece lists and bytes.
 
 mod assemble;
 mod calls;
+mod census;
 mod exchange;
 
 use std::collections::BTreeMap;
@@ -25,7 +27,7 @@ use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
 use sheaf_net::{Budget, Link, Listener, Router, Service, Task, Watched};
 
 use self::assemble::Roll;
-use self::calls::Counted;
+use self::census::Counted;
 use crate::Settings;
 
 /// Stripes' worth of bytes that may be passing through a leader, in each direction.
@@ -36,7 +38,7 @@ pub struct Leader {
     settings: Settings,
     node: Node,
     /// Where other leaders reach this one.
-    door: String,
+    tree_address: String,
     budget: Budget,
     state: Watched<State>,
 }
@@ -73,6 +75,7 @@ struct Child {
     /// "rank 17" or "node n3".
     name: String,
     is_leader: bool,
+    /// The last call that it has entered.
     entered: Call,
     presence: Presence,
 }
@@ -86,13 +89,8 @@ enum Presence {
 
 impl State {
     fn adopt(&mut self, link: Link, name: String, is_leader: bool) {
-        self.children.push(Child {
-            link,
-            name,
-            is_leader,
-            entered: Call(0),
-            presence: Presence::Here,
-        });
+        let (entered, presence) = (Call(0), Presence::Here);
+        self.children.push(Child { link, name, is_leader, entered, presence });
     }
 
     fn child(&mut self, link: &Link) -> Option<&mut Child> {
@@ -109,10 +107,19 @@ impl State {
         self.breach.get_or_insert(breach);
     }
 
-    /// The links to the parent and to the children, or only to the `leaders` among those.
-    fn neighbours(&self, leaders: bool) -> Vec<Link> {
-        let children = self.children.iter().filter(|child| child.is_leader || !leaders);
-        children.map(|child| &child.link).chain(&self.parent).cloned().collect()
+    /// The links to the children and to the parent.
+    fn neighbours(&self) -> Vec<Link> {
+        self.children.iter().map(|child| &child.link).chain(&self.parent).cloned().collect()
+    }
+
+    fn leaders_below(&self) -> Vec<Link> {
+        let leaders = self.children.iter().filter(|child| child.is_leader);
+        leaders.map(|child| child.link.clone()).collect()
+    }
+
+    /// Those of the neighbours that are leaders.
+    fn leaders(&self) -> Vec<Link> {
+        self.leaders_below().into_iter().chain(self.parent.clone()).collect()
     }
 }
 
@@ -131,28 +138,39 @@ impl Leader {
             };
             host.listen_anywhere().map_err(unable)
         };
-        let (door, hatch) = (listen()?, listen()?);
+        let (for_leaders, for_aggregators) = (listen()?, listen()?);
         let room = ROOM * context.cluster.stripe as usize;
         sheaf_net::retain_buffers(room);
         let leader = Arc::new(Self {
             context: Context::new(&host, context.cluster.clone(), context.ledger.clone()),
             settings: settings.clone(),
-            node: Node { name: settings.node.clone(), address: hatch.address().to_string() },
-            door: door.address().to_string(),
+            node: Node {
+                name: settings.node.clone(),
+                address: for_aggregators.address().to_string(),
+            },
+            tree_address: for_leaders.address().to_string(),
             budget: Budget::new(room),
             state: Watched::default(),
         });
-        Ok(host.task(async move {
-            let (host, suspicion) = (&leader.context.host, leader.context.cluster.suspicion());
-            // If this task is stopped, or panics, every link closes and the ranks ask the catalog.
-            tokio::select! {
-                biased;
-                () = leader.lead() => {}
-                () = leader.admit(local) => {}
-                () = leader.admit(door) => {}
-                never = sheaf_net::serve(host, hatch, leader.exchange_service(), suspicion) => match never {},
-            }
-        }))
+        Ok(host.task(leader.run(local, for_leaders, for_aggregators)))
+    }
+
+    /// If this is stopped, or panics, every link closes and the ranks ask the catalog.
+    async fn run(
+        self: Arc<Self>,
+        for_ranks: Box<dyn Listener>,
+        for_leaders: Box<dyn Listener>,
+        for_aggregators: Box<dyn Listener>,
+    ) {
+        let (host, suspicion) = (&self.context.host, self.context.cluster.suspicion());
+        let exchange = sheaf_net::serve(host, for_aggregators, self.exchange_service(), suspicion);
+        tokio::select! {
+            biased;
+            () = self.lead() => {}
+            () = self.admit(for_ranks) => {}
+            () = self.admit(for_leaders) => {}
+            never = exchange => match never {},
+        }
     }
 
     fn tree_service(self: &Arc<Self>) -> Service {
@@ -165,12 +183,13 @@ impl Leader {
     /// Takes connections while the job assembles, and keeps them for as long as the leader lasts.
     /// The listener is closed after that, which frees its name for the job's next run.
     async fn admit(self: &Arc<Self>, mut listener: Box<dyn Listener>) {
+        let (host, silence) = (&self.context.host, self.settings.silence);
         let (service, mut links) = (self.tree_service(), FuturesUnordered::new());
         let is_assembled =
             |state: &State| state.fate != Fate::default() || matches!(state.seat, Some(Err(_)));
         let mut accepted = Vec::new();
         // A rank that is turned away keeps trying for one silence.
-        let mut shut_out = listener.shut_out(self.settings.silence * 3 / 2).fuse();
+        let mut shut_out = listener.shut_out(silence * 3 / 2).fuse();
         loop {
             tokio::select! {
                 biased;
@@ -178,7 +197,7 @@ impl Leader {
                 Some(()) = links.next() => {}
                 why = &mut shut_out => self.note_shut_out(&why),
                 pipe = listener.accept() => {
-                    let link = Link::open(&self.context.host, pipe, service.clone(), self.settings.silence);
+                    let link = Link::open(host, pipe, service.clone(), silence);
                     accepted.retain(|link: &Link| !link.is_closed());
                     accepted.push(link.clone());
                     links.push(self.mind(link));
@@ -200,11 +219,21 @@ impl Leader {
         });
     }
 
+    /// Keeps a link open, and notes the loss of its child when it closes.
     fn mind(&self, link: Link) -> impl Future<Output = ()> {
         let closed = link.clone().hold();
         async move {
             let story = format!("was lost: {}", closed.await);
             self.state.update(|state| state.part_from(&link, Presence::Vanished, &story));
         }
+    }
+}
+
+/// Within the tree a request fails only if a link has closed. That breach ends the call by itself,
+/// so whoever made the request just waits to be dropped.
+async fn unless_breached<T, E>(result: Result<T, E>) -> T {
+    match result {
+        Ok(value) => value,
+        Err(_) => std::future::pending().await,
     }
 }

@@ -1,0 +1,69 @@
+//! Counting, over the whole tree, how much of each cell the nodes hold.
+//!
+//! The cells go down the tree and the counts come up, merged at each leader. So no process handles
+//! more than its children's counts, and a node whose lists and cells are unchanged counts nothing.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use parking_lot::Mutex;
+use sheaf_coordinator::Surveyor;
+use sheaf_core::message::job::{Edition, Stale, Survey};
+use sheaf_core::plan::Census;
+use sheaf_core::{ByteRange, NodeId};
+use sheaf_net::{Incoming, Link, Task};
+
+use super::{Leader, unless_breached};
+
+/// This node's part of a census, and all that it depends on.
+pub(super) struct Counted {
+    edition: Edition,
+    survey: Arc<Survey>,
+    census: Census,
+}
+
+impl Surveyor for Leader {
+    fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census> {
+        self.count(Survey(cells)).then(unless_breached).boxed()
+    }
+}
+
+impl Leader {
+    pub(super) async fn survey(
+        self: Arc<Self>,
+        incoming: Incoming<Survey>,
+    ) -> Result<Census, Stale> {
+        self.count(incoming.request).await
+    }
+
+    /// The census of this node and of all below it.
+    async fn count(&self, survey: Survey) -> Result<Census, Stale> {
+        let (seat, below) = self.state.read(|state| (state.seat.clone(), state.leaders_below()));
+        let (_, node) = seat.and_then(Result::ok).ok_or(Stale)?;
+        let (survey, total) = (Arc::new(survey), Mutex::new(Census::default()));
+        let ask = async |link: &Link| {
+            let census = link.call(&*survey).await.unwrap_or(Err(Stale))?;
+            total.lock().merge(census);
+            Ok(())
+        };
+        let own = self.count_own(node, survey.clone());
+        try_join_all(below.iter().map(ask)).await?;
+        let (own, mut total) = (own.await, total.into_inner());
+        total.merge(own.census.clone());
+        self.state.update(|state| state.counted = Some(own));
+        Ok(total)
+    }
+
+    /// Starts to count this node's pieces, unless they and the cells are the same as last time.
+    fn count_own(&self, node: NodeId, survey: Arc<Survey>) -> Task<Arc<Counted>> {
+        let (lists, last) = self.state.read(|state| (state.lists.clone(), state.counted.clone()));
+        self.context.host.task(async move {
+            let edition = lists.edition();
+            match last {
+                Some(last) if last.edition == edition && last.survey.0 == survey.0 => last,
+                _ => Arc::new(Counted { edition, census: lists.census(node, &survey.0), survey }),
+            }
+        })
+    }
+}

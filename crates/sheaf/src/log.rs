@@ -1,0 +1,22 @@
+//! What the library says on standard error. It never writes to standard output.
+
+use std::io::{self, IsTerminal};
+
+use sheaf_core::{Failure, Outcome, Rank, Status};
+use sheaf_net::os::GuestStderr;
+use tracing::level_filters::LevelFilter;
+
+/// Logs on standard error at the level in `SHEAF_LOG`, unless there is a subscriber already. A
+/// program in another language has none, and must still be told why a rank is waiting.
+pub fn log_to_stderr() {
+    let level = std::env::var("SHEAF_LOG").ok().and_then(|level| level.parse().ok());
+    let subscriber = tracing_subscriber::fmt().with_ansi(io::stderr().is_terminal());
+    let subscriber = subscriber.with_writer(|| GuestStderr).log_internal_errors(false);
+    subscriber.with_max_level(level.unwrap_or(LevelFilter::WARN)).try_init().ok();
+}
+
+/// Logs a failure once for the whole job. Finding no checkpoint is how a first run begins.
+pub(crate) fn log_failure(rank: Rank, outcome: &Outcome) {
+    let is_news = |failure: &&Failure| rank == Rank(0) && failure.status != Status::NotCommitted;
+    outcome.as_ref().err().filter(is_news).inspect(|failure| tracing::error!("{failure}"));
+}

@@ -1,0 +1,69 @@
+//! The application's memory, as the library reaches it.
+//!
+//! Every byte that is saved or loaded passes through a [`Memory`], and only during its
+//! [loan](crate::loan). [`Borrowed`] is the one that stands for real addresses.
+
+#![allow(unsafe_code)]
+
+/// Where a rank's bytes are. Positions are those of its [table](sheaf_core::table::Table).
+pub trait Memory: Send + Sync {
+    /// A hint that the bytes at `position` are about to be copied.
+    fn anticipate(&self, _position: u64) {}
+    /// Copies bytes out.
+    fn read(&self, position: u64, into: &mut [u8]);
+    /// Copies bytes in. Never called in a save.
+    fn write(&self, position: u64, from: &[u8]);
+}
+
+/// Some of this process's memory, by its address, so that another thread can be told of it.
+#[derive(Clone, Copy)]
+pub(crate) struct Region {
+    pub start: usize,
+    pub length: usize,
+}
+
+impl Region {
+    /// There is nothing at a null pointer.
+    pub fn new(start: *const u8, length: usize) -> Self {
+        Self { start: start.expose_provenance(), length: if start.is_null() { 0 } else { length } }
+    }
+
+    pub fn of<T>(items: &[T]) -> Self {
+        Self::new(items.as_ptr().cast(), size_of_val(items))
+    }
+
+    pub fn pointer(self) -> *const u8 {
+        std::ptr::with_exposed_provenance(self.start)
+    }
+}
+
+/// The caller's memory, with position zero at the address `start`. Whoever makes one vouches for
+/// the positions in a call's table. [`crate::Member::call`] uses no others, and none after it ends.
+pub(crate) struct Borrowed {
+    pub start: usize,
+}
+
+impl Borrowed {
+    fn at(&self, position: u64) -> *mut u8 {
+        std::ptr::with_exposed_provenance_mut(self.start + position as usize)
+    }
+}
+
+impl Memory for Borrowed {
+    #[cfg(target_arch = "x86_64")]
+    fn anticipate(&self, position: u64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch has no effect on the program, whatever its address.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(self.at(position).cast()) }
+    }
+
+    fn read(&self, position: u64, into: &mut [u8]) {
+        // SAFETY: the position is vouched for; and `into` is the library's own memory.
+        unsafe { self.at(position).copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) }
+    }
+
+    fn write(&self, position: u64, from: &[u8]) {
+        // SAFETY: the position is vouched for; and `from` is the library's own memory.
+        unsafe { self.at(position).copy_from_nonoverlapping(from.as_ptr(), from.len()) }
+    }
+}
