@@ -1,4 +1,6 @@
-//! Listing and removing objects, for whoever reclaims their space. Neither needs any free.
+//! Listing and removing objects, for whoever reclaims their space.
+//!
+//! Both work on a full disk. A removal is answered only once it is durable.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -9,11 +11,12 @@ use futures::future::OptionFuture;
 use sheaf_core::ObjectId;
 use sheaf_core::message::server::{MAX_BATCH, Refusal};
 
+use crate::damage::refusal;
 use crate::folder;
 use crate::format::Kind;
-use crate::model::Load;
+use crate::model::Charge;
 use crate::objects::{Object, State};
-use crate::server::{Server, refusal};
+use crate::server::Server;
 
 impl Server {
     /// Lists what is on the disk now, and unsealed objects even if they have no file.
@@ -21,7 +24,7 @@ impl Server {
         self: Arc<Self>,
         after: Option<ObjectId>,
     ) -> Result<Vec<ObjectId>, Refusal> {
-        self.costs.pay(Load::default()).await;
+        self.costs.pay(Charge::default()).await;
         let listed = self.on_disk(move |server| {
             let unsealed = server.objects.lock().names(|object| !object.is_sealed());
             let files = folder::objects(&*server.disk).map_err(|error| refusal(&error))?;
@@ -34,7 +37,7 @@ impl Server {
     }
 
     pub(crate) async fn delete(self: Arc<Self>, objects: Vec<ObjectId>) -> Result<(), Refusal> {
-        self.costs.pay(Load::default()).await;
+        self.costs.pay(Charge::default()).await;
         let removed: io::Result<()> =
             self.each(objects, Self::delete_one).await.into_iter().collect();
         // A journalling file system frees the space only when it commits the removal.

@@ -11,6 +11,8 @@
 //! The server answers [`sheaf_core::message::server`]. It reaches its folder only through a
 //! [`Disk`], so the same code runs over [`OsDisk`] and over [`MemoryDisk`], which can lose power.
 
+mod confirm;
+mod damage;
 mod delete;
 mod disk;
 mod fences;
@@ -23,6 +25,7 @@ mod recent;
 mod scrub;
 mod seal;
 mod server;
+mod trailers;
 mod witness;
 mod write;
 

@@ -1,4 +1,6 @@
 //! The costs of a disk-based parallel file system, which serves one request at a time.
+//!
+//! They are only ever added waits, and only if the cluster file asks for them.
 
 use std::time::Duration;
 
@@ -15,13 +17,13 @@ const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 /// What one request asks of the modelled server.
 #[derive(Debug, Clone, Copy, Default)]
-pub struct Load {
+pub struct Charge {
     /// Read from its disk, or written to it.
     pub bytes: u64,
     pub revocations: u32,
 }
 
-impl Load {
+impl Charge {
     pub fn transfer(bytes: u64) -> Self {
         Self { bytes, revocations: 0 }
     }
@@ -45,9 +47,9 @@ impl Costs {
     }
 
     /// Waits until the modelled server has served all earlier requests, and this one.
-    pub async fn pay(&self, load: Load) {
+    pub async fn pay(&self, charge: Charge) {
         if self.model == Model::Pfs {
-            let wait = book(&mut self.busy_until.lock(), self.host.now(), load);
+            let wait = book(&mut self.busy_until.lock(), self.host.now(), charge);
             if !wait.is_zero() {
                 self.host.sleep(wait).await;
             }
@@ -57,8 +59,8 @@ impl Costs {
 
 /// How long to sleep. Waking late would leave the model idle, and make a request of a quarter of a
 /// millisecond cost a whole one. So a request may leave early, and the next inherits its debt.
-fn book(busy_until: &mut Duration, now: Duration, load: Load) -> Duration {
-    *busy_until = now.max(*busy_until) + load.cost();
+fn book(busy_until: &mut Duration, now: Duration, charge: Charge) -> Duration {
+    *busy_until = now.max(*busy_until) + charge.cost();
     (*busy_until - now).saturating_sub(TIMER_SLACK)
 }
 
@@ -68,15 +70,15 @@ mod tests {
 
     #[test]
     fn costs_are_the_contracts() {
-        let load = Load { bytes: 1_000_000, revocations: 2 };
-        assert_eq!(load.cost(), Duration::from_micros(250 + 4_000 + 20_000));
+        let charge = Charge { bytes: 1_000_000, revocations: 2 };
+        assert_eq!(charge.cost(), Duration::from_micros(250 + 4_000 + 20_000));
     }
 
     #[test]
     fn small_costs_add_up_on_a_coarse_timer() {
         let (mut now, mut busy_until) = (Duration::ZERO, Duration::ZERO);
         for _ in 0..4_000 {
-            let wait = book(&mut busy_until, now, Load::default());
+            let wait = book(&mut busy_until, now, Charge::default());
             if !wait.is_zero() {
                 now = Duration::from_millis((now + wait).as_millis() as u64 + 2);
             }

@@ -1,7 +1,8 @@
 //! The objects that the server believes it has.
 //!
-//! - Reads and writes share an object's gate; sealing and deleting have it alone. The guard goes
-//!   with the work to the disk's thread, so the gate stays shut when a request is withdrawn.
+//! - Each object has a read-write lock, its *gate*. Reads and writes share it; sealing and deleting
+//!   hold it exclusively. The guard goes with the work to the disk's thread, so it is not released
+//!   early when a request is withdrawn.
 //! - Things are waited for in one order: gates by name, stripe locks by slot, memory, the disk.
 //! - A name that was dropped or deleted is not created again, for its writer would take the new
 //!   object for the old one.
@@ -66,7 +67,7 @@ impl Seen {
     }
 }
 
-/// An object, and a way through its gate.
+/// An object, and a guard of its gate.
 pub struct Held<Guard> {
     object: Arc<Object>,
     _guard: Guard,

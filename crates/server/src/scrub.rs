@@ -1,12 +1,10 @@
-//! Looking for damage, and what follows from finding it.
+//! Looking for [damage](crate::damage) before a reader runs into it.
 //!
-//! An open object does not survive any error of the disk's. A sealed one is marked, durably, so
-//! that it is repaired; until then its good stripes can be read.
+//! A scrub reads from the disk and trusts no cache. It holds an object for one stripe at a time, and
+//! takes its memory from the server's own share, so it cannot starve a call.
 
 use std::convert::Infallible;
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use sheaf_core::ObjectId;
@@ -16,7 +14,7 @@ use crate::folder::mend_stamp;
 use crate::format::{Kind, Stamp};
 use crate::objects::{Object, State};
 use crate::read::Wanted;
-use crate::server::{Server, refusal};
+use crate::server::Server;
 
 /// The patrol rests no longer than this between stripes: about 4 MB/s.
 const LONGEST_REST: Duration = Duration::from_millis(250);
@@ -90,45 +88,5 @@ impl Server {
             State::Sealed { .. } => {}
         }
         Ok(self.load_trailer(object)?.0.stripes.keys().copied().collect())
-    }
-
-    /// Acts on an error that came of using `object`, whose gate the caller holds.
-    pub(crate) fn blame(&self, object: &Object, error: &io::Error) -> Refusal {
-        let (id, why) = (object.id, refusal(error));
-        let is_damage = matches!(why, Refusal::Damaged | Refusal::Missing);
-        let mut state = object.state.lock();
-        let record = match &mut *state {
-            State::Dropped(earlier) => return earlier.clone(),
-            State::Open(_) => {
-                *state = State::Dropped(why.clone());
-                Self::remove_files
-            }
-            State::Sealed { damaged: damaged @ false, .. } if is_damage => {
-                *damaged = true;
-                if why == Refusal::Damaged { Self::mark_damaged } else { Self::mark_gone }
-            }
-            // Old news, or something like a lack of descriptors, which is not the object's fault.
-            State::Sealed { .. } => return why,
-        };
-        drop(state);
-        let (event, server) = ("damage", self.id.0);
-        tracing::warn!(event, server, object = %id, reason = %error, "giving up on an object");
-        if let Err(error) = record(self, id) {
-            tracing::warn!(server = %self.id, object = %id, "cannot record that: {error}");
-        }
-        self.damage_found.fetch_add(u64::from(is_damage), SeqCst);
-        why
-    }
-
-    /// Nothing is removed: if the file was only moved away, a restart finds it once it is back.
-    fn mark_gone(&self, id: ObjectId) -> io::Result<()> {
-        self.forget(id);
-        Ok(())
-    }
-
-    fn mark_damaged(&self, id: ObjectId) -> io::Result<()> {
-        let mark = || self.disk.create(&Kind::Damaged.name(id));
-        let (marked, synced) = self.folder_syncs.after(&*self.disk, mark);
-        marked.and(synced)
     }
 }

@@ -1,4 +1,7 @@
 //! One life of a server: what its requests share, and how they reach it and its disk.
+//!
+//! Whatever blocks goes through [`Server::on_disk`], a bounded number of calls at a time. A life ends
+//! when its folder is replaced, so all that it vouches for is on one disk.
 
 use std::io;
 use std::sync::Arc;
@@ -15,6 +18,7 @@ use sheaf_core::{Boot, Cluster, Failure, ObjectId, ServerId, Status};
 use sheaf_net::{Answer, Budget, Host, Incoming, Listener, Router, Service, retain_buffers};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::damage::refusal;
 use crate::disk::Disk;
 use crate::fences::Fences;
 use crate::folder::{self, FolderSyncs, Unusable};
@@ -214,16 +218,6 @@ impl Server {
     ) -> impl Future<Output = Vec<F::Output>> + Send {
         let handled = stream::iter(items).map(move |item| handle(self.clone(), item));
         handled.buffered(DISK_DEPTH).collect()
-    }
-}
-
-/// What a client is told of the disk's error.
-pub fn refusal(error: &io::Error) -> Refusal {
-    match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Refusal::NoSpace,
-        io::ErrorKind::NotFound => Refusal::Missing,
-        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => Refusal::Damaged,
-        _ => Refusal::Failed(format!("the disk failed: {error}")),
     }
 }
 

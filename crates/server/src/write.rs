@@ -1,7 +1,8 @@
 //! Writing stripes into open objects.
 //!
 //! A stripe is always written whole, from its start, so that its checksums are made in one pass.
-//! A write that supplies less than that pays for reading the rest.
+//! A write that supplies less than that pays for reading the rest. The fence is checked once more
+//! just before the disk is touched, however long the write has queued.
 
 use std::io;
 use std::sync::Arc;
@@ -12,11 +13,18 @@ use sheaf_core::{Boot, ByteRange};
 use sheaf_net::{Buffer, Permit, Step};
 
 use crate::format::{Checksums, Geometry, Kind};
-use crate::model::Load;
+use crate::model::Charge;
 use crate::objects::{Shared, StripeLock};
 use crate::server::Server;
 
-/// What a write does to one stripe.
+/// The part of a write that falls within one stripe.
+struct Cut {
+    slot: u32,
+    start: u64,
+    bytes: Bytes,
+}
+
+/// A [`Cut`] that has its stripe's lock, and knows what the stripe held.
 struct Patch {
     slot: u32,
     range: ByteRange,
@@ -58,10 +66,10 @@ impl Server {
         write: Write,
         bulk: Bytes,
     ) -> Result<(), Refusal> {
-        let spans = split(self.geometry, write.offset, bulk)
+        let cuts = split(self.geometry, write.offset, bulk)
             .ok_or_else(|| Refusal::Failed("the write is too long, or too far out".into()))?;
         self.fences.admit(write.object).await?;
-        let ready = Arc::new(self.prepare(&write, spans).await?);
+        let ready = Arc::new(self.prepare(&write, cuts).await?);
         self.host.step(Step::ServerWriting).await;
         loop {
             // While the write queued, its epoch may have been fenced, or the lease have lapsed.
@@ -78,23 +86,23 @@ impl Server {
     }
 
     /// Takes the locks, and pays what the model asks.
-    async fn prepare(&self, write: &Write, spans: Vec<Span>) -> Result<Ready, Refusal> {
+    async fn prepare(&self, write: &Write, cuts: Vec<Cut>) -> Result<Ready, Refusal> {
         let object = self.objects.lock().get_or_open(write.object, self.boot)?;
         let object = object.shared().await;
-        let (mut patches, mut load) = (Vec::new(), Load::default());
-        for (slot, start, bytes) in spans {
+        let (mut patches, mut charge) = (Vec::new(), Charge::default());
+        for Cut { slot, start, bytes } in cuts {
             let mut lock = object.lock(slot).await?;
             if lock.replace(write.client).is_some_and(|holder| holder != write.client) {
                 self.counters.lock().lock_revocations += 1;
-                load.revocations += 1;
+                charge.revocations += 1;
             }
             let old = object.if_open(|open| open.trailer.stripes.get(&slot).cloned())?;
             let range = ByteRange::at(start, bytes.len() as u64);
             let patch = Patch { slot, range, bytes, old, _lock: lock };
-            load.bytes += if patch.is_partial() { 2 * self.geometry.stripe } else { range.len() };
+            charge.bytes += if patch.is_partial() { 2 * self.geometry.stripe } else { range.len() };
             patches.push(patch);
         }
-        self.costs.pay(load).await;
+        self.costs.pay(charge).await;
         let mut scratch = None;
         if patches.iter().any(Patch::is_partial) {
             scratch = Some(self.scratch.reserve(2 * self.geometry.stripe as usize).await);
@@ -144,20 +152,17 @@ impl Server {
     }
 }
 
-/// A slot, an offset within it, and bytes that end within it.
-type Span = (u32, u64, Bytes);
-
 /// Cuts a write where it crosses into the next stripe.
-fn split(geometry: Geometry, mut offset: u64, mut bulk: Bytes) -> Option<Vec<Span>> {
+fn split(geometry: Geometry, mut offset: u64, mut bulk: Bytes) -> Option<Vec<Cut>> {
     if bulk.len() as u64 > geometry.stripe {
         return None;
     }
-    let mut spans = Vec::new();
+    let mut cuts = Vec::new();
     while !bulk.is_empty() {
         let (slot, start) = geometry.locate(offset)?;
         let length = (geometry.stripe - start).min(bulk.len() as u64);
-        spans.push((slot, start, bulk.split_to(length as usize)));
+        cuts.push(Cut { slot, start, bytes: bulk.split_to(length as usize) });
         offset += length;
     }
-    Some(spans)
+    Some(cuts)
 }

@@ -1,0 +1,72 @@
+//! What follows from an error of the disk.
+//!
+//! - An open object survives no error. It is dropped, and its bytes are written again elsewhere.
+//! - A sealed object that is damaged is marked, durably, so that it is repaired. Until then its
+//!   good stripes can still be read.
+
+use std::io;
+use std::sync::atomic::Ordering::SeqCst;
+
+use sheaf_core::ObjectId;
+use sheaf_core::message::server::Refusal;
+
+use crate::format::Kind;
+use crate::objects::{Object, State};
+use crate::server::Server;
+
+/// The error for bytes that are not what was written.
+pub fn damage(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
+
+/// What a client is told of the disk's error.
+pub fn refusal(error: &io::Error) -> Refusal {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Refusal::NoSpace,
+        io::ErrorKind::NotFound => Refusal::Missing,
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => Refusal::Damaged,
+        _ => Refusal::Failed(format!("the disk failed: {error}")),
+    }
+}
+
+impl Server {
+    /// Acts on an error that came of using `object`, whose gate the caller holds.
+    pub(crate) fn blame(&self, object: &Object, error: &io::Error) -> Refusal {
+        let (id, why) = (object.id, refusal(error));
+        let is_damage = matches!(why, Refusal::Damaged | Refusal::Missing);
+        let mut state = object.state.lock();
+        let record = match &mut *state {
+            State::Dropped(earlier) => return earlier.clone(),
+            State::Open(_) => {
+                *state = State::Dropped(why.clone());
+                Self::remove_files
+            }
+            State::Sealed { damaged: damaged @ false, .. } if is_damage => {
+                *damaged = true;
+                if why == Refusal::Damaged { Self::mark_damaged } else { Self::mark_gone }
+            }
+            // Old news, or something like a lack of descriptors, which is not the object's fault.
+            State::Sealed { .. } => return why,
+        };
+        drop(state);
+        let (event, server) = ("damage", self.id.0);
+        tracing::warn!(event, server, object = %id, reason = %error, "giving up on an object");
+        if let Err(error) = record(self, id) {
+            tracing::warn!(server = %self.id, object = %id, "cannot record that: {error}");
+        }
+        self.damage_found.fetch_add(u64::from(is_damage), SeqCst);
+        why
+    }
+
+    /// Nothing is removed: if the file was only moved away, a restart finds it once it is back.
+    fn mark_gone(&self, id: ObjectId) -> io::Result<()> {
+        self.forget(id);
+        Ok(())
+    }
+
+    fn mark_damaged(&self, id: ObjectId) -> io::Result<()> {
+        let mark = || self.disk.create(&Kind::Damaged.name(id));
+        let (marked, synced) = self.folder_syncs.after(&*self.disk, mark);
+        marked.and(synced)
+    }
+}

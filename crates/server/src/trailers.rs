@@ -1,0 +1,61 @@
+//! Reading the trailers of sealed objects, and keeping the recent ones in memory.
+//!
+//! A trailer counts only if it matches its checksum, names its own object, and begins just where
+//! its last stripe ends.
+
+use std::io;
+use std::sync::Arc;
+
+use sheaf_core::ObjectId;
+use sheaf_core::message::server::Refusal;
+
+use crate::damage::damage;
+use crate::format::{Kind, Trailer, Unreadable, record};
+use crate::objects::{OBJECT_MEMORY, Object, STRIPE_MEMORY, Seen, State};
+use crate::server::Server;
+
+impl Server {
+    /// The trailer of an object that is not open.
+    pub(crate) fn trailer(&self, object: &Object) -> Result<Arc<Trailer>, Refusal> {
+        if let State::Dropped(why) = &*object.state.lock() {
+            return Err(why.clone());
+        }
+        let cached = self.trailers.lock().get(object.id).cloned();
+        cached.map_or_else(|| Ok(self.load_trailer(object)?.0), Ok)
+    }
+
+    /// Reads a sealed object's trailer from the disk, whatever is cached.
+    pub(crate) fn load_trailer(&self, object: &Object) -> Result<(Arc<Trailer>, Seen), Refusal> {
+        let (trailer, now) =
+            self.read_trailer(object.id).map_err(|error| self.blame(object, &error))?;
+        if let State::Sealed { seen, .. } = &mut *object.state.lock() {
+            seen.get_or_insert(now);
+        }
+        Ok((self.cache(trailer), now))
+    }
+
+    pub(crate) fn cache(&self, trailer: Trailer) -> Arc<Trailer> {
+        let weight = OBJECT_MEMORY + STRIPE_MEMORY * trailer.stripes.len();
+        self.trailers.lock().get_or_insert(trailer.object, weight, || Arc::new(trailer)).clone()
+    }
+
+    fn read_trailer(&self, id: ObjectId) -> io::Result<(Trailer, Seen)> {
+        let (name, alignment) = (Kind::Sealed.name(id), self.geometry.alignment);
+        let stat = self.disk.stat(&name)?;
+        let last = |length: u64| match stat.length.checked_sub(length) {
+            Some(start) if start.is_multiple_of(alignment) && length <= Trailer::MAX_LENGTH => {
+                self.disk.read(&name, start, length)
+            }
+            _ => Err(Unreadable::Damaged.into()),
+        };
+        let tail = last(record::FOOTER.next_multiple_of(alignment))?;
+        let length = record::length(&tail, alignment)?;
+        let record = if length == tail.len() as u64 { tail } else { last(length)? };
+        let trailer = Trailer::decode(&record, self.geometry)?;
+        if trailer.object != id || trailer.offset(self.geometry) + length != stat.length {
+            return Err(damage("its trailer is not its own"));
+        }
+        let seen = Seen::new(stat, &trailer);
+        Ok((trailer, seen))
+    }
+}
