@@ -1,4 +1,7 @@
 //! The cluster file: who is where, and the few settings that every process must share.
+//!
+//! A [`Cluster`] that has been parsed has distinct ids and a whole catalog. An unknown key is an
+//! error, so that a misspelt setting is not silently ignored.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -134,7 +137,7 @@ impl Catalog {
 }
 
 impl Aggregator {
-    /// The contract's limit.
+    /// The limit unless the file gives another.
     pub const fn default_memory_mb() -> u64 {
         256
     }
@@ -155,12 +158,14 @@ impl Default for Cluster {
             catalog: Catalog::default(),
             servers: Vec::new(),
             aggregators: Vec::new(),
-            stripe: 1 << 20,
+            stripe: Self::MAX_STRIPE,
         }
     }
 }
 
 impl Cluster {
+    /// The bytes in a stripe of any real cluster.
+    pub const MAX_STRIPE: u64 = 1 << 20;
     /// The most data stripes that a group has.
     pub const MAX_WIDTH: usize = 8;
 

@@ -1,4 +1,4 @@
-//! Why a call fails: the contract's statuses, and a message for the person who has to fix it.
+//! Why a call fails: a status for the program, and a message for whoever has to fix it.
 
 use serde::{Deserialize, Serialize};
 

@@ -16,11 +16,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{at_most, checked};
 use crate::extents::Extents;
+use crate::range::scale;
 use crate::{AttemptId, Boot, ByteRange, Cluster, ObjectId, ServerId};
 
-/// The most bytes that a stripe has, and so a window, in any cluster.
-const MAX_STRIPE: u32 = 1 << 20;
-const MAX_WINDOW: u64 = MAX_STRIPE as u64 * Cluster::MAX_WIDTH as u64;
+/// The most bytes that a window has, in any cluster.
+const MAX_WINDOW: u64 = Cluster::MAX_STRIPE * Cluster::MAX_WIDTH as u64;
 /// Several times the longest index, and hundreds of times the largest segment, that are written.
 const MAX_INDEX: u64 = 8 << 20;
 const MAX_SEGMENT: u64 = 1 << 40;
@@ -55,7 +55,7 @@ pub struct Group {
 
 checked! {
     /// It has a shape that can be read and rebuilt.
-    group: Group => (2..=MAX_STRIPE).contains(&group.stripe_length)
+    group: Group => (2..=Cluster::MAX_STRIPE).contains(&group.stripe_length.into())
         && group.stripe_length.is_multiple_of(2)
         && (1..=Cluster::MAX_WIDTH).contains(&group.width())
         && (group.width() + 1..=group.width() + 2).contains(&group.stripes.len())
@@ -195,8 +195,7 @@ impl Slice {
 
     /// How many bytes it would hold if the segment's were spread evenly.
     pub fn estimated_bytes(&self) -> u64 {
-        let share = u128::from(self.segment.bytes) * u128::from(self.range.len());
-        share.div_ceil(u128::from(self.segment.hull.len().max(1))) as u64
+        scale(self.segment.bytes, self.range.len(), self.segment.hull.len())
     }
 }
 

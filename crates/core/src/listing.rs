@@ -1,4 +1,7 @@
 //! The piece lists of one node's ranks, as its leader holds them and gives them out.
+//!
+//! Each rank's list is sorted and disjoint. Every change raises the edition. A copy is cheap, and
+//! does not see later changes, so it can be read without a lock.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

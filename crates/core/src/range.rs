@@ -71,6 +71,15 @@ impl ByteRange {
         (!common.is_empty()).then_some(common)
     }
 
+    /// What is left of it without the `holes`, which are sorted and disjoint.
+    pub(crate) fn without(self, holes: &[Self]) -> impl Iterator<Item = Self> {
+        let first = holes.partition_point(|hole| hole.end <= self.start);
+        let holes = holes[first..].iter().take_while(move |hole| hole.start < self.end);
+        let starts = [self.start].into_iter().chain(holes.clone().map(|hole| hole.end));
+        let ends = holes.map(|hole| hole.start).chain([self.end]);
+        starts.zip(ends).map(|(start, end)| Self::new(start, end)).filter(|left| !left.is_empty())
+    }
+
     /// The same bytes, counted from `origin`, which must not be past the start.
     pub const fn relative_to(self, origin: u64) -> Self {
         Self::new(self.start - origin, self.end - origin)
@@ -86,4 +95,9 @@ impl fmt::Display for ByteRange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         Piece { offset: self.start, length: self.len() }.fmt(formatter)
     }
+}
+
+/// `amount` times `part` over `whole`, rounded up, and without overflow on the way.
+pub(crate) fn scale(amount: u64, part: u64, whole: u64) -> u64 {
+    (u128::from(amount) * u128::from(part)).div_ceil(u128::from(whole.max(1))) as u64
 }

@@ -1,4 +1,7 @@
 //! One rank's pieces, checked, sorted and merged, with the place of each in the rank's memory.
+//!
+//! Every piece in a table has bytes and ends within the file. In a save no two overlap. In a load
+//! they may: each byte is then fetched once, and copied to its other places, its *echoes*.
 
 use crate::extents::Extents;
 use crate::{ByteRange, MAX_FILE_SIZE, Piece};

@@ -69,7 +69,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn costs_are_the_contracts() {
+    fn costs_add_up() {
         let charge = Charge { bytes: 1_000_000, revocations: 2 };
         assert_eq!(charge.cost(), Duration::from_micros(250 + 4_000 + 20_000));
     }

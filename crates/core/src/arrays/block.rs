@@ -86,7 +86,7 @@ impl Block {
     /// memory. The caller has seen [`Self::memory_bytes`] succeed, and the array fits in a file.
     pub fn rows(&self, offset: u64, position: u64) -> Rows {
         let length = self.array.element.size();
-        let mut rows = Rows { offset, position, length, steps: Vec::new(), indices: 0..0 };
+        let mut rows = Rows { offset, position, length, strides: Vec::new(), indices: 0..0 };
         if self.count.contains(&0) {
             return rows;
         }
@@ -96,11 +96,11 @@ impl Block {
             rows.position += halo * in_memory;
             match rows.length == in_file && rows.length == in_memory {
                 true => rows.length *= count,
-                false => rows.steps.push(Step { count, in_file, in_memory }),
+                false => rows.strides.push(Stride { count, in_file, in_memory }),
             }
             (in_file, in_memory) = (in_file * cells, in_memory * held);
         }
-        rows.indices.end = rows.steps.iter().map(|step| step.count).product();
+        rows.indices.end = rows.strides.iter().map(|stride| stride.count).product();
         rows
     }
 }
@@ -123,13 +123,13 @@ pub struct Rows {
     offset: u64,
     position: u64,
     length: u64,
-    steps: Vec<Step>,
+    strides: Vec<Stride>,
     indices: std::ops::Range<u64>,
 }
 
-/// An axis along which one row does not reach, with its strides in bytes.
+/// An axis along which one row does not reach, and the bytes from one row to the next along it.
 #[derive(Debug, Clone, Hash)]
-struct Step {
+struct Stride {
     count: u64,
     in_file: u64,
     in_memory: u64,
@@ -148,7 +148,7 @@ impl Iterator for Rows {
     fn next(&mut self) -> Option<Self::Item> {
         let (mut rest, mut offset, mut position) =
             (self.indices.next()?, self.offset, self.position);
-        for Step { count, in_file, in_memory } in &self.steps {
+        for Stride { count, in_file, in_memory } in &self.strides {
             offset += rest % count * in_file;
             position += rest % count * in_memory;
             rest /= count;

@@ -223,7 +223,7 @@ impl Contents {
     }
 
     /// The first array in which two lists differ, as each has it.
-    pub fn difference(&self, other: &Self) -> Option<[String; 2]> {
+    pub(crate) fn difference(&self, other: &Self) -> Option<[String; 2]> {
         let lists = [self, other];
         let lone = |list: &Self, other: &Self| {
             list.0.iter().find(|array| !other.0.contains(array)).map(|array| array.name.clone())

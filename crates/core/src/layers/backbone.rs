@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::{share, without};
 use crate::image::{Manifest, Slice, slices_within};
+use crate::range::scale;
 use crate::{ByteRange, Cluster};
 
 /// In a large image. One plot is then little work beside a full save, even for one aggregator.
@@ -28,7 +28,7 @@ impl Backbone {
         for slice in slices {
             let later = by_end.range(slice.range.start..).map(|(_, denser)| denser.range);
             let covered: Vec<_> = later.take_while(|other| other.start < slice.range.end).collect();
-            let uncovered = without(slice.range, &covered).filter_map(|gap| slice.cut_to(gap));
+            let uncovered = slice.range.without(&covered).filter_map(|gap| slice.cut_to(gap));
             by_end.extend(uncovered.map(|slice| (slice.range.end, slice)));
         }
         Self(by_end.into_values().collect())
@@ -63,7 +63,7 @@ fn divide(slice: &Slice, grain: u64) -> impl Iterator<Item = Slice> {
     let (range, bytes) = (slice.range, slice.estimated_bytes());
     let count = ((bytes + grain / 2) / grain).max(1);
     let edge = move |index| match index < count {
-        true => range.start + share(range.len(), index * grain, bytes),
+        true => range.start + scale(range.len(), index * grain, bytes),
         false => range.end,
     };
     (0..count).filter_map(move |index| slice.cut_to(ByteRange::new(edge(index), edge(index + 1))))

@@ -20,6 +20,7 @@ use self::backbone::Backbone;
 use crate::codec::scramble;
 use crate::image::{Manifest, Segment, Slice, slices_within};
 use crate::plan::Tally;
+use crate::range::scale;
 use crate::{ByteRange, Cluster, ObjectId};
 
 /// A save reads this many old bytes for each that it declares. A plot's turn then comes when it
@@ -121,7 +122,7 @@ pub fn plan_folds(cluster: &Cluster, old: &Manifest, cells: &[(ByteRange, Tally)
     // What is left of those takes in top layers of about its own size, and any crumbs.
     let taken = ranges_of(&stacks);
     let light: Vec<_> = light.iter().map(|(cell, tally)| (cell.range, tally.work())).collect();
-    for range in join(cluster, &light).into_iter().flat_map(|run| without(run, &taken)) {
+    for range in join(cluster, &light).into_iter().flat_map(|run| run.without(&taken)) {
         let cheap = tally_of(cells, range).bytes * 3 / 2 + cluster.stripe / 8;
         stacks.push(Stack::new(old, range).fold_up_to(cheap));
     }
@@ -157,14 +158,14 @@ fn due_plots(
     taken: &[ByteRange],
     mut effort: u64,
 ) -> Vec<Stack> {
-    let (backbone, usage) = (Backbone::of(old), Usage::of(old));
+    let (backbone, coverage) = (Backbone::of(old), Coverage::of(old));
     let with_staleness = |range| {
         let (stack, live) = (Stack::new(old, range), backbone.bytes_within(range));
         let slices = stack.layers.iter().flat_map(|(_, slices)| slices);
-        let stale = slices.map(|slice| usage.pinned_by(slice)).sum::<u64>().saturating_sub(live);
+        let stale = slices.map(|slice| coverage.pinned_by(slice)).sum::<u64>().saturating_sub(live);
         (stale.saturating_mul(100) / live.max(1), stack)
     };
-    let plots = backbone.plots(cluster).into_iter().flat_map(|plot| without(plot, taken));
+    let plots = backbone.plots(cluster).into_iter().flat_map(|plot| plot.without(taken));
     let mut plots: Vec<_> = plots.map(with_staleness).collect();
     plots.sort_by_key(|(staleness, _)| Reverse(*staleness));
     for (place, (staleness, plot)) in plots.iter_mut().enumerate() {
@@ -179,9 +180,9 @@ fn due_plots(
 }
 
 /// How much of each segment's hull an image uses.
-struct Usage(BTreeMap<ObjectId, u64>);
+struct Coverage(BTreeMap<ObjectId, u64>);
 
-impl Usage {
+impl Coverage {
     fn of(image: &Manifest) -> Self {
         let mut used = BTreeMap::new();
         for Slice { range, segment } in image.slices() {
@@ -192,7 +193,7 @@ impl Usage {
 
     /// A segment is freed only as a whole, so its slices answer for all its bytes.
     fn pinned_by(&self, Slice { range, segment }: &Slice) -> u64 {
-        share(segment.bytes, range.len(), self.0[&segment.id])
+        scale(segment.bytes, range.len(), self.0[&segment.id])
     }
 }
 
@@ -200,7 +201,7 @@ impl Usage {
 fn tally_of(cells: &[(ByteRange, Tally)], range: ByteRange) -> Tally {
     let mut sum = Tally::default();
     for (cell, tally) in meeting(cells, range) {
-        let part = |all| share(all, cell.intersect(range).map_or(0, ByteRange::len), cell.len());
+        let part = |all| scale(all, cell.intersect(range).map_or(0, ByteRange::len), cell.len());
         sum.merge(Tally {
             bytes: part(tally.bytes),
             pieces: part(tally.pieces),
@@ -216,27 +217,10 @@ fn meeting(cells: &[(ByteRange, Tally)], range: ByteRange) -> &[(ByteRange, Tall
     &cells[first..cells.partition_point(|(cell, _)| cell.start < range.end)]
 }
 
-/// `amount` times `part` over `whole`, rounded up.
-fn share(amount: u64, part: u64, whole: u64) -> u64 {
-    (u128::from(amount) * u128::from(part)).div_ceil(u128::from(whole.max(1))) as u64
-}
-
 fn ranges_of(stacks: &[Stack]) -> Vec<ByteRange> {
     let mut ranges: Vec<_> = stacks.iter().map(|stack| stack.range).collect();
     ranges.sort_unstable();
     ranges
-}
-
-/// What is left of `range` without the `holes`, which are sorted and disjoint.
-fn without(range: ByteRange, holes: &[ByteRange]) -> impl Iterator<Item = ByteRange> {
-    let first = holes.partition_point(|hole| hole.end <= range.start);
-    let holes = holes[first..].iter().take_while(move |hole| hole.start < range.end);
-    let starts = [range.start].into_iter().chain(holes.clone().map(|hole| hole.end));
-    let ends = holes.map(|hole| hole.start).chain([range.end]);
-    starts
-        .zip(ends)
-        .filter(|(start, end)| start < end)
-        .map(|(start, end)| ByteRange::new(start, end))
 }
 
 /// The image after a save. `folds` and `written` are both in file order.
@@ -250,7 +234,7 @@ pub fn stack(
         fold.dropped.iter().for_each(|layer| removed[*layer].push(fold.range));
     }
     let inherited = old.layers.iter().zip(removed).map(|(layer, removed)| {
-        without(ByteRange::ALL, &removed).flat_map(|kept| slices_within(layer, kept)).collect()
+        ByteRange::ALL.without(&removed).flat_map(|kept| slices_within(layer, kept)).collect()
     });
     let layers = [written.map(Slice::whole).collect::<Vec<_>>()].into_iter().chain(inherited);
     Manifest { layers: layers.filter(|layer| !layer.is_empty()).collect() }

@@ -38,7 +38,7 @@ impl Series {
         let ranges: Vec<_> = folds.iter().map(|fold| fold.range).collect();
         assert!(ranges.windows(2).all(|pair| pair[0].end <= pair[1].start));
         let mut touched = cells.iter().filter(|(_, tally)| tally.bytes > 0);
-        assert!(touched.all(|(cell, _)| without(*cell, &ranges).next().is_none()));
+        assert!(touched.all(|(cell, _)| cell.without(&ranges).next().is_none()));
 
         let written = folds.iter().map(|Fold { range, tally, absorbed, .. }| {
             self.segments += 1;

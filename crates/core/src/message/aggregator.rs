@@ -1,4 +1,7 @@
 //! What a coordinator asks of an aggregator.
+//!
+//! A task may be given to several aggregators, or to one several times. Each grant writes under an
+//! epoch of its own, so the results never mix.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,8 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::job::Node;
-use crate::codec::at_most;
-use crate::codec::checked;
+use crate::codec::{at_most, checked};
 use crate::image::{Lost, Manifest, Segment};
 use crate::plan::NodeSet;
 use crate::table::MAX_BUFFER;

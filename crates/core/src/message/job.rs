@@ -1,17 +1,16 @@
 //! What the processes of a job ask each other, and what aggregators ask them.
 //!
-//! A job is a tree. Its leaves are ranks, its inner points are node leaders, and the leader of
-//! rank zero's node is the root, which runs the coordinator. Joining is call zero.
+//! A job is a tree. Its leaves are ranks, and the rest are node leaders. The leader of
+//! rank zero's node is the root, and runs the coordinator. Joining is call zero.
 
 use serde::{Deserialize, Serialize};
 
-use crate::codec::at_most;
-use crate::codec::checked;
+use crate::codec::{at_most, checked};
 use crate::extents::Extents;
 use crate::plan::Census;
 use crate::records::Fate;
 use crate::summary::Summary;
-use crate::{AttemptId, ByteRange, Call, Failure, NodeId, Outcome, Rank, RunId, requests};
+use crate::{AttemptId, ByteRange, Call, Cluster, Failure, NodeId, Outcome, Rank, RunId, requests};
 
 /// The most leaders that one leader has as children. Seats are filled level by level.
 pub const FAN_IN: u32 = 32;
@@ -186,7 +185,7 @@ impl Pull {
     /// How many bytes it is for, which is never more than a stripe's worth.
     pub fn length(&self) -> Result<usize, Stale> {
         let length: u64 = self.shares.iter().map(|share| u64::from(share.bytes)).sum();
-        (length <= 1 << 20).then_some(length as usize).ok_or(Stale)
+        (length <= Cluster::MAX_STRIPE).then_some(length as usize).ok_or(Stale)
     }
 }
 

@@ -1,7 +1,9 @@
 //! Everything that one process asks of another. Bulk data travels beside these, not inside them.
+//!
+//! A request's kind is one byte, and no two requests that one process answers may share it.
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 pub mod aggregator;
 pub mod job;
@@ -31,11 +33,11 @@ macro_rules! requests {
 }
 
 /// Asks any role of the cluster who it is.
-#[derive(Debug, Clone, Serialize, serde::Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Identify;
 
 /// A process, as it sees itself.
-#[derive(Debug, Clone, Default, Serialize, serde::Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Identity {
     /// Its process id, on its own machine.
     pub pid: u32,

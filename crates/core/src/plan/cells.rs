@@ -1,4 +1,7 @@
 //! Where to cut the file.
+//!
+//! The cells are in order, none is empty, and together they are the whole file. The sketch and the
+//! old image decide only how even they are, never whether a byte is covered.
 
 use super::{LEAST_GROUPS, Sketch};
 use crate::image::Manifest;

@@ -1,4 +1,7 @@
 //! Exactly how much each cell holds, and who holds it.
+//!
+//! Counts merge in any order. Bytes, pieces and nodes are exact. The largest holders are a hint,
+//! which only chooses an aggregator.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -1,4 +1,7 @@
 //! Which aggregator is first in line for which cells.
+//!
+//! Given any aggregator, every cell is dealt exactly once. A deal only says who tries first: the
+//! [`super::Schedule`] may move any cell later.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

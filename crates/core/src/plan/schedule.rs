@@ -22,7 +22,7 @@ const GRACE: Duration = Duration::from_millis(150);
 /// Or after this long, while nothing has finished to compare it with.
 const BLIND_GRACE: Duration = Duration::from_secs(3);
 
-/// Leave for one worker to do one task.
+/// Permission for one worker to do one task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Grant {
     /// Names the grant, and everything written under it.
@@ -45,7 +45,7 @@ struct Worker {
 }
 
 #[derive(Debug, Clone, Copy, Default)]
-struct Task {
+struct TaskState {
     work: u64,
     done: bool,
     running: u32,
@@ -57,7 +57,7 @@ struct Task {
 #[derive(Debug)]
 pub struct Schedule {
     workers: Vec<Worker>,
-    tasks: Vec<Task>,
+    tasks: Vec<TaskState>,
     running: BTreeMap<Epoch, Grant>,
     /// Tasks to be granted again, before any other.
     orphans: VecDeque<usize>,
@@ -90,7 +90,7 @@ impl Schedule {
         Self {
             tasks: work
                 .iter()
-                .map(|work| Task { work: (*work).max(1), ..Task::default() })
+                .map(|work| TaskState { work: (*work).max(1), ..TaskState::default() })
                 .collect(),
             workers: queues.into_iter().map(worker).collect(),
             running: BTreeMap::new(),
@@ -156,7 +156,7 @@ impl Schedule {
 
     /// When a grant should get a rival. Each further rival takes four times as long to come.
     fn due(&self, grant: &Grant) -> Duration {
-        let Task { work, running, .. } = self.tasks[grant.task];
+        let TaskState { work, running, .. } = self.tasks[grant.task];
         let usual = self.paces.get(self.paces.len() / 2).map(|pace| pace * work as f64);
         let wait =
             usual.map_or(BLIND_GRACE, |usual| Duration::from_secs_f64(usual * OVERDUE) + GRACE);

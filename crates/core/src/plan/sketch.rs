@@ -1,4 +1,6 @@
 //! Where in the file the work lies, in bounded space, whatever the file's size or sparseness.
+//!
+//! It is an estimate, and only ever used to choose where cells are cut.
 
 use serde::{Deserialize, Serialize};
 

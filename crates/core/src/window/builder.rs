@@ -1,9 +1,12 @@
-//! Laying sorted spans back to back.
+//! Laying sorted fragments back to back, until a window is full.
+//!
+//! Fragments that touch or overlap join in one extent, so no byte is in the window twice.
+//! A fragment that does not fit is cut, and the rest of it begins the next window.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use super::{Holder, Limits, Span, Window};
+use super::{Fragment, Holder, Limits, Window};
 use crate::ByteRange;
 use crate::extents::Extents;
 
@@ -21,11 +24,11 @@ pub struct Builder {
 }
 
 impl Builder {
-    /// Takes all of `spans` that fits, and says whether the window is full. They must be sorted,
+    /// Takes all of `fragments` that fits, and says whether the window is full. They must be sorted,
     /// and lie past all that it was given before.
-    pub fn fill(&mut self, spans: &mut VecDeque<Span>, limits: &Limits) -> bool {
+    pub fn fill(&mut self, fragments: &mut VecDeque<Fragment>, limits: &Limits) -> bool {
         let mut overhanging = Vec::new();
-        while let Some(&Span { range, holder }) = spans.front() {
+        while let Some(&Fragment { range, holder }) = fragments.front() {
             if range.start > self.open.end {
                 self.close_extent();
                 self.open = ByteRange::at(range.start, 0);
@@ -35,14 +38,14 @@ impl Builder {
             if range.start >= edge || self.extents.count() >= limits.extents {
                 break;
             }
-            spans.pop_front();
+            fragments.pop_front();
             self.add(ByteRange::new(range.start, range.end.min(edge)), holder);
             if range.end > edge {
-                overhanging.push(Span { range: ByteRange::new(edge, range.end), holder });
+                overhanging.push(Fragment { range: ByteRange::new(edge, range.end), holder });
             }
         }
-        overhanging.into_iter().for_each(|span| spans.push_front(span));
-        !spans.is_empty() || self.pieces >= limits.pieces
+        overhanging.into_iter().for_each(|fragment| fragments.push_front(fragment));
+        !fragments.is_empty() || self.pieces >= limits.pieces
     }
 
     #[inline]

@@ -70,7 +70,7 @@ struct Holder {
 
 /// A piece, or a part of one.
 #[derive(Debug, Clone, Copy, Default)]
-struct Span {
+struct Fragment {
     range: ByteRange,
     /// The number that the walk has given to its holder, or `None` if the bytes are inherited.
     holder: Option<u32>,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use super::builder::Builder;
-use super::{Holder, Limits, Span, Window};
+use super::{Fragment, Holder, Limits, Window};
 use crate::extents::Extents;
 use crate::message::job::Listing;
 use crate::table::Overlaps;
@@ -57,7 +57,7 @@ pub struct Walk {
     /// Each holder's number.
     holders: BTreeMap<Holder, u32>,
     /// What lies below the horizon and is in no window yet, sorted by start.
-    merged: VecDeque<Span>,
+    merged: VecDeque<Fragment>,
     window: Builder,
 }
 
@@ -125,71 +125,71 @@ impl Walk {
     fn raise_horizon(&mut self) -> Result<(), Failure> {
         let listed = self.sources.iter().map(|source| source.listed_until);
         let known = ByteRange::new(self.unmerged.start, listed.min().unwrap_or(self.unmerged.end));
-        let mut spans = Vec::from(std::mem::take(&mut self.merged));
+        let mut fragments = Vec::from(std::mem::take(&mut self.merged));
         for Source { pages, .. } in &mut self.sources {
-            pages.iter().for_each(|page| page.unfold(known, &mut spans));
+            pages.iter().for_each(|page| page.unfold(known, &mut fragments));
             pages.retain(|page| page.range.end > known.end);
         }
-        let spans = sorted(&spans);
+        let fragments = sorted(&fragments);
         if self.overlaps == Overlaps::Refuse {
-            self.refuse_overlaps(&spans)?;
+            self.refuse_overlaps(&fragments)?;
         }
-        (self.merged, self.unmerged.start) = (spans.into(), known.end);
+        (self.merged, self.unmerged.start) = (fragments.into(), known.end);
         Ok(())
     }
 
-    fn refuse_overlaps(&self, spans: &[Span]) -> Result<(), Failure> {
-        let mut last = Span::default();
-        for &span in spans.iter().filter(|span| span.holder.is_some()) {
-            if span.range.start < last.range.end {
-                let (piece, other) = (self.name(span), self.name(last));
+    fn refuse_overlaps(&self, fragments: &[Fragment]) -> Result<(), Failure> {
+        let mut last = Fragment::default();
+        for &fragment in fragments.iter().filter(|fragment| fragment.holder.is_some()) {
+            if fragment.range.start < last.range.end {
+                let (piece, other) = (self.name(fragment), self.name(last));
                 return Err(Status::Invalid.because(format!(
                     "rank {piece}'s piece at {} overlaps rank {other}'s at {}",
-                    span.range, last.range
+                    fragment.range, last.range
                 )));
             }
-            last = span;
+            last = fragment;
         }
         Ok(())
     }
 
-    fn name(&self, span: Span) -> Rank {
-        let holder = self.holders.iter().find(|(_, number)| Some(**number) == span.holder);
-        holder.expect("the span is a rank's").0.rank
+    fn name(&self, fragment: Fragment) -> Rank {
+        let holder = self.holders.iter().find(|(_, number)| Some(**number) == fragment.holder);
+        holder.expect("the fragment is a rank's").0.rank
     }
 }
 
 impl Page {
     /// Appends its pieces, cut to `within`.
-    fn unfold(&self, within: ByteRange, spans: &mut Vec<Span>) {
+    fn unfold(&self, within: ByteRange, fragments: &mut Vec<Fragment>) {
         let Some(within) = self.range.intersect(within) else { return };
         for ((_, extents), &holder) in self.listing.ranks.iter().zip(&self.holders) {
-            extents.within(within).for_each(|range| spans.push(Span { range, holder }));
+            extents.within(within).for_each(|range| fragments.push(Fragment { range, holder }));
         }
     }
 }
 
-/// `spans` by their starts.
+/// `fragments` by their starts.
 ///
-/// They are dealt into about as many buckets as there are spans, which leaves almost nothing to
+/// They are dealt into about as many buckets as there are fragments, which leaves almost nothing to
 /// compare if they are spread evenly. If they are not, this costs little more than any sort.
-fn sorted(spans: &[Span]) -> Vec<Span> {
-    let starts = spans.iter().map(|span| span.range.start);
+fn sorted(fragments: &[Fragment]) -> Vec<Fragment> {
+    let starts = fragments.iter().map(|fragment| fragment.range.start);
     let (Some(low), Some(high)) = (starts.clone().min(), starts.max()) else { return Vec::new() };
-    let shift = ((high - low) / spans.len() as u64).max(1).ilog2();
-    let bucket = |span: &Span| ((span.range.start - low) >> shift) as usize;
+    let shift = ((high - low) / fragments.len() as u64).max(1).ilog2();
+    let bucket = |fragment: &Fragment| ((fragment.range.start - low) >> shift) as usize;
 
     let mut next = vec![0u32; ((high - low) >> shift) as usize + 1];
-    spans.iter().for_each(|span| next[bucket(span)] += 1);
+    fragments.iter().for_each(|fragment| next[bucket(fragment)] += 1);
     next.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
-    let mut sorted = vec![Span::default(); spans.len()];
-    for span in spans {
-        let next = &mut next[bucket(span)];
-        sorted[*next as usize] = *span;
+    let mut sorted = vec![Fragment::default(); fragments.len()];
+    for fragment in fragments {
+        let next = &mut next[bucket(fragment)];
+        sorted[*next as usize] = *fragment;
         *next += 1;
     }
     for bucket in sorted.chunk_by_mut(|a, b| bucket(a) == bucket(b)) {
-        bucket.sort_unstable_by_key(|span| span.range.start);
+        bucket.sort_unstable_by_key(|fragment| fragment.range.start);
     }
     sorted
 }

@@ -30,7 +30,7 @@ use self::assemble::Roll;
 use self::census::Counted;
 use crate::Settings;
 
-/// Stripes' worth of bytes that may be passing through a leader, in each direction.
+/// Stripes' worth of bytes that may be passing through a leader at a time.
 const ROOM: usize = 16;
 
 pub struct Leader {
