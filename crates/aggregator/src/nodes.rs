@@ -53,8 +53,8 @@ impl Nodes {
         self.leaders.get(node.0 as usize).ok_or_else(unknown)
     }
 
-    /// About the first `limit` pieces that a node has in `range`, and how many bytes of lists had to
-    /// be sent for that. The answer is kept for later calls if there is `room`.
+    /// About the first `limit` pieces that a node has in `range`, and how many bytes of lists had
+    /// to be sent for that. The answer is kept for later calls if there is `room`.
     pub async fn list(
         &self,
         node: NodeId,

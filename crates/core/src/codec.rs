@@ -1,7 +1,7 @@
 //! The one encoding of everything that Sheaf sends or stores, and the one checksum.
 //!
-//! Decoding is safe on any bytes: it does not panic, its memory is bounded by its input, and a value
-//! that breaks the rule of its type does not come out.
+//! Decoding is safe on any bytes: it does not panic, its memory is bounded by its input, and a
+//! value that breaks the rule of its type does not come out.
 
 use std::fmt;
 use std::marker::PhantomData;

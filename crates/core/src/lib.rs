@@ -1,4 +1,6 @@
-//! Sheaf's types, plans and decisions. Nothing here opens a socket, touches a disk or reads a clock.
+//! Sheaf's types, plans and decisions.
+//!
+//! Nothing here opens a socket, touches a disk or reads a clock.
 
 pub mod arrays;
 pub mod cluster;

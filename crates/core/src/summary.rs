@@ -1,7 +1,8 @@
 //! What ranks say as they enter a call, in a form that merges on its way up the tree.
 //!
 //! Ranks that disagree, or one with a bad argument, turn the whole into a failure. So by the root,
-//! a call is either well formed for all or invalid for all. Its size does not grow with the pieces.
+//! a call is either well formed for all or invalid for all. Its size is bounded, whatever the
+//! pieces.
 
 use std::fmt;
 

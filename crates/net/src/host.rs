@@ -1,7 +1,7 @@
 //! The machine that a process runs on, real or simulated.
 //!
-//! Time, tasks, randomness and connections all come from a [`Machine`]. A task stops when its handle
-//! is dropped, and a panic in it reaches whoever awaits it.
+//! Time, tasks, randomness and connections all come from a [`Machine`]. A task stops when its
+//! handle is dropped, and a panic in it reaches whoever awaits it.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};

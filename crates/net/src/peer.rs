@@ -1,7 +1,7 @@
 //! A process that may come and go.
 //!
-//! A peer has at most one link or one dial at a time, which all callers share. It sends a request at
-//! most once: whether to repeat it is for the caller to say.
+//! A peer has at most one link or one dial at a time, which all callers share. It sends a request
+//! at most once: whether to repeat it is for the caller to say.
 
 use std::sync::Arc;
 use std::time::Duration;

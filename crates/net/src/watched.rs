@@ -1,7 +1,8 @@
 //! State that tasks can wait on.
 //!
-//! No change is missed, and waiters wake in the order in which they began to wait. The second is why
-//! this is not tokio's `watch`, whose order is random and would keep a simulation from replaying.
+//! No change is missed, and waiters wake in the order in which they began to wait. The second is
+//! why this is not tokio's `watch`, whose order is random and would keep a simulation from
+//! replaying.
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;

@@ -50,7 +50,8 @@ impl Server {
         Ok((seen, stat.map_err(|error| self.blame(object, &error))?))
     }
 
-    /// Syncs a file that was changed behind our back and has proved intact, and accepts it as it is.
+    /// Syncs a file that was changed behind our back and has proved intact, and accepts it as it
+    /// is.
     fn adopt(&self, object: &Object, stat: Stat) -> Result<(), Refusal> {
         let sync = || self.disk.sync(&Kind::Sealed.name(object.id));
         let (file, folder) = self.folder_syncs.after(&*self.disk, sync);

@@ -3,9 +3,11 @@
 //! Fences live in the catalog, so they hold across a restart, an old disk and an empty one. This is
 //! a cache of them, under three rules.
 //!
-//! - Permission to write comes only from the catalog, and lapses one lease after it was *asked* for.
+//! - Permission to write comes only from the catalog, and lapses one lease after it was *asked*
+//!   for.
 //! - What is known only grows, so a slow answer cannot undo a fence that overtook it.
-//! - An attempt is forgotten whole, with any answer on its way, and then has to be asked about again.
+//! - An attempt is forgotten whole, with any answer on its way, and then has to be asked about
+//!   again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

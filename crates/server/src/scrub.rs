@@ -1,7 +1,7 @@
 //! Looking for [damage](crate::damage) before a reader runs into it.
 //!
-//! A scrub reads from the disk and trusts no cache. It holds an object for one stripe at a time, and
-//! takes its memory from the server's own share, so it cannot starve a call.
+//! A scrub reads from the disk and trusts no cache. It holds an object for one stripe at a time,
+//! and takes its memory from the server's own share, not from that of reads.
 
 use std::convert::Infallible;
 use std::sync::Arc;

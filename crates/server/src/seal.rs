@@ -38,7 +38,8 @@ impl Server {
         self.confirm(parts).await
     }
 
-    /// Those of the objects that are open, held exclusively, once the writes in progress have ended.
+    /// Those of the objects that are open, held exclusively, once the writes in progress have
+    /// ended.
     async fn hold_open_ones(&self, ids: BTreeSet<ObjectId>) -> Vec<Exclusive> {
         let mut batch = Vec::new();
         for id in ids {

@@ -1,7 +1,7 @@
 //! One life of a server: what its requests share, and how they reach it and its disk.
 //!
-//! Whatever blocks goes through [`Server::on_disk`], a bounded number of calls at a time. A life ends
-//! when its folder is replaced, so all that it vouches for is on one disk.
+//! Whatever blocks goes through [`Server::on_disk`], a bounded number of calls at a time. A life
+//! ends when its folder is replaced, so all that it vouches for is on one disk.
 
 use std::io;
 use std::sync::Arc;
@@ -108,11 +108,12 @@ impl Server {
     /// Answers and scrubs, until the folder is removed or replaced. What is there then is not the
     /// disk that this life vouched for, and only a new life can make sense of it.
     pub async fn serve(self: Arc<Self>, listener: Box<dyn Listener>) -> Failure {
-        let silence = self.cluster.suspicion();
+        let answer =
+            sheaf_net::serve(&self.host, listener, self.service(), self.cluster.suspicion());
         tokio::select! {
             biased;
             error = self.folder_lost() => unusable(self.id, error.into()),
-            never = sheaf_net::serve(&self.host, listener, self.service(), silence) => match never {},
+            never = answer => match never {},
             never = self.patrol() => match never {},
         }
     }

@@ -66,7 +66,8 @@ impl Background {
         self.thread.take().map(JoinHandle::join);
     }
 
-    /// Waits for the last save. For a snapshot, then copies `regions` and points them at the copies.
+    /// Waits for the last save. For a snapshot, then copies `regions` and points them at the
+    /// copies.
     ///
     /// # Safety
     /// The regions must be valid for reading.

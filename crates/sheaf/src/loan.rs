@@ -13,7 +13,8 @@ use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, Step};
 
 use crate::Memory;
 
-/// Tiny, unsorted pieces each miss the processor's cache, so each is fetched this many pieces early.
+/// Tiny, unsorted pieces each miss the processor's cache, so each is fetched this many pieces
+/// early.
 const AHEAD: usize = 16;
 
 /// What may be done to the buffer: a save reads it, and a load writes to it.

@@ -100,7 +100,8 @@ pub struct Census(pub BTreeMap<u32, Tally>);
 
 checked! {
     /// Its work can be added up.
-    census: Census => census.0.values().map(|tally| u128::from(tally.work())).sum::<u128>() <= MAX_WORK
+    census: Census =>
+        census.0.values().map(|tally| u128::from(tally.work())).sum::<u128>() <= MAX_WORK
 }
 
 impl Census {

@@ -24,8 +24,8 @@ pub struct Builder {
 }
 
 impl Builder {
-    /// Takes all of `fragments` that fits, and says whether the window is full. They must be sorted,
-    /// and lie past all that it was given before.
+    /// Takes all of `fragments` that fits, and says whether the window is full. They must be
+    /// sorted, and lie past all that it was given before.
     pub fn fill(&mut self, fragments: &mut VecDeque<Fragment>, limits: &Limits) -> bool {
         let mut overhanging = Vec::new();
         while let Some(&Fragment { range, holder }) = fragments.front() {

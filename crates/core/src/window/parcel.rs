@@ -1,7 +1,8 @@
 //! Cutting a window into messages.
 //!
 //! A byte has three addresses: among its rank's bytes of the window, in the window, and in the
-//! file. Each is the next with the holes taken out, so [`Extents::unpack`] leads from one to the next.
+//! file. Each is the next with the holes taken out, so [`Extents::unpack`] leads from one to the
+//! next.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -5,7 +5,8 @@
 //! - A caller that stops waiting withdraws its request, and the other end stops working on it.
 //! - A closed link stays closed. To dial again is the business of a [`crate::Peer`].
 //!
-//! Each link has three tasks: one is [`sending`], one [`receiving`], and one watches for [`silence`].
+//! Each link has three tasks: one is [`sending`], one [`receiving`], and one watches for
+//! [`silence`].
 
 mod label;
 mod receiving;
@@ -146,7 +147,8 @@ impl Link {
         let _withdraw = Withdraw { link: self, id };
         self.post(Label::Request { id, kind: R::KIND }, Frame::new(encode(request), bulk), None);
         match receiver.await {
-            // Callers take any error to mean that the link is closed, and may wait for what follows.
+            // Callers take any error to mean that the link is closed, and may wait for what
+            // follows.
             Ok((head, bulk)) => {
                 let reply = decode(&head).map_err(LinkError::from);
                 Ok((reply.inspect_err(|error| self.fail(error.clone()))?, bulk))

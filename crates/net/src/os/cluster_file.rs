@@ -1,7 +1,7 @@
 //! Following the cluster file while a process runs.
 //!
-//! Only its lists of servers and aggregators are followed. A file that cannot be read, is not valid,
-//! or describes another cluster changes nothing.
+//! Only its lists of servers and aggregators are followed. A file that cannot be read, is not
+//! valid, or describes another cluster changes nothing.
 
 use std::fs;
 use std::sync::Arc;

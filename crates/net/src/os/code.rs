@@ -79,7 +79,8 @@ fn divide(mapping: &Range<usize>, stretch: usize) {
 
 fn unmap_pages(mapping: &Range<usize>, page: usize) {
     if is_as_in_the_file(mapping, page) {
-        // SAFETY: Nothing writes to these pages, so the next touch finds the same bytes in the file.
+        // SAFETY: Nothing writes to these pages, so the next touch finds the same bytes in the
+        // file.
         unsafe { libc::madvise(mapping.start as _, mapping.len(), libc::MADV_DONTNEED) };
     }
 }

@@ -31,7 +31,8 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    /// The contents of the file. There are two copies, so that a flipped bit does not cost a server.
+    /// The contents of the file. There are two copies, so that a flipped bit does not cost a
+    /// server.
     pub fn encode(&self) -> Vec<u8> {
         record::encode(self, self.geometry.alignment).repeat(2)
     }

@@ -134,7 +134,9 @@ impl Leader {
         };
         tokio::select! {
             biased;
-            fate = self.context.give_up(run, reason) => self.state.update(|state| state.fate = fate),
+            fate = self.context.give_up(run, reason) => {
+                self.state.update(|state| state.fate = fate);
+            }
             never = pass_it_on => match never {},
         }
     }
