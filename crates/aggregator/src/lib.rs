@@ -5,7 +5,7 @@
 //! only the cells that it was working on.
 //!
 //! Nothing is sent to it that it did not ask for, and it asks for nothing without room in its
-//! [`memory`].
+//! memory budgets.
 
 mod listings;
 mod load;

@@ -6,7 +6,7 @@
 //!
 //! Every save pays as it goes, in proportion to what it declares. Stale bytes are then removed as
 //! fast as they are made, and no one save is left with the bill. What to fold is decided by the
-//! image's own [`backbone`], so it does not matter where the cells were cut.
+//! image's own *backbone*, so it does not matter where the cells were cut.
 
 mod backbone;
 #[cfg(test)]

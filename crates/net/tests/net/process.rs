@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use futures::FutureExt;
+use nix::sys::resource::{Resource, setrlimit};
 use parking_lot::RwLock;
 use sheaf_core::message::Identify;
 use sheaf_net::Peer;
@@ -115,15 +116,17 @@ fn our_threads_leave_signals_to_the_application() {
     assert!(is_blocked(libc::SIGTERM) && is_blocked(libc::SIGALRM) && !is_blocked(libc::SIGSEGV));
 }
 
+fn take_all_descriptors() -> Vec<fs::File> {
+    std::iter::from_fn(|| fs::File::open("/dev/null").ok()).collect()
+}
+
 #[test]
 fn the_soft_limit_on_descriptors_is_raised_once_it_is_reached() {
     in_own_process(|| {
-        let limit = libc::rlimit { rlim_cur: 64, rlim_max: 128 };
-        // SAFETY: The call only reads `limit`.
-        assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &limit) }, 0);
+        setrlimit(Resource::RLIMIT_NOFILE, 64, 128).unwrap();
         let rig = Rig::new("");
         let mut listener = rig.host.listen(&loopback()).unwrap();
-        let hoard: Vec<_> = std::iter::from_fn(|| fs::File::open("/dev/null").ok()).collect();
+        let hoard = take_all_descriptors();
         assert!(hoard.len() < 64);
         assert_unharmed(&rig, &mut *listener);
     });
@@ -132,13 +135,11 @@ fn the_soft_limit_on_descriptors_is_raised_once_it_is_reached() {
 #[test]
 fn a_listener_outlives_a_shortage_of_descriptors() {
     in_own_process(|| {
-        let limit = libc::rlimit { rlim_cur: 64, rlim_max: 64 };
-        // SAFETY: The call only reads `limit`.
-        assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &limit) }, 0);
+        setrlimit(Resource::RLIMIT_NOFILE, 64, 64).unwrap();
         let rig = Rig::new("");
         let mut listener = rig.host.listen(&loopback()).unwrap();
         let caller = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None);
-        let hoard: Vec<_> = std::iter::from_fn(|| fs::File::open("/dev/null").ok()).collect();
+        let hoard = take_all_descriptors();
 
         let error = rig.run(rig.host.dial(&listener.address())).err().unwrap();
         assert!(error.to_string().contains("`ulimit -n`, now 64"), "{error}");
@@ -158,10 +159,8 @@ fn the_last_descriptors_are_kept_for_the_catalog() {
         let address = listener.address();
         let client =
             rig.sibling(|cluster| cluster.catalog.members[0].address = address.to_string());
-        let limit = libc::rlimit { rlim_cur: 64, rlim_max: 64 };
-        // SAFETY: The call only reads `limit`.
-        assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &limit) }, 0);
-        let mut hoard: Vec<_> = std::iter::from_fn(|| fs::File::open("/dev/null").ok()).collect();
+        setrlimit(Resource::RLIMIT_NOFILE, 64, 64).unwrap();
+        let mut hoard = take_all_descriptors();
         hoard.truncate(hoard.len() - 4);
 
         let refusal = |host: &sheaf_net::Host| rig.run(host.dial(&address)).err().unwrap();
