@@ -11,10 +11,10 @@ PRODUCTS = -p sheaf -p sheaf-cli -p sheaf-mpiio
 build:
 	$(CARGO) build --release $(PRODUCTS)
 
-# Everything that must hold before a change is merged.
+# Everything that must hold before a change is merged. The bindings use what cargo test has compiled.
 test: lint
 	$(CARGO) test --workspace --no-fail-fast
-	$(MAKE) test-bindings test-mpiio
+	$(MAKE) test-mpiio test-bindings PRODUCTS="--workspace --exclude sheaf-python --all-targets"
 
 lint: tools
 	$(CARGO) fmt --all --check
