@@ -2,7 +2,10 @@
 
 use std::process::{Child, Command, Stdio};
 
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
 use sheaf_core::Status;
+use sheaf_local::{Role, Signal};
 
 use crate::c_program::rig_with;
 use crate::rig::*;
@@ -51,12 +54,8 @@ fn a_leader_that_cannot_take_in_all_its_ranks_fails_those_that_it_has() {
 }
 
 #[test]
-#[cfg(debug_assertions)]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
 fn a_call_ends_on_all_ranks_although_the_catalog_has_to_be_dialled_again() {
-    use nix::sys::signal::kill;
-    use nix::unistd::Pid;
-    use sheaf_local::{Role, Signal};
-
     let rig = rig_with("examples/checkpoint.c");
     let root = start(&rig, "j", (0, 2, 0), "ulimit -n 26; echo stop > $$.Opened");
     let other = start(&rig, "j", (1, 2, 1), "export SHEAF_SILENCE=600");
