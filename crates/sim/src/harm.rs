@@ -148,7 +148,8 @@ impl Harms {
 
     fn may_refuse(&self, span: Span) -> bool {
         let (since, parity) = (span.call_began, usize::from(self.cluster.parity));
-        let domains: BTreeSet<_> = self.cluster.servers.iter().map(|s| &s.failure_domain).collect();
+        let in_service = self.cluster.servers.iter().filter(|server| !server.retired);
+        let domains: BTreeSet<_> = in_service.map(|s| &s.failure_domain).collect();
         let is_out_of_reach =
             |harm: &Harm| matches!(harm.effect, Effect::Impaired | Effect::Slowed);
         let is_harmed = |site| self.any(|harm| harm.site == site && harm.is_felt(since));

@@ -6,7 +6,7 @@
 //!
 //! - `world`: processes, virtual time, the network, the disks and the catalog.
 //! - `story`, `job`, `owner` and `pattern`: what the applications do.
-//! - `faults` and `relay`: what is done to them, and `harm`: which failures that excuses.
+//! - `faults` and `scripted`: what is done to them, and `harm`: which failures that excuses.
 //! - `check`: the promises.
 
 mod check;
@@ -16,7 +16,7 @@ mod harm;
 mod job;
 mod owner;
 mod pattern;
-mod relay;
+mod scripted;
 mod story;
 mod sweep;
 mod world;
@@ -44,8 +44,12 @@ pub enum Scenario {
     Jobs,
     /// The same, but most of them work on drafts, as MPI-IO does.
     Drafts,
+    /// Both, while a server is put into service and retired again.
+    Retiring,
     /// While one call stands still, more disks are lost than parity covers, and repair keeps up.
     Relay,
+    /// What a save has just mended is lost again.
+    Relapse,
 }
 
 /// What users may rely on.
@@ -108,8 +112,11 @@ thread_local! {
 pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<Level>) -> Record {
     notice_panics();
     let dice = Dice::new(seed);
-    let cluster = Arc::new(world::draw_cluster(&dice));
-    let world = World::new(dice, cluster, flaw);
+    let mut cluster = world::draw_cluster(&dice);
+    if scenario == Scenario::Retiring {
+        world::add_retired_server(&mut cluster);
+    }
+    let world = World::new(dice, Arc::new(cluster), flaw);
     let logger = |level| {
         let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false);
         tracing::subscriber::set_default(logger.with_timer(Byline(world.clone())).finish())

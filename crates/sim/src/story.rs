@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sheaf_coordinator::{Keeper, Opening};
+use sheaf_core::Cluster;
 use sheaf_net::Host;
 
 use crate::check::check_aftermath;
@@ -12,8 +13,9 @@ use crate::faults::{Nemesis, Phase};
 use crate::job::{Job, Script};
 use crate::owner::{Ending, Owner};
 use crate::pattern::File;
+use crate::scripted::{relapse, relay};
 use crate::world::{Cue, Site, World};
-use crate::{Promise, Scenario, relay};
+use crate::{Promise, Scenario};
 
 /// Far longer than all the faults of a simulation, and all that is waited for after them, can last.
 const FOR_EVER: Duration = Duration::from_secs(4000);
@@ -21,7 +23,7 @@ const FOR_EVER: Duration = Duration::from_secs(4000);
 const LANES: usize = 3;
 
 pub async fn direct(world: Arc<World>, host: Host, scenario: Scenario) {
-    let sheaf_core::Cluster { servers, aggregators, parity, stripe, keep, .. } = &*world.cluster;
+    let Cluster { servers, aggregators, parity, stripe, keep, .. } = &*world.cluster;
     let (servers, aggregators, width) = (servers.len(), aggregators.len(), world.cluster.width());
     tracing::info!(servers, aggregators, width, parity, stripe, keep, "the cluster");
     world.start_cluster(&host);
@@ -38,10 +40,11 @@ async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
     let names = dice.pick(&[&["climate"][..], &["climate"], &["climate", "ocean"]]);
     let files: Vec<_> =
         names.iter().map(|name| File::draw(dice, name, world.cluster.stripe)).collect();
-    if scenario == Scenario::Relay {
-        return relay::tell(world, host, &files[0]).await;
+    match scenario {
+        Scenario::Relay => return relay::tell(world, host, &files[0]).await,
+        Scenario::Relapse => return relapse::tell(world, host, &files[0]).await,
+        _ => act(world, host, &files, scenario).await,
     }
-    act(world, host, &files, scenario).await;
     // What has been repaired must stand up to fresh losses.
     while !world.harms.is_ruinous() && dice.one_in(8) {
         world.count("second acts");
@@ -52,12 +55,17 @@ async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
 async fn act(world: &Arc<World>, host: &Host, files: &[File], scenario: Scenario) {
     let (dice, nemesis) = (&world.dice, Nemesis::new(world));
     let work = async {
-        let run = async |lane| match scenario == Scenario::Drafts && (lane == 0 || dice.one_in(2)) {
+        let has_drafts = |lane| match scenario {
+            Scenario::Drafts => lane == 0 || dice.one_in(2),
+            Scenario::Retiring => dice.one_in(4),
+            _ => false,
+        };
+        let run = async |lane| match has_drafts(lane) {
             true => run_drafts(world, lane, files).await,
             false => run_lane(world, lane, files).await,
         };
         let lanes = join_all((0..dice.pick(&[1, 1, 2, 2, LANES])).map(run));
-        tokio::join!(biased; lanes, remove_a_file(world, host, files));
+        tokio::join!(biased; lanes, remove_a_file(world, host, files), borrow_retired_servers(world));
         // The keeper goes on working, and can be struck as well.
         host.sleep(dice.time(Duration::from_secs(8))).await;
         nemesis.enter(Phase::Relenting);
@@ -118,4 +126,28 @@ async fn remove_a_file(world: &Arc<World>, host: &Host, files: &[File]) {
         let removed = Keeper::new(host, cluster.clone(), world.ledger(host)).remove(&name).await;
         tracing::info!("removing {name}: {removed:?}");
     }
+}
+
+/// Puts the retired servers, if there are any, into service for a while.
+async fn borrow_retired_servers(world: &World) {
+    let mut enlarged = (*world.cluster).clone();
+    enlarged.servers.iter_mut().for_each(|server| server.retired = false);
+    if enlarged != *world.cluster {
+        for cluster in [Arc::new(enlarged), world.cluster.clone()] {
+            world.sleep(world.dice.time(Duration::from_secs(4))).await;
+            distribute(world, &cluster).await;
+        }
+    }
+}
+
+/// Copies a cluster file to all machines, each in its own time.
+async fn distribute(world: &World, cluster: &Arc<Cluster>) {
+    let spread = world.dice.time(Duration::from_secs(2));
+    let copy = async |site| {
+        world.sleep(world.dice.time(spread)).await;
+        tracing::info!("{site} gets a new cluster file");
+        world.replace_copy(site, cluster);
+    };
+    let sites = [world.servers(), world.aggregators(), vec![Site::Director]].concat();
+    join_all(sites.into_iter().map(copy)).await;
 }

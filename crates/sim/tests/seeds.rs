@@ -1,7 +1,7 @@
 //! The promises hold, the checks can fail, and a seed replays.
 
 use sheaf_net::{Flaw, Step};
-use sheaf_sim::Scenario::{self, Drafts, Jobs, Relay};
+use sheaf_sim::Scenario::{self, Drafts, Jobs, Relapse, Relay, Retiring};
 use sheaf_sim::{Promise, simulate, sweep};
 
 const SEEDS: u64 = 10_000;
@@ -49,6 +49,16 @@ fn every_promise_holds_for_drafts() {
 #[test]
 fn whatever_holds_a_checkpoint_follows_its_repairs() {
     holds(Relay, 300, "held by Load, held by Save, held by Begin, held by Close, held by Listing");
+}
+
+#[test]
+fn every_promise_holds_while_the_list_of_servers_changes() {
+    holds(Retiring, SEEDS / 8, "saved to a borrowed server, repaired");
+}
+
+#[test]
+fn a_mend_that_is_lost_does_not_condemn_what_it_was_made_from() {
+    holds(Relapse, 300, "relapses");
 }
 
 #[test]

@@ -76,6 +76,13 @@ async fn read_back(
     let reader = Reader::new(&servers, lost.clone());
     let manifest = reader.manifest(root).await?;
     let parts = manifest.parts().into_iter().chain(root.parts.iter().copied());
+    if manifest
+        .parts()
+        .iter()
+        .any(|part| world.cluster.server(part.server).is_some_and(|s| s.retired))
+    {
+        world.count("saved to a borrowed server");
+    }
     let lacking = servers.scrub(parts.filter(|part| !lost.contains(&part.server))).await;
     if !lacking.is_empty() {
         return Err(format!("it also lacks {lacking:?}").into());

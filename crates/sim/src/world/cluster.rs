@@ -22,13 +22,7 @@ pub fn draw_cluster(dice: &Dice) -> Cluster {
     let least = u64::from(parity) + 2;
     let servers = least + dice.skewed(12 - least);
     let domains = if dice.one_in(4) { dice.within(least..=servers) } else { servers };
-    let server = |id| Server {
-        id: ServerId(id),
-        address: Site::Server(ServerId(id)).address(0),
-        dir: Default::default(),
-        failure_domain: Some(format!("rack {}", u64::from(id) % domains)),
-        retired: false,
-    };
+    let server = |id| server(id, u64::from(id) % domains);
     let aggregator = |id| Aggregator {
         id: AggregatorId(id),
         address: Site::Aggregator(AggregatorId(id)).address(0),
@@ -46,6 +40,22 @@ pub fn draw_cluster(dice: &Dice) -> Cluster {
         aggregators: (0..dice.within(1..=5) as u16).map(aggregator).collect(),
         stripe: 64 << dice.below(5),
         ..Cluster::default()
+    }
+}
+
+/// Adds a server in a failure domain of its own, that is out of service for now.
+pub fn add_retired_server(cluster: &mut Cluster) {
+    let id = cluster.servers.len() as u16;
+    cluster.servers.push(Server { retired: true, ..server(id, id.into()) });
+}
+
+fn server(id: u16, rack: u64) -> Server {
+    Server {
+        id: ServerId(id),
+        address: Site::Server(ServerId(id)).address(0),
+        dir: Default::default(),
+        failure_domain: Some(format!("rack {rack}")),
+        retired: false,
     }
 }
 
@@ -101,10 +111,17 @@ impl World {
 
     async fn serve(self: &Arc<Self>, host: &Host, site: Site) -> Result<Infallible, Failure> {
         match site {
-            Site::Aggregator(id) => sheaf_aggregator::run(host, self.cluster.clone(), id).await,
+            Site::Aggregator(id) => {
+                self.with_latest(site, |cluster| sheaf_aggregator::run(host, cluster, id)).await
+            }
             Site::Server(id) => {
                 let keeper = Keeper::new(host, self.cluster.clone(), self.ledger(host));
-                let _keeper = host.task(async move { keeper.run(id).await });
+                let world = self.clone();
+                let keep = move |_| {
+                    let keeper = keeper.clone();
+                    async move { keeper.up_to_date().await.run(id).await }
+                };
+                let _keeper = host.task(async move { world.with_latest(site, keep).await });
                 self.run_server(host, id).await
             }
             _ => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 use sheaf_net::{Address, Flaw, Listener, Machine, Pipe, Step};
 
@@ -60,6 +61,10 @@ impl Machine for Simulated {
 
     fn widen(self: Arc<Self>) -> Arc<dyn Machine> {
         self
+    }
+
+    fn latest_cluster(&self) -> BoxFuture<'static, Option<Arc<Cluster>>> {
+        std::future::ready(Some(self.world.copy_at(self.process.site))).boxed()
     }
 
     fn identity(&self) -> Identity {

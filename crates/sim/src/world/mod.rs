@@ -3,6 +3,7 @@
 mod catalog;
 mod cluster;
 mod conditions;
+mod copies;
 mod executor;
 mod machine;
 mod network;
@@ -17,7 +18,7 @@ use sheaf_core::{AggregatorId, Cluster, ServerId};
 use sheaf_net::{Address, Flaw, Host};
 use sheaf_server::MemoryDisk;
 
-pub use self::cluster::draw_cluster;
+pub use self::cluster::{add_retired_server, draw_cluster};
 pub use self::conditions::{Condition, Cue};
 pub use self::executor::{Death, Process};
 use crate::check::{Fences, History};
@@ -81,6 +82,7 @@ pub struct World {
     pub harms: Harms,
     pub fences: Fences,
     pub history: History,
+    copies: copies::Copies,
     flaw: Option<Flaw>,
     network: network::Network,
     disks: Vec<MemoryDisk>,
@@ -102,6 +104,7 @@ impl World {
             records: Default::default(),
             fences: Default::default(),
             history: Default::default(),
+            copies: Default::default(),
             network: Default::default(),
             record: Default::default(),
             dice,

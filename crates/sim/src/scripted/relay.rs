@@ -11,15 +11,16 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::channel::mpsc;
 use sheaf_coordinator::{Keeper, Opening};
-use sheaf_core::{ByteRange, Checkpoint, ServerId};
+use sheaf_core::{ByteRange, ServerId};
 use sheaf_net::{Host, Step};
 
+use super::{load, save};
 use crate::Promise;
 use crate::check::check_aftermath;
 use crate::harm::Effect;
-use crate::job::{Job, SILENCE, Script};
+use crate::job::SILENCE;
 use crate::owner::{Ending, Owner};
-use crate::pattern::{File, Plan, Verb};
+use crate::pattern::File;
 use crate::world::{Cue, Site, World};
 
 /// Everything that holds a checkpoint in order to use it.
@@ -81,21 +82,6 @@ async fn lose_disks_at(step: Step, world: &World, host: &Host) {
         world.count("overlong pauses");
         world.harms.add(holder.site, Effect::Paused, paused_at, pause);
     }
-}
-
-/// The first checkpoint fills the file, and the second inherits half.
-async fn save(world: &Arc<World>, file: &File, number: u64) {
-    let verb = Verb::Save { number: Checkpoint(number), inherit: true };
-    let plan = Plan::whole(&world.dice, file, verb, file.limit / number);
-    run(world, Plan { size: file.limit, ..plan }).await;
-}
-
-async fn load(world: &Arc<World>, file: &File) {
-    run(world, Plan::whole(&world.dice, file, Verb::Load(None), file.limit)).await;
-}
-
-async fn run(world: &Arc<World>, plan: Plan) {
-    Job::start(world, 0, Script::Fixed(vec![plan])).ended().await;
 }
 
 async fn list(world: &Arc<World>, file: &File) {

@@ -1,0 +1,28 @@
+//! Stories that chance would take too long to come by. The dice still draw the cluster, the file
+//! and the order of events.
+
+pub mod relapse;
+pub mod relay;
+
+use std::sync::Arc;
+
+use sheaf_core::Checkpoint;
+
+use crate::job::{Job, Script};
+use crate::pattern::{File, Plan, Verb};
+use crate::world::World;
+
+/// The first checkpoint fills the file, and the second inherits half.
+async fn save(world: &Arc<World>, file: &File, number: u64) {
+    let verb = Verb::Save { number: Checkpoint(number), inherit: true };
+    let plan = Plan::whole(&world.dice, file, verb, file.limit / number);
+    run(world, Plan { size: file.limit, ..plan }).await;
+}
+
+async fn load(world: &Arc<World>, file: &File) {
+    run(world, Plan::whole(&world.dice, file, Verb::Load(None), file.limit)).await;
+}
+
+async fn run(world: &Arc<World>, plan: Plan) {
+    Job::start(world, 0, Script::Fixed(vec![plan])).ended().await;
+}
