@@ -2,7 +2,8 @@
 //!
 //! A manifest is *secured* when every part that it names, new or inherited, has been synced and
 //! then confirmed by its server, in one round in which nothing was found lacking. Whatever is
-//! lacking is mended, and then the whole round is done again.
+//! lacking is mended, and then the whole round is done again. What a mend wrote is not yet synced,
+//! and may be lost in its turn. Then the segment that it was made from gets its place back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use sheaf_core::image::{Lost, Manifest, Part, Root, Segment, Slice, any_lost, di
 use sheaf_core::message::aggregator::Work;
 use sheaf_core::message::server::Refusal;
 use sheaf_core::plan::{Domains, Tally};
-use sheaf_core::{Failure, ObjectId, ServerId, Status};
+use sheaf_core::{AttemptId, ByteRange, Failure, ObjectId, ServerId, Status};
 use sheaf_net::{Flaw, Step};
 use sheaf_store::{Lacking, Writer};
 
@@ -37,6 +38,8 @@ struct Candidate<'a> {
     fallback: Fallback<'a>,
     /// Parts of segments that were left as they were.
     forgiven: BTreeSet<Part>,
+    /// By the name of each mended segment that is inherited, what it was made from.
+    origins: BTreeMap<ObjectId, Arc<Segment>>,
     /// Servers that have once failed to sync.
     warned: BTreeSet<ServerId>,
 }
@@ -48,8 +51,8 @@ impl Attempt<'_> {
         manifests: Vec<Manifest>,
         fallback: Fallback<'_>,
     ) -> Result<Vec<Root>, Failure> {
-        let (forgiven, warned) = Default::default();
-        let mut candidate = Candidate { manifests, fallback, forgiven, warned };
+        let (forgiven, origins, warned) = Default::default();
+        let mut candidate = Candidate { manifests, fallback, forgiven, origins, warned };
         let mut rounds = self.patience.tries(LEAST_ROUNDS);
         loop {
             match self.try_to_secure(&mut candidate).await {
@@ -151,12 +154,15 @@ impl Attempt<'_> {
             harmed.into_iter().zip(self.dispatch(&chores, Domains::Local).await?)
         {
             match result {
-                Ok(done) => mended.extend(done.segments.into_iter().map(|new| (segment.id, new))),
+                Ok(mut done) => mended.extend(done.segments.pop().map(|new| {
+                    candidate.note_origin(self.id, &new, &segment);
+                    (segment.id, new)
+                })),
                 Err(failure) => unmended.push((segment, failure)),
             }
         }
         self.report.mended += mended.len() as u32;
-        candidate.manifests.iter_mut().for_each(|manifest| manifest.replace(&mended));
+        candidate.replace(&mended);
         self.fall_back(candidate, unmended).await
     }
 
@@ -165,45 +171,59 @@ impl Attempt<'_> {
         candidate: &mut Candidate<'_>,
         unmended: Vec<(Arc<Segment>, Failure)>,
     ) -> Result<(), Failure> {
-        let (mut again, mut failures) = (BTreeSet::new(), Vec::new());
+        let (mut again, mut undone, mut failures) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         for (segment, failure) in unmended {
-            let is_new = |part: &Part| part.object.attempt == self.id;
-            let made_it = |chore: &Chore| {
-                chore.cell().is_some_and(|cell| cell.intersect(segment.hull).is_some())
-            };
-            match candidate.fallback {
-                Fallback::Redo(saves) if candidate.is_on_top(&segment) => {
-                    match saves.iter().position(made_it) {
-                        Some(save) => _ = again.insert(save),
-                        None => failures.push(failure),
-                    }
-                }
-                Fallback::Leave if !segment.parts.iter().any(is_new) => {
-                    let (event, id, reason) = ("unmendable", segment.id, failure);
-                    tracing::error!(event, segment = %id, %reason, "cannot mend for now");
-                    candidate.forgiven.extend(&segment.parts);
-                }
-                _ => failures.push(failure),
+            let is_old = segment.parts.iter().all(|part| part.object.attempt != self.id);
+            if let Some((cell, save)) = candidate.maker_of(&segment) {
+                again.insert(cell, save.clone());
+            } else if failure.status == Status::Corrupt
+                && let Some(origin) = candidate.origins.remove(&segment.id)
+            {
+                undone.insert(segment.id, origin);
+            } else if is_old && matches!(candidate.fallback, Fallback::Leave) {
+                let (event, id, reason) = ("unmendable", segment.id, failure);
+                tracing::error!(event, segment = %id, %reason, "cannot mend for now");
+                candidate.forgiven.extend(&segment.parts);
+            } else {
+                failures.push(failure);
             }
         }
-        if let Fallback::Redo(saves) = candidate.fallback {
-            let again: Vec<_> = again.into_iter().map(|save| saves[save].clone()).collect();
-            for (chore, done) in again.iter().zip(self.dispatch(&again, Domains::Local).await?) {
-                let (cell, top) =
-                    (chore.cell().unwrap_or_default(), &mut candidate.manifests[0].layers[0]);
-                top.retain(|slice| slice.range.intersect(cell).is_none());
-                top.extend(done?.segments.into_iter().map(Slice::whole));
-                top.sort_by_key(|slice| slice.range);
-            }
+        candidate.replace(&undone);
+        let (cells, saves): (Vec<_>, Vec<_>) = again.into_iter().unzip();
+        for (cell, done) in cells.into_iter().zip(self.dispatch(&saves, Domains::Local).await?) {
+            candidate.replace_on_top(cell, done?.segments);
         }
         // The worst comes first: there is no use in waiting for servers if something is corrupt.
         failures.into_iter().max_by_key(|failure| failure.status).map_or(Ok(()), Err)
     }
 }
 
-impl Candidate<'_> {
-    /// Whether a segment is in the layer that a save has added.
-    fn is_on_top(&self, segment: &Segment) -> bool {
-        self.manifests[0].layers[0].iter().any(|slice| slice.segment.id == segment.id)
+impl<'a> Candidate<'a> {
+    fn replace(&mut self, segments: &BTreeMap<ObjectId, Arc<Segment>>) {
+        self.manifests.iter_mut().for_each(|manifest| manifest.replace(segments));
+    }
+
+    /// What `attempt` has saved itself it can save again, so that is not worth the memory.
+    fn note_origin(&mut self, attempt: AttemptId, mended: &Segment, origin: &Arc<Segment>) {
+        if origin.id.attempt != attempt || self.origins.contains_key(&origin.id) {
+            self.origins.insert(mended.id, origin.clone());
+        }
+    }
+
+    /// The save that can make a segment again, and its cell.
+    fn maker_of(&self, segment: &Segment) -> Option<(ByteRange, &'a Chore)> {
+        let Fallback::Redo(saves) = self.fallback else { return None };
+        let top = self.manifests[0].layers.first()?;
+        top.iter().find(|slice| slice.segment.id == segment.id)?;
+        let mut cells = saves.iter().filter_map(|save| Some((save.cell()?, save)));
+        cells.find(|(cell, _)| cell.intersect(segment.hull).is_some())
+    }
+
+    /// Has the layer that a save has added hold `segments`, and nothing else, in `cell`.
+    fn replace_on_top(&mut self, cell: ByteRange, segments: Vec<Arc<Segment>>) {
+        let top = &mut self.manifests[0].layers[0];
+        top.retain(|slice| slice.range.intersect(cell).is_none());
+        top.extend(segments.into_iter().map(Slice::whole));
+        top.sort_by_key(|slice| slice.range);
     }
 }
