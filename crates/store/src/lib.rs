@@ -5,6 +5,7 @@
 //! or slow if the others can do without it. What is written is not durable until
 //! [`Servers::seal`] says so.
 
+mod group;
 mod image;
 mod mend;
 mod parity;

@@ -6,8 +6,8 @@ use sheaf_core::image::{Blob, Group, Lost, Segment};
 use sheaf_core::{ByteRange, Failure};
 use sheaf_net::Budget;
 
+use crate::group::GroupRead;
 use crate::parity::Summed;
-use crate::reader::GroupRead;
 use crate::{Reader, Writer};
 
 /// A segment with the same bytes as `segment`, that uses none of the `lost` parts.

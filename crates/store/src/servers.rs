@@ -181,24 +181,26 @@ impl Servers {
         let mut asked = Vec::new();
         for (&server, parts) in &held {
             for batch in parts.chunks(MAX_BATCH) {
-                let request = request(batch.to_vec());
-                asked.push(async move {
-                    let reply = self
-                        .host
-                        .timeout(self.cluster.suspicion() * patience, self.ask(server, request));
-                    match reply.await.flatten() {
-                        Some(Refused(refused)) => {
-                            refused.into_iter().map(|(id, why)| ((server, id), Some(why))).collect()
-                        }
-                        None => batch
-                            .iter()
-                            .map(|part| ((server, part.object), None))
-                            .collect::<Vec<_>>(),
-                    }
-                });
+                asked.push(self.vouch_for_batch(server, batch, request(batch.to_vec()), patience));
             }
         }
         join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    async fn vouch_for_batch<R: Request<Reply = Refused>>(
+        &self,
+        server: ServerId,
+        batch: &[Part],
+        request: R,
+        patience: u32,
+    ) -> Lacking {
+        let limit = self.cluster.suspicion() * patience;
+        match self.host.timeout(limit, self.ask(server, request)).await.flatten() {
+            Some(Refused(refused)) => {
+                refused.into_iter().map(|(object, why)| ((server, object), Some(why))).collect()
+            }
+            None => batch.iter().map(|part| ((server, part.object), None)).collect(),
+        }
     }
 
     /// Asks a server that is not known to be down. A link that was left over from before the

@@ -37,6 +37,14 @@ struct Sent {
     refusal: Option<Refusal>,
 }
 
+impl Sent {
+    fn taken(&mut self, bytes: u64, boot: Boot) {
+        self.bytes += bytes;
+        self.boot =
+            Some(if self.boot.is_none_or(|first| first == boot) { boot } else { MIXED_BOOTS });
+    }
+}
+
 /// Writes one object, spread over the servers.
 pub struct Writer {
     servers: Arc<Servers>,
@@ -197,14 +205,7 @@ impl Writer {
             match reply.await {
                 Ok((Ok(boot), _)) => {
                     flight.answered();
-                    self.note(server, |sent| {
-                        sent.bytes += length;
-                        sent.boot = Some(if sent.boot.unwrap_or(boot) == boot {
-                            boot
-                        } else {
-                            MIXED_BOOTS
-                        });
-                    });
+                    self.note(server, |sent| sent.taken(length, boot));
                     return Ok(Some(stripe));
                 }
                 Ok((Err(Refusal::Fenced), _)) => {
