@@ -1,6 +1,7 @@
 //! A coordinator's links to the aggregators.
 
 use sheaf_core::NodeId;
+use sheaf_core::cluster::Aggregator;
 use sheaf_core::codec::encode;
 use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble};
 use sheaf_core::message::job::Node;
@@ -39,13 +40,10 @@ pub enum Setback {
 
 impl Crew {
     pub fn new(context: &Context, nodes: Vec<Node>) -> Self {
-        let worker = |aggregator: &sheaf_core::cluster::Aggregator| Worker {
+        let home = |name: &str| nodes.iter().position(|node| node.name == name);
+        let worker = |aggregator: &Aggregator| Worker {
             peer: Peer::new(&context.host, &aggregator.address, context.cluster.suspicion()),
-            home: (0..)
-                .map(NodeId)
-                .zip(&nodes)
-                .find(|(_, node)| node.name == aggregator.node)
-                .map(|(id, _)| id),
+            home: home(&aggregator.node).map(|place| NodeId(place as _)),
             introduced_on: Mutex::default(),
         };
         let workers = context.cluster.aggregators.iter().map(worker).collect();

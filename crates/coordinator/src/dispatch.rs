@@ -166,17 +166,9 @@ impl Round<'_, '_> {
         }
         let grant = self.schedule.grant(self.attempt.context.host.now())?;
         self.attempt.last_epoch = grant.epoch;
-        let work = self.chores[grant.task].work.clone();
-        Some((
-            grant,
-            Task {
-                attempt: self.attempt.id,
-                epoch: grant.epoch,
-                avoid: self.attempt.avoid(),
-                work,
-                goal: self.goal,
-            },
-        ))
+        let (work, avoid) = (self.chores[grant.task].work.clone(), self.attempt.avoid());
+        let Grant { epoch, .. } = grant;
+        Some((grant, Task { attempt: self.attempt.id, epoch, avoid, work, goal: self.goal }))
     }
 
     fn answered(&mut self, grant: Grant, answer: Result<Done, Setback>) -> Result<(), Failure> {
@@ -265,11 +257,9 @@ impl Round<'_, '_> {
 
     fn finish(self) -> Vec<ChoreResult> {
         self.fences.into_iter().for_each(|fence| fence.detach());
-        let rates = self.output.iter().filter(|(_, (bytes, _))| *bytes > 0).map(
-            |(worker, (bytes, last))| {
-                ((*bytes as f64 / (*last - self.started).as_secs_f64()) as u64, *worker)
-            },
-        );
+        let rate = |bytes, last: Duration| bytes as f64 / (last - self.started).as_secs_f64();
+        let busy = self.output.iter().filter(|(_, (bytes, _))| *bytes > 0);
+        let rates = busy.map(|(worker, (bytes, last))| (rate(*bytes, *last) as u64, *worker));
         if let Some((rate, worker)) = rates.min() {
             let node = self.attempt.context.cluster.aggregators[worker].node.clone();
             self.attempt.report.slowest.get_or_insert((node, rate));
