@@ -101,7 +101,7 @@ impl Program {
         match (result, due) {
             (Ok(()), Some(attempt)) => {
                 let process = world.executor.running().expect("this is running");
-                let sealed = *process.sealed_at.lock();
+                let sealed = span.call_began.max(*process.sealed_at.lock());
                 check_durability(world, host, file, attempt, sealed);
                 world.cues.give(Cue::Success, &process);
             }
