@@ -126,7 +126,8 @@ Without guidance (`SHEAF_FUZZ_TIMES=10 cargo test -p sheaf-fuzz`), each live tar
   describe pieces without end.
 - Clients take the catalog's answers whole. 8 MiB of empty items decoded into 419 MB, and at first we
   only took that case out of `floods`. The embedded catalog's answers are now bounded, and the case is
-  back. etcd's are still decoded by `prost` without a bound on their items.
+  back. etcd's now have the same bounds, 256 MiB and 524,288 items. `prost` has no such limit, so
+  an answer is first decoded into items of no size, which are counted. A unit test covers that, and `floods` does not.
 - A key holder can do harm that is no crash: one `Witness` of 2^64 - 1 commits makes every catalog
   look rolled back, for good.
 - TLS, HTTP/2 and redb are left to their own projects' fuzzers. The handshake's `Hello` and etcd's

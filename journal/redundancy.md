@@ -40,11 +40,17 @@ A server lost during a save, a degraded segment that a save inherits, and backgr
 code: `secure` has every part confirmed, mends the segments that lack one, and goes round again. Repair is
 an attempt that declares nothing. Two cases fall out of that rather than being added. If too few servers are
 left for a group's width, the group is written again as narrower ones. If a new segment has lost more than its
-parity, its cell is saved again from the ranks.
+parity, its cell is saved again from the ranks. An inherited one cannot be, so until the commit the coordinator
+remembers what each was mended from, and goes back to that if the mend is lost ([simulator.md](simulator.md)).
 
 Mending reads eight stripes to write one. On ten servers that is nearly everything written so far, and
 pulling only the lost stripes from the ranks again would be cheaper. It would also be a second mechanism,
 for a case that shrinks with the cluster: on 256 servers one is in 3.5% of the groups.
+
+Mending begins when the transfer has ended, even if the server was lost long before ([full-size.md](full-size.md)).
+Beginning at once was considered and not built. The aggregators are the limit during a transfer and also do the
+mending, so part of the time would only move. A server that is merely paused would be rebuilt for nothing. And
+the schedule would have to take new tasks in mid-round, for segments that may yet be saved again.
 
 ## Repair beside a save
 

@@ -84,6 +84,7 @@ forget or ask again. No way to a stale list was found.
    in Python and Fortran, where a plain array means replicated. It is now `INVALID`. This changed the protocol.
 4. From the code, not seen: the close of a draft does not follow a repair as a save now does. Two disks that
    are lost within one close can fail it as damaged. The previous checkpoint is not affected by that.
+   (Since reproduced in [the simulator](simulator.md), and fixed.)
 
 One complaint was the reviewer's own. The checker learned a draft's base from its first read. In the last
 outage that read rightly failed, the draft went on and committed, and 26 complaints about unknown versions

@@ -8,7 +8,16 @@ aggregators, servers, keepers and ledger on a made-up `Machine`, with virtual ti
 cargo test -p sheaf-sim                         # 10,000 seeds, every flaw, and exact replay
 cargo run -p sheaf-sim -- --seeds 1000000       # any range, with --from; never --release
 cargo run -p sheaf-sim -- --replay 330          # its story; --log debug or trace for more
+cargo run -p sheaf-sim -- --scenario drafts     # any of the five below
 ```
+
+| scenario | what a seed is made into |
+| --- | --- |
+| `jobs`, the default | jobs save and load under every kind of fault |
+| `drafts` | the same faults. Owners begin, close, discard and abandon drafts; one or two jobs work on each, and other jobs and drafts compete for the real file |
+| `retiring` | both kinds of work, while a retired server is put into service and retired again. Each machine gets the new cluster file in its own time |
+| `relay` | scripted: a load, a save, a listing, or a draft's beginning or close is paused, while more disks are lost than parity covers and repair keeps up |
+| `relapse` | scripted: what a save has just mended is lost before it is synced |
 
 A seed belongs to a commit: any change to what is sent, or when, makes it another story.
 
@@ -44,6 +53,10 @@ what an earlier 190,000 reached. A seed takes about 30 ms of one core.
 | 225896 | One of three servers was dark, and every aggregator had a dead link to another, from before its power cut. Each task failed at once for too few servers, faster than it could dial again, and the call was refused. | A writer that is short of servers waits a second for those that seem down. |
 | 173383, in the first million | One copy of a stamp rotted. The write that mended it failed half way, and the next start read the good bytes from the cache and never synced them. Then the other copy rotted. | A stamp that reads well is synced too. |
 | 516581, and four more of that million | A read whose checkpoint had really lost too much, and had also expired meanwhile, said `EXPIRED`, although it held the checkpoint. That came in with the fix for a reader that missed repairs. | It says `CORRUPT`. |
+| `relay`: 151 of 300 | A draft's close, and the listing behind `sheaf export`, said `CORRUPT` of a checkpoint that repair had kept whole. And a draft could begin from its base as that was before the repairs, and so be damaged for good. | `Hold` follows repairs for all who hold a checkpoint. A draft takes its base's manifest in the transaction that makes it. |
+| `drafts`: 18140 | An owner was paused for 35 s in its close, and given up. It took what had been reclaimed for damage, and said `CORRUPT`. A job's failure passes through the catalog, which corrects that, but a keeper's own attempts did not. | They renew their lease once more at the end, and say `PEER_LOST`. So does `verify`. |
+| `drafts`: 211, and 14 more of the first 54,000 | Beginning a draft gave up on the catalog after 4 s, where a joining job waits 15. | It waits 12 s. |
+| `drafts`: 46213; then `relapse`: 165 of 300 | A save mended what it inherited, because a server was paused. The new stripe was lost unsynced, and another disk was wiped. The mended segment had lost two, so the save said `CORRUPT`, although the checkpoint had lost one. Any save that inherits could have. | A mended segment that is beyond repair gives way to the one that it was made from. |
 
 Seed 16048 showed a weakness that remains. A server whose every frame and disk call takes up to
 3 s is written around, but what it already holds is synced and confirmed there: the call took 35 s.
@@ -59,6 +72,9 @@ Seed 16048 showed a weakness that remains. A server whose every frame and disk c
   crawls; then it has the contract's 240 s.
 - Small buffers started out as zeros, unlike large ones, which would have hidden a missing fill.
   In tests they now start out as rubbish.
+- `relay` at first expected two extents where neighbours are merged, and a close to succeed after a pause of 34 s,
+  which is more than its lease. A pause of over 20 s now goes on the record of harm, as in the other scenarios.
+- A close that confirmed nothing was forgiven every loss since the world began. Now only those since it began.
 
 ## Whether the checks can fail
 
@@ -77,9 +93,17 @@ put in by hand, once:
 | a rolled-back catalog is accepted | 4 | a success that the model never saw committed |
 | work is granted again before servers hear of the fence | 142 | fenced |
 | a buffer stays on loan after its call | 2565 | buffers left alone |
+| a draft ignores `truncate` | `drafts` 4 | a commit that no close was due to make |
+| abandoned drafts stay | `drafts` 5 | healing |
+| drafts are removed while their owners live | `drafts` 6 | a status without a reason |
+| a close ignores that another came first | `drafts` 12 | a record that cannot be read |
+| a close commits without confirming | `drafts` 36 | durable |
 
 ## What it does not cover
 
-Memory (promise 6), TLS and framing, etcd and redb, `OsDisk`, the C interface and retired servers.
+Memory (promise 6), TLS and framing, etcd and redb, `OsDisk`, the C interface, the MPI-IO layer above
+drafts, named arrays, and servers or aggregators that some copies of the cluster file do not list at all.
+Its clock stands still within a turn, so it missed a subtraction of two readings in the wrong order, on which
+real processes panicked at once.
 One call to the disk's thread is atomic here, so crashes within it, and races between such threads,
 are left to the server's own tests. The catalog is rolled back only while the cluster is quiet.
