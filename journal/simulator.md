@@ -22,7 +22,8 @@ cargo run -p sheaf-sim -- --scenario drafts     # any of the five below
 A seed belongs to a commit: any change to what is sent, or when, makes it another story.
 
 Seeds 0 to 999,999 keep every promise at 4633a89. [results/simulator.txt](results/simulator.txt) has
-what an earlier 190,000 reached. A seed takes about 30 ms of one core.
+what an earlier 190,000 reached. A seed takes about 30 ms of one core. At 82ca7fe, 200,000 seeds each of `jobs` and
+`drafts`, 50,000 of `retiring` and 10,000 of each script keep them too ([results](results/simulator-scenarios.txt)).
 
 ## Choices
 
