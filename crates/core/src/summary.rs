@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrays::Contents;
 use crate::codec::checked;
-use crate::plan::Sketch;
+use crate::plan::{Sketch, work};
 use crate::table::Table;
 use crate::{AttemptId, ByteRange, Checkpoint, Failure, FileName, MAX_FILE_SIZE, Rank, Status};
 
@@ -108,9 +108,8 @@ pub type Summary = Result<Demand, Failure>;
 impl Demand {
     /// What one rank asks for.
     pub fn new(rank: Rank, intent: Intent, table: &Table, stripe: u64) -> Self {
-        let count = |(bytes, pieces), range: ByteRange| (bytes + range.len(), pieces + 1);
-        let (bytes, pieces) = table.ranges().fold((0, 0), count);
-        let sketch = Sketch::of(table.ranges(), stripe / 4, rank.0.into());
+        let (bytes, pieces) = table.totals();
+        let sketch = Sketch::of(table.ranges(), work(bytes, pieces), stripe / 4, rank.0.into());
         Self {
             rank,
             intent,

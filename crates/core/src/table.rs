@@ -56,6 +56,9 @@ pub struct Table {
     placed: Vec<Placed>,
     primaries: usize,
     has_echoes: bool,
+    /// Of [`Self::ranges`]. A long table is larger than any cache, so they get no pass of their own.
+    bytes: u64,
+    range_count: u64,
 }
 
 impl Table {
@@ -109,8 +112,12 @@ impl Table {
                 self.has_echoes = true;
             }
             if range.end > last.end {
+                self.bytes += range.end - range.start.max(last.end);
+                self.range_count += u64::from(self.primaries == 0 || range.start > last.end);
                 last = range;
-                self.placed.swap(self.primaries, index);
+                if self.primaries < index {
+                    self.placed.swap(self.primaries, index);
+                }
                 self.primaries += 1;
             }
         }
@@ -143,9 +150,14 @@ impl Table {
     }
 
     /// The bytes that the rank covers, with neighbours merged.
-    pub fn ranges(&self) -> impl Iterator<Item = ByteRange> + Clone + '_ {
+    pub fn ranges(&self) -> impl Iterator<Item = ByteRange> + '_ {
         let touching = self.primaries().chunk_by(|a, b| a.range.end >= b.range.start);
         touching.map(|run| ByteRange::new(run[0].range.start, run[run.len() - 1].range.end))
+    }
+
+    /// How many bytes [`Self::ranges`] have, and how many of those there are.
+    pub fn totals(&self) -> (u64, u64) {
+        (self.bytes, self.range_count)
     }
 
     /// [`Self::ranges`] in compact form, `count` at a time.
@@ -194,6 +206,8 @@ mod tests {
                 memory.copy_within(ByteRange::at(from, length).indices(), to as usize);
             }
             prop_assert_eq!(memory, expected);
+            let lengths: Vec<_> = table.ranges().map(ByteRange::len).collect();
+            prop_assert_eq!(table.totals(), (lengths.iter().sum(), lengths.len() as u64));
             prop_assert!(table.placed.capacity() <= list.len());
         }
     }

@@ -7,7 +7,7 @@ use sheaf_core::codec::{decode, encode};
 use sheaf_core::image::{Index, Manifest, Segment, Slice};
 use sheaf_core::layers::{plan_folds, stack};
 use sheaf_core::listing::NodeLists;
-use sheaf_core::plan::{Census, Domains, Schedule, Sketch, cut, deal};
+use sheaf_core::plan::{Census, Domains, Schedule, Sketch, cut, deal, work};
 use sheaf_core::summary::{Demand, Intent};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Walk, Window};
@@ -65,7 +65,8 @@ fn demand(dice: &mut Dice) -> Option<Demand> {
     // A long sketch is what makes a merge thin it out.
     let point = (dice.edge(), dice.edge());
     let points = vec![point; if dice.below(64) == 1 { 40_000 } else { 1 }];
-    let mut sketch = Sketch::of(dice.extents(8, 900).iter().collect::<Vec<_>>().into_iter(), 64, 0);
+    let ranges = dice.extents(8, 900);
+    let mut sketch = Sketch::of(ranges.iter(), work(ranges.bytes(), ranges.count() as u64), 64, 0);
     sketch.merge(decode(&encode(&points)).ok()?);
     let honest = Demand { rank: Rank(0), intent, furthest: None, bytes: 1, pieces: 1, sketch };
     let hostile = dice.corrupt(&honest);

@@ -89,7 +89,8 @@ mod tests {
     fn cells_of(ranges: &[ByteRange], file_size: u64) -> Vec<ByteRange> {
         let mut sketch = Sketch::default();
         for (rank, range) in ranges.iter().enumerate() {
-            sketch.merge(Sketch::of([*range].into_iter(), 1 << 18, rank as u64));
+            let total = crate::plan::work(range.len(), 1);
+            sketch.merge(Sketch::of([*range].into_iter(), total, 1 << 18, rank as u64));
         }
         let cells = cut(&cluster(10, 8), sketch, &Manifest::default(), file_size);
         assert_eq!((cells[0].start, cells[cells.len() - 1].end), (0, file_size));

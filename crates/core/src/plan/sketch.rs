@@ -21,10 +21,9 @@ pub struct Sketch {
 }
 
 impl Sketch {
-    /// Samples sorted `ranges`, no more finely than every `grain` of work.
-    pub fn of(ranges: impl Iterator<Item = ByteRange> + Clone, grain: u64, seed: u64) -> Self {
+    /// Samples sorted `ranges`, which are a `total` of work, no more finely than every `grain`.
+    pub fn of(ranges: impl Iterator<Item = ByteRange>, total: u64, grain: u64, seed: u64) -> Self {
         let weighed = ranges.map(|range| (range, work(range.len(), 1)));
-        let total = weighed.clone().map(|(_, work)| work).sum::<u64>();
         Self::sample(weighed, total.div_ceil(MAX_POINTS_OF_A_RANK).max(grain.min(total)), seed)
     }
 
