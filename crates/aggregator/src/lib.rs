@@ -79,7 +79,8 @@ struct Aggregator {
 
 impl Aggregator {
     async fn introduce(self: Arc<Self>, Incoming { request, link, .. }: Incoming<Introduce>) {
-        let nodes = Nodes::new(&self.host, &self.cluster, &request.0, &self.node);
+        let nodes =
+            Nodes::new(&self.host, &self.cluster, &request.0, &self.node, self.memory.turns);
         let mut runs = self.runs.lock();
         if runs.iter().any(|(known, _)| *known == link) {
             return;
