@@ -1,15 +1,19 @@
 #!/usr/bin/env python3
-"""Draws what compare.py printed, as SVG on standard output, or lists it as a Markdown table.
+"""Draws what compare.py printed, as SVG on standard output, or lists it in Markdown tables.
 
 There is a row for each pattern and a column for each number of ranks. A bar is the rate of the
-median save over all rounds, and its whisker reaches to the worst.
+median save over all rounds, and its whisker reaches to the worst. A save that was given up counts
+as if it had ended then, and a figure that rests on one is marked as a bound.
 """
 
 import argparse
 import json
 import statistics
+import sys
 from collections import defaultdict
 from html import escape
+from itertools import product
+from pathlib import Path
 
 # Those that are drawn, in order. Any other version of Sheaf follows the first.
 STYLES = {
@@ -30,15 +34,39 @@ PATTERNS = {
 LEFT, COLUMN, FIGURE, TOP, BAR, GAP = 120, 360, 50, 80, 13, 12
 
 
+class Bound(float):
+    """A rate that a save fell short of, since it was given up."""
+
+
+def show(rate):
+    return f"{'< ' * isinstance(rate, Bound)}{rate:,.0f}"
+
+
+def middle(rates):
+    """The median. It is only a bound if a save that was given up could be behind it."""
+    median = statistics.median(rates)
+    is_bound = any(isinstance(rate, Bound) and rate >= statistics.median_low(rates) for rate in rates)
+    return Bound(median) if is_bound else median
+
+
 def read(paths):
-    """The rate of every save in MB/s, by pattern and ranks, and then by system."""
+    """The runs that count, each with the `rates` of its saves in MB/s."""
+    runs = [json.loads(line) for path in paths for line in Path(path).read_text().splitlines()]
+    for run in runs:
+        if "error" in run:
+            print("left out:", run["load"], run["ranks"], run["system"], run["error"], file=sys.stderr)
+        elif "more_than" in run:
+            run["rates"] = [Bound(run["bytes"] / run["more_than"] / 1e6)]
+        else:
+            run["rates"] = [run["bytes"] / seconds / 1e6 for seconds in run["seconds"]]
+    return [run for run in runs if run["round"] > 0 and "rates" in run]
+
+
+def pool(runs):
+    """The rate of every save, by pattern and ranks, and then by system."""
     rates = defaultdict(lambda: defaultdict(list))
-    for path in paths:
-        with open(path) as lines:
-            for run in map(json.loads, lines):
-                if run["round"] > 0 and "error" not in run:
-                    found = rates[run["load"], run["ranks"]][run["system"]]
-                    found += [run["bytes"] / seconds / 1e6 for seconds in run["seconds"]]
+    for run in runs:
+        rates[run["load"], run["ranks"]][run["system"]] += run["rates"]
     return rates
 
 
@@ -49,14 +77,45 @@ def in_order(rates):
     return [system for system in known[:1] + versions + known[1:] if system in present]
 
 
-def table(rates):
+def heading(columns):
+    return f"| pattern | ranks | {' | '.join(columns)} |\n| --- |" + " ---: |" * (1 + len(columns))
+
+
+def table(runs):
+    rates = pool(runs)
     systems = in_order(rates)
-    yield "| pattern | ranks | " + " | ".join(systems) + " |"
-    yield "| --- |" + " ---: |" * (1 + len(systems))
+    yield heading(systems)
     for (pattern, ranks), load in rates.items():
-        cells = [f"{statistics.median(load[system]):,.0f} ({min(load[system]):,.0f})"
+        cells = [f"{show(middle(load[system]))} ({show(min(load[system]))})"
                  if system in load else "" for system in systems]
         yield f"| {pattern} | {ranks} | " + " | ".join(cells) + " |"
+
+
+def ratios(runs):
+    """Sheaf's rate over each other's in the same round: the median of the rounds, and their range.
+
+    The disk's is the one measured just before Sheaf. A first save is held against a first.
+    """
+    others = [system for system in in_order(pool(runs)) if system != "Sheaf"]
+    series = {(run["load"], run["ranks"], run["round"], run["system"]): run["rates"]
+              for run in runs if run.get("before", "Sheaf") == "Sheaf"}
+    rows = defaultdict(lambda: defaultdict(list))
+    for run in (run for run in runs if run["system"] == "Sheaf"):
+        for (save, ours), other in product(enumerate(run["rates"]), others):
+            if theirs := series.get((run["load"], run["ranks"], run["round"], other)):
+                row = rows[run["load"] + ", later" * (save > 0), run["ranks"]]
+                row[other].append((ours, theirs[min(save, len(theirs) - 1)]))
+    yield heading(others)
+    for (pattern, ranks), row in rows.items():
+        yield f"| {pattern} | {ranks} | " + " | ".join(spread(row[other]) for other in others) + " |"
+
+
+def spread(pairs):
+    if not pairs:
+        return ""
+    times = [ours / theirs for ours, theirs in pairs]
+    at_least = "> " * any(isinstance(theirs, Bound) for _, theirs in pairs)
+    return f"{at_least}{statistics.median(times):.2f} ({min(times):.2f}-{max(times):.2f})"
 
 
 def text(x, y, words, extra=""):
@@ -77,13 +136,14 @@ def legend(styles, y):
 def bar(rates, colour, x, y, scale):
     if not rates:
         return text(x + 4, y + BAR - 3, "no result", 'font-size="11"')
-    median, worst = statistics.median(rates), min(rates)
+    median, worst = middle(rates), min(rates)
     return (box(x, y, median * scale, BAR - 1, colour)
             + box(x + worst * scale, y + BAR / 2 - 1, (median - worst) * scale, 1, "#000")
-            + text(x + median * scale + 4, y + BAR - 3, f"{median:,.0f}", 'font-size="11"'))
+            + text(x + median * scale + 4, y + BAR - 3, show(median), 'font-size="11"'))
 
 
-def chart(rates):
+def chart(runs):
+    rates = pool(runs)
     styles = {system: STYLES.get(system, (OTHER_VERSION, system))
               for system in in_order(rates) if system not in ONLY_LISTED}
     rows, columns = (list(dict.fromkeys(names)) for names in zip(*rates))
@@ -112,9 +172,10 @@ def chart(rates):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("results", nargs="+")
-    parser.add_argument("--table", action="store_true")
+    for name, view, what in [("table", table, "MB/s"), ("ratios", ratios, "Sheaf against the others")]:
+        parser.add_argument(f"--{name}", dest="view", action="store_const", const=view, help=what)
     args = parser.parse_args()
-    print("\n".join((table if args.table else chart)(read(args.results))))
+    print("\n".join((args.view or chart)(read(args.results))))
 
 
 if __name__ == "__main__":

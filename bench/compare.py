@@ -2,8 +2,10 @@
 """Runs the bare disk, ROMIO, OMPIO and Sheaf in turn on one machine, and prints lines of JSON.
 
 Each peer first tries all its settings once on each load, and keeps the fastest, unless --settings
-names earlier results to take it from. Then come the rounds, in each of which every system saves a
-series. A run that fails or takes too long is recorded as such, and left out of the chart.
+names earlier results to take it from. Then come the rounds. In each, every system saves a series of
+every load. A disk's speed drifts, so the rounds of one load are far apart, their order of systems
+rotates, and the bare disk is measured just before every series. A peer's save that reaches --limit
+is given up, and recorded as taking `more_than` that. A run that fails is recorded as an `error`.
 
 Needs Debian's fio, mpich, libmpich-dev, openmpi-bin and libopenmpi-dev.
 """
@@ -17,6 +19,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import deque
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -29,12 +32,17 @@ STORED_FOR_EACH_BYTE = 9 / 8
 MIB = 1 << 20
 
 
+class TooSlow(Exception):
+    """One save, by itself, lasted as long as it may."""
+
+
 @dataclass
 class Load:
     name: str
     ranks: int
     bytes: int
     scratch: Path
+    limit: int
     timeout: float
 
     def options(self):
@@ -56,6 +64,8 @@ class Load:
                 child.terminate()
                 child.communicate()
                 raise RuntimeError(f"took more than {self.timeout:.0f} s") from None
+        if "too slow" in output:
+            raise TooSlow
         if child.returncode:
             raise RuntimeError(errors[-1000:])
         return output
@@ -84,7 +94,7 @@ def mpi(load, saves, library, mode="new", mca=None, hints=None):
         for name, value in {"mpi_yield_when_idle": int(load.crowded()), **mca}.items():
             command += ["--mca", name, value]
     command += [load.scratch / library, load.scratch / "workload", load.scratch / "image", saves]
-    command += [mode] + [f"{name}={value}" for name, value in (hints or {}).items()]
+    command += [load.limit, mode] + [f"{name}={value}" for name, value in (hints or {}).items()]
     try:
         return json.loads(load.run(*command).splitlines()[-1])
     finally:
@@ -139,14 +149,16 @@ def systems(programs):
     return found
 
 
-def measure(load, system, function, setting, saves, round_number):
+def measure(load, system, function, setting, saves, round_number, **more):
     """Prints one line, and returns the median time. Round zero is tuning."""
     line = {"load": load.name, "ranks": load.ranks, "system": system, "round": round_number,
-            "setting": setting}
+            "setting": setting, **more}
     os.sync()
     started = time.monotonic()
     try:
         line.update(function(load, saves, **setting))
+    except TooSlow:
+        line.update(bytes=load.bytes, more_than=load.limit)
     except RuntimeError as error:
         line["error"] = str(error)
     line["elapsed"] = round(time.monotonic() - started, 1)
@@ -174,18 +186,40 @@ def saved_settings(path):
     """What each system ran with in earlier results, by load, ranks and system."""
     runs = map(json.loads, path.read_text().splitlines()) if path else []
     return {(run["load"], run["ranks"], run["system"]): run["setting"]
-            for run in runs if run["round"] > 0}
+            for run in runs if run.get("round") != 0}
 
 
-def compare(load, contenders, args):
-    load.run(args.sheaf, "bench", f"--emit={load.scratch / 'workload'}", *load.options())
-    saved = saved_settings(args.settings)
-    best = {system: saved.get((load.name, load.ranks, system)) or tune(load, system, *contender)
-            for system, contender in contenders.items()}
-    for round_number in range(1, args.rounds + 1):
-        for system, (function, _) in contenders.items():
-            measure(load, system, function, best[system], args.saves, round_number)
-    shutil.rmtree(load.scratch / "workload")
+def take_turns(load, contenders, settings, saves, round_number):
+    """One round of one load. Whatever `settings` lacks is tuned first, and added to it."""
+    for system, contender in contenders.items():
+        if (load.name, load.ranks, system) not in settings:
+            settings[load.name, load.ranks, system] = tune(load, system, *contender)
+
+    def run(system, saves, **more):
+        setting = settings[load.name, load.ranks, system]
+        measure(load, system, contenders[system][0], setting, saves, round_number, **more)
+
+    order = deque(system for system in contenders if system != "disk")
+    order.rotate(2 * round_number)
+    for system in order:
+        run("disk", 1, before=system)
+        run(system, saves)
+
+
+def loads(args, scratch):
+    for ranks in map(int, args.ranks.split(",")):
+        for name in args.patterns.split(","):
+            size = args.mib * MIB // (16 if name.startswith("tiny") else 1)
+            yield Load(name, ranks, size, scratch, args.limit, args.timeout)
+
+
+def compare(contenders, args, scratch):
+    settings = saved_settings(args.settings)
+    for round_number in map(int, args.rounds.split(",")):
+        for load in loads(args, scratch):
+            load.run(args.sheaf, "bench", f"--emit={scratch / 'workload'}", *load.options())
+            take_turns(load, contenders, settings, args.saves, round_number)
+            shutil.rmtree(scratch / "workload")
 
 
 def parse_arguments():
@@ -195,13 +229,14 @@ def parse_arguments():
     add("dir", type=Path, help="a folder on the disk to measure")
     add("--sheaf", default=HERE.parent / "target/release/sheaf", help="the program")
     add("--also", action="append", default=[], metavar="NAME=PROGRAM", help="another version")
-    add("--systems", help="only these, such as disk,Sheaf")
+    add("--systems", help="only these and the disk, such as Sheaf,ROMIO")
     add("--settings", type=Path, metavar="RESULTS", help="use these again instead of tuning")
     add("--patterns", default=PATTERNS, help="default: %(default)s")
     add("--ranks", default="32,256", help="default: %(default)s")
     add("--mib", type=int, default=2048, help="in a checkpoint, or 16 times less if pieces are tiny")
-    add("--rounds", type=int, default=3)
+    add("--rounds", default="1,2,3", help="their numbers; default: %(default)s")
     add("--saves", type=int, default=3, help="in a round")
+    add("--limit", type=int, default=20, help="seconds for one save by a peer")
     add("--timeout", type=float, default=120, help="seconds for one run")
     return parser.parse_args()
 
@@ -210,15 +245,12 @@ def main():
     args = parse_arguments()
     contenders = systems({"Sheaf": args.sheaf, **dict(also.split("=", 1) for also in args.also)})
     if args.systems:
-        contenders = {name: contenders[name] for name in args.systems.split(",")}
+        contenders = {name: contenders[name] for name in ["disk", *args.systems.split(",")]}
     with tempfile.TemporaryDirectory(dir=args.dir.resolve()) as scratch:
         for library in ["mpich", "openmpi"]:
             subprocess.run([f"mpicc.{library}", "-O2", HERE / "mpiio_replay.c", "-o",
                             Path(scratch, library)], check=True)
-        for ranks in map(int, args.ranks.split(",")):
-            for name in args.patterns.split(","):
-                size = args.mib * MIB // (16 if name.startswith("tiny") else 1)
-                compare(Load(name, ranks, size, Path(scratch), args.timeout), contenders, args)
+        compare(contenders, args, Path(scratch))
 
 
 if __name__ == "__main__":

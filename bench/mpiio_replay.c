@@ -1,23 +1,26 @@
 /*
  * Saves a workload folder with standard MPI-IO, checks every byte, and prints one line of JSON.
  *
- *   mpiexec -n RANKS mpiio_replay WORKLOAD FILE SAVES new|overwrite [HINT=VALUE ...]
+ *   mpiexec -n RANKS mpiio_replay WORKLOAD FILE SAVES LIMIT new|overwrite [HINT=VALUE ...]
  *
  * "new" writes each checkpoint to a new file. "overwrite" writes over one that is already in the
  * page cache, which is faster and is not a safe checkpoint.
  *
  * A save is timed as Sheaf's is, from the last rank's entry to the last rank's return. It covers
  * opening, setting the view, MPI_File_write_all, MPI_File_sync and closing. A view must ascend, so
- * the pieces are sorted and the datatypes are built beforehand, which is not timed.
+ * the pieces are sorted and the datatypes are built beforehand, which is not timed. A save that
+ * lasts LIMIT seconds is given up, and the output is "too slow".
  */
 #define _POSIX_C_SOURCE 200809L
 #include <limits.h>
 #include <mpi.h>
+#include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <time.h>
+#include <unistd.h>
 
 typedef struct {
     uint64_t offset, length;
@@ -139,15 +142,25 @@ static MPI_File open_view(const share *share, const char *path, int mode, MPI_In
     return file;
 }
 
-static double save(const share *share, const char *path, uint64_t checkpoint, MPI_Info hints) {
+static void give_up(int signal) {
+    static const char verdict[] = "too slow\n";
+    if (write(STDOUT_FILENO, verdict, sizeof verdict - 1) < 0) perror("mpiio_replay");
+    _exit(signal);
+}
+
+/* A `limit` of zero is none. */
+static double save(const share *share, const char *path, uint64_t checkpoint, MPI_Info hints,
+                   unsigned limit) {
     fill(share, checkpoint, share->buffer);
     MPI_Barrier(MPI_COMM_WORLD);
     double entry = now();
+    alarm(limit);
     MPI_File file = open_view(share, path, MPI_MODE_CREATE | MPI_MODE_RDWR, hints);
     MPI_File_write_all(file, share->buffer, share->count > 0, share->in_buffer, MPI_STATUS_IGNORE);
     MPI_File_sync(file);
     MPI_File_close(&file);
     double exit = now();
+    alarm(0);
     return latest(exit) - latest(entry);
 }
 
@@ -188,18 +201,19 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
     MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
-    require(argc >= 5, "usage: mpiio_replay WORKLOAD FILE SAVES new|overwrite [HINT=VALUE ...]");
+    require(argc >= 6, "usage: mpiio_replay WORKLOAD FILE SAVES LIMIT new|overwrite [HINT=VALUE ...]");
     const char *path = argv[2];
-    int saves = atoi(argv[3]), overwrite = strcmp(argv[4], "overwrite") == 0;
-    require(saves > 0 && (overwrite || strcmp(argv[4], "new") == 0), "bad arguments");
-    MPI_Info hints = parse_hints(argv + 5);
+    int saves = atoi(argv[3]), limit = atoi(argv[4]), overwrite = strcmp(argv[5], "overwrite") == 0;
+    require(saves > 0 && limit > 0 && (overwrite || strcmp(argv[5], "new") == 0), "bad arguments");
+    signal(SIGALRM, give_up);
+    MPI_Info hints = parse_hints(argv + 6);
     share share = load(argv[1], rank, size);
 
     double *seconds = allocate((size_t)saves * sizeof(double));
-    if (overwrite) save(&share, path, 0, hints);
+    if (overwrite) save(&share, path, 0, hints, 0);
     for (int i = 0; i < saves; i++) {
         if (!overwrite) discard(path, rank);
-        seconds[i] = save(&share, path, (uint64_t)i + 1, hints);
+        seconds[i] = save(&share, path, (uint64_t)i + 1, hints, (unsigned)limit);
     }
     check(&share, path);
     discard(path, rank);
