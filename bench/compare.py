@@ -140,7 +140,7 @@ def hopeless(load, setting):
 def systems(programs):
     """For each system, the function that runs it and the settings to try."""
     disks = [{"jobs": jobs, "depth": depth, "fallocate": fallocate}
-             for jobs, depth in [(1, 32), (10, 8), (10, 32)] for fallocate in ["none", "native"]]
+             for jobs, depth in [(1, 32), (1, 256), (10, 8)] for fallocate in ["none", "native"]]
     found = {"disk": (disk, disks), "ROMIO": (mpi, romio_settings("new")),
              "OMPIO": (mpi, ompio_settings()), "ROMIO-overwrite": (mpi, romio_settings("overwrite"))}
     for name, program in programs.items():
