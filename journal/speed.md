@@ -43,10 +43,10 @@ On mixed, OMPIO was ended after 50 s.
 | records | 256 | 1.32 | 99% | 78% | met |
 | skewed | 256 | 1.32 | 84% | 73% | met |
 
-The disk's column flatters Sheaf. fio took 0.7 to 1.0 s in the first minutes and 1.1 to 1.5 s later, when
-`plain` beat it, so it was then no true limit. It ran just after `plain`'s files were deleted, which may be why.
-Measured by `plain`, five of these rows are under 80%. Transfer is 92 to 96% of a save, and the sync 3 to 4%; no profile
-was taken. On large pieces Sheaf is no faster than v0.1.0.
+**The disk's column flatters Sheaf, so "met" cannot be trusted where it rests on the disk.** fio took 0.7 to 1.0 s
+in the first minutes and 1.1 to 1.5 s later, when `plain` beat it, so it was no true limit: [its setting was
+poor](#the-yardstick-was-too-slow). Measured by `plain`, five of these rows are under 80%. On large pieces
+Sheaf is no faster than v0.1.0.
 
 **Tiny pieces, 1.5 times the better peer.** The table's medians mix two kinds of save. The peers' sorting
 is never timed, and Sheaf's is, in the first save of a layout.
@@ -58,6 +58,73 @@ is never timed, and Sheaf's is, in the first save of a layout.
 
 **8 MB in 5% of the time of 2 GiB.** Met: [8 MiB](results/compare-small.jsonl) takes 22 ms at 32 ranks and 24 ms
 at 256, which is 1.9% and 1.8%. A job's first save takes 37 and 73 ms: 3.2% and **5.5%**.
+
+## Where the time goes
+
+Cirrus at 32 ranks, 2 GiB, under `bench/timeline.py` and `perf`. [Every run](results/speed-profile.txt) is saved.
+The profiles are from a busy machine, and two of the timed series from one whose host kept it waiting.
+
+**A save waits for the disk.** From its first write to its last, the disk was idle for 2% of the time at most.
+The rest of the call took 217 ms, against 56 for `plain`: 10 to plan, about 50 to sync 640 files, and most of
+the remainder before the first stripe was ready. Each aggregator pulled all its eight windows at once, so
+600 MB crossed the exchange side by side, and none of it was finished early.
+
+**Windows that start together stay together.** They reach the disk together, and are refilled together. So the
+disk's queue swung between 60 and 130 requests in a save, with the processors idle for 0.1 s at a time. In a
+restart it swung from 210 to none, and the disk was idle for 9 to 20% of the time.
+
+**The processors' time is copying.** A save takes 15 processor seconds, and `plain` 5.5. In a later save, 53% is
+the kernel's sockets, 14% checksums and parity, and 11% Sheaf's own two copies. Ranks and leaders use 47%,
+aggregators 35% and servers 19%. In a first save two fifths go to the first touch of fresh buffers.
+
+## Windows take turns
+
+Now only about 8 MiB of a run's parcels are asked for at a time by one aggregator, the oldest window's first. That
+is two windows if parcels are large. It is all of them if a window is spread over many nodes, where the limit
+would leave the network idle. The time outside the disk's burst fell to 137 ms, in a trial that also had a
+shallower disk queue.
+
+Milliseconds, the median (and the worst) of six runs in turn, and in how many of the six the new was faster:
+
+| | before | after | faster in |
+| --- | ---: | ---: | ---: |
+| cirrus, 32 ranks, first save | 1,498 (1,528) | 1,447 (1,471) | 5 |
+| its second save | 1,387 (1,476) | 1,373 (1,451) | 5 |
+| its restart | 913 (1,010) | 889 (991) | 5 |
+| shuffled, 256 ranks, first save | 1,530 (1,576) | 1,470 (1,542) | 5 |
+| its restart | 1,041 (1,113) | 971 (1,016) | 6 |
+| skewed, 32 ranks, first save | 1,471 (1,573) | 1,443 (1,515) | 4 |
+| its restart | 1,111 (1,191) | 1,047 (1,080) | 4 |
+
+**The gain is small: 1 to 4% of a save and 3 to 7% of a restart, which is less than the runs' spread.** On a
+quieter host, a fixed two turns had gained 4%, 7% and 12% on the first three rows. It does not close the miss,
+and it has not been timed across a real network.
+
+What did not help:
+
+| tried | result |
+| --- | --- |
+| 4 or 8 stripes at a server's disk, and not 32 | as good as turns, and nothing on top of them. It suits only servers that share a disk |
+| half the windows, or a quarter of a server's intake, to touch less fresh memory | no faster |
+| one turn | no faster than two |
+| cells twice as large, for half the files | 10 ms off the sync, and lost in the rest |
+| giving the transport a stripe's known checksum, in a read | a third off the servers' checksums, and as much added to their sends. The pass had been bringing the bytes into the cache |
+
+With fewer bytes in flight the 32 cores used up to a quarter less processor time, and I took that for a gain that
+small nodes would have too. On three cores there was none to be seen, so it was probably contention for memory.
+**The processor time for each byte is as it was.** To lower it, a byte must cross fewer sockets: from rank to leader
+([inside-a-node.md](inside-a-node.md)), or from a leader to the aggregator of its own node.
+
+## The yardstick was too slow
+
+fio's setting had been chosen from one trial of each, while the disk drifted. In six turns, ten jobs of depth 8
+took 1.2 to 1.7 times as long as one job of depth 32, and on another machine one of depth 256 took a quarter less
+again. The order and the size of the requests matter little; I do not know why ten jobs are slower.
+
+Against one job of depth 32, a first save of cirrus at 32 ranks reached 71 to 92% in those six runs, and 52% in
+one on a machine whose disk was faster. `plain` reached 70% there. So the miss is wider than the table above says,
+and much of it lies in ten servers' sharing one disk, and not in the exchange. `compare.py` now uses the fastest
+setting that was found, and runs fio just before every other system.
 
 ## Saves of 8 GB, one straight after another
 

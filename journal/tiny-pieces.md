@@ -59,6 +59,26 @@ On the busy machine, in turn, `tiny8` at 32 ranks took 375 and 392 ms in two rou
 busy machine is hard on MPI's spinning. The quiet machine's comparison, in [speed.md](speed.md), is less kind: a
 repeated layout is 1.7 to 3.7 times the better peer, but a first save at 32 ranks is only level with it.
 
+## The first save
+
+At 32 ranks it takes about 350 ms, where the target needs 220, and a repeated layout already takes 200. A profile
+of `tiny8` showed no single cause. A third of the processor time comes before the transfer, when each rank goes
+through its list and its table of 12 MB eight times, and the leaders count. Of the rest, the aggregators' merging
+and cutting are the largest part.
+
+Two of those passes only added up the pieces, which is now done while they are checked. Making a rank's demand
+takes 115 samples where it took 318, which is about 8 ms. **In the whole save that cannot be seen**
+([six runs in turn](results/speed-profile.txt), on a host that kept the machine waiting; this also has
+[turns](speed.md#windows-take-turns)):
+
+| first save, ms: median (worst) | before | after |
+| --- | ---: | ---: |
+| `tiny` | 456 (517) | 472 (498) |
+| `tiny8` | 448 (476) | 426 (467) |
+
+So the target is still missed. Meeting it would take a table and a merge that do not handle every piece by itself,
+such as strides for regular patterns, and that would do nothing for `tiny`.
+
 ## Memory on hostile patterns
 
 Peak resident sizes in MB, with a C program and two aggregators, whose limit is 256.
