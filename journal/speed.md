@@ -118,12 +118,12 @@ small nodes would have too. On three cores there was none to be seen, so it was 
 ## The yardstick was too slow
 
 fio's setting had been chosen from one trial of each, while the disk drifted. In six turns, ten jobs of depth 8
-took 1.2 to 1.7 times as long as one job of depth 32, and on another machine one of depth 256 took a quarter less
+took 1.1 to 1.8 times as long as one job of depth 32, and on another machine one of depth 256 took a quarter less
 again. The order and the size of the requests matter little; I do not know why ten jobs are slower.
 
 Against one job of depth 32, a first save of cirrus at 32 ranks reached 71 to 92% in those six runs, and 52% in
-one on a machine whose disk was faster. `plain` reached 70% there. So the miss is wider than the table above says,
-and much of it lies in ten servers' sharing one disk, and not in the exchange. `compare.py` now uses the fastest
+one on a machine whose disk was faster. `plain` reached 70% there. So the miss is wider than was first recorded,
+and since `plain` has no exchange, much of it lies elsewhere. `compare.py` now uses the fastest
 setting that was found, and runs fio just before every other system.
 
 ## Saves of 8 GB, one straight after another
