@@ -77,10 +77,10 @@ restart it swung from 210 to none, and the disk was idle for 9 to 20% of the tim
 the kernel's sockets, 14% checksums and parity, and 11% Sheaf's own two copies. Ranks and leaders use 47%,
 aggregators 35% and servers 19%. In a first save two fifths go to the first touch of fresh buffers.
 
-## Windows take turns
+## Windows that take turns: built, and removed
 
-Now only about 8 MiB of a run's parcels are asked for at a time by one aggregator, the oldest window's first. That
-is two windows if parcels are large. It is all of them if a window is spread over many nodes, where the limit
+In 64a3a0a only about 8 MiB of a run's parcels were asked for at a time by one aggregator, the oldest window's first.
+That is two windows if parcels are large. It is all of them if a window is spread over many nodes, where the limit
 would leave the network idle. The time outside the disk's burst fell to 137 ms, in a trial that also had a
 shallower disk queue.
 
@@ -97,10 +97,20 @@ Milliseconds, the median (and the worst) of six runs in turn, and in how many of
 | its restart | 1,111 (1,191) | 1,047 (1,080) | 4 |
 
 **The gain is small: 1 to 4% of a save and 3 to 7% of a restart, which is less than the runs' spread.** On a
-quieter host, a fixed two turns had gained 4%, 7% and 12% on the first three rows. It does not close the miss,
-and it has not been timed across a real network.
+quieter host, a fixed two turns had gained 4%, 7% and 12% on the first three rows.
 
-What did not help:
+Then we timed it across a network: 12 GB from 16 two-core nodes, through 8 aggregators to 10 one-core servers.
+Seconds, the least and the most of six saves and of three restarts, in rotating turns ([raw](results/machines/turns.jsonl)).
+
+| | save, with turns | without | restart, with turns | without |
+| --- | --- | --- | --- | --- |
+| ranks in order | 9.42-10.24 | 8.98-9.38 | 9.53-9.82 | 9.35-9.64 |
+| shuffled, and one node 30 ms away | 9.86-10.39 | 9.14-9.64 | 9.91-10.14 | 8.99-9.33 |
+
+**There every save with turns was slower than every save without,** by 4 to 9% in the median. Presumably a window
+that waits for its slowest node keeps the others from starting. Sheaf is for many machines, so the turns are gone.
+
+What else did not help:
 
 | tried | result |
 | --- | --- |

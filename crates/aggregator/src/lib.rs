@@ -79,8 +79,7 @@ struct Aggregator {
 
 impl Aggregator {
     async fn introduce(self: Arc<Self>, Incoming { request, link, .. }: Incoming<Introduce>) {
-        let nodes =
-            Nodes::new(&self.host, &self.cluster, &request.0, &self.node, self.memory.turns);
+        let nodes = Nodes::new(&self.host, &self.cluster, &request.0, &self.node);
         let mut runs = self.runs.lock();
         if runs.iter().any(|(known, _)| *known == link) {
             return;

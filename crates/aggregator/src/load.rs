@@ -30,7 +30,6 @@ async fn load_window(
     let transit = &walker.aggregator.memory.transit;
     walker.image.read(&window.extents, &mut buffer, transit).await?;
     walker.aggregator.host.step(Step::WindowFilled).await;
-    let _turn = walker.turn_for(&window).await;
     let deliveries = walker.parcels(&window).map(|parcel| deliver(&walker, &buffer, parcel));
     few_at_a_time(deliveries, drop).await
 }

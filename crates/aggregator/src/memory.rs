@@ -9,8 +9,6 @@ pub struct Memory {
     pub tasks: Budget,
     /// Windows, with their descriptions and parity.
     pub windows: Budget,
-    /// The size of each run's turns at the exchange. They only order its use of `transit`.
-    pub turns: usize,
     /// Bytes on their way into or out of a window.
     pub transit: Budget,
     /// Piece lists that are kept from call to call. Nothing waits for this.
@@ -26,7 +24,6 @@ impl Memory {
         Self {
             tasks: Budget::new(scaled(6)),
             windows: Budget::new(windows),
-            turns: scaled(8) * stripe as usize,
             transit: Budget::new(transit),
             listings: Budget::new(scaled(20) * stripe as usize),
         }

@@ -17,8 +17,6 @@ use crate::listings::Listings;
 /// The node leaders of one run. Each is dialled when it is first needed.
 pub struct Nodes {
     leaders: Vec<Leader>,
-    /// Each run has its own, so that a stalled one cannot keep another waiting for them.
-    pub turns: Budget,
 }
 
 struct Leader {
@@ -30,14 +28,14 @@ struct Leader {
 
 impl Nodes {
     /// The `nodes`, as seen from the one called `here`.
-    pub fn new(host: &Host, cluster: &Cluster, nodes: &[Node], here: &str, turns: usize) -> Self {
+    pub fn new(host: &Host, cluster: &Cluster, nodes: &[Node], here: &str) -> Self {
         let leader = |Node { name, address }: &Node| Leader {
             name: name.clone(),
             peer: Peer::new(host, address, cluster.suspicion()),
             is_remote: name != here,
             listings: Mutex::default(),
         };
-        Self { leaders: nodes.iter().map(leader).collect(), turns: Budget::new(turns) }
+        Self { leaders: nodes.iter().map(leader).collect() }
     }
 
     /// How many there are.

@@ -8,7 +8,7 @@ use sheaf_core::message::aggregator::Trouble;
 use sheaf_net::Task;
 
 /// Requests that one window, or one round of listing, has out at a time.
-pub const AT_ONCE: usize = 8;
+const AT_ONCE: usize = 8;
 
 /// Runs `requests`, never more than [`AT_ONCE`], and hands over each answer as it comes.
 pub async fn few_at_a_time<T, F: Future<Output = Result<T, Trouble>>>(

@@ -61,10 +61,8 @@ async fn save_window(
 ) -> Result<Entry, Trouble> {
     let transit = &walker.aggregator.memory.transit;
     walker.image.paint(&window.gaps, &window.extents, &mut buffer, transit).await?;
-    let turn = walker.turn_for(&window).await;
     let pulls = walker.parcels(&window).map(|parcel| pull(&walker, parcel));
     few_at_a_time(pulls, |(parcel, bytes, _permit)| parcel.scatter(&bytes, &mut buffer)).await?;
-    drop(turn);
     walker.aggregator.host.step(Step::WindowFilled).await;
     Ok(Entry { data: writer.put(buffer.freeze()).await?, extents: window.extents })
 }

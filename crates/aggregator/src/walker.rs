@@ -18,7 +18,7 @@ use sheaf_store::Image;
 use crate::Aggregator;
 use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
-use crate::pipeline::{AT_ONCE, few_at_a_time};
+use crate::pipeline::few_at_a_time;
 
 /// One task's way through one cell.
 pub struct Walker {
@@ -112,22 +112,9 @@ impl Walker {
         Ok((source, Page::Node(listing)))
     }
 
-    /// Waits for a window's turn at the exchange. Windows that all move at once all finish at once,
-    /// and then the nodes and the disks wait for each other. One that is spread over many nodes has
-    /// small parcels, and needs company to fill the network, so its turn costs less.
-    pub async fn turn_for(&self, window: &Window) -> Permit {
-        let parcel = window.extents.bytes() as usize / self.holders.len().max(1);
-        self.nodes.turns.reserve(AT_ONCE * parcel.min(self.longest_parcel())).await
-    }
-
-    /// A rank has room for two.
-    fn longest_parcel(&self) -> usize {
-        self.aggregator.cluster.stripe as usize / 2
-    }
-
-    /// The parcels of a window.
+    /// The parcels of a window. Each is half a stripe at most, so a rank has room for two.
     pub fn parcels<'a>(&self, window: &'a Window) -> impl Iterator<Item = Parcel> + Send + use<'a> {
-        window.parcels(self.longest_parcel(), self.aggregator.host.random())
+        window.parcels(self.aggregator.cluster.stripe as usize / 2, self.aggregator.host.random())
     }
 
     /// Waits for room for a parcel.
