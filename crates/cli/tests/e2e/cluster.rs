@@ -113,11 +113,7 @@ fn many_ups_at_once_start_each_process_once() {
     let said = thread::scope(|scope| {
         [(); 6].map(|()| scope.spawn(|| folder.run("up ."))).map(|up| up.join().unwrap())
     });
-    let started = |said: &String| match said.split(' ').collect::<Vec<_>>()[..] {
-        ["Started", count, ..] => count.parse().unwrap(),
-        ["All", "15", ..] => 0,
-        _ => panic!("{said}"),
-    };
+    let started = |said: &String| said.split(' ').nth(1).unwrap().parse::<usize>().unwrap();
     assert_eq!(said.iter().map(started).sum::<usize>(), 15);
 }
 
