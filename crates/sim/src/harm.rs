@@ -18,7 +18,7 @@ const ELECTION: Duration = Duration::from_secs(2);
 /// Ranks, or the catalog, that are out of action for less than this in all must not lose a run.
 const HICCUP: Duration = Duration::from_secs(10);
 /// Ample for working around all tolerable faults at once, and far less than a fault can last.
-const LONGEST_CALL: Duration = Duration::from_secs(30);
+pub const LONGEST_CALL: Duration = Duration::from_secs(30);
 /// The contract's limit, which is all that holds while a server crawls: its syncs are waited for.
 const CEILING: Duration = Duration::from_secs(240);
 
@@ -32,7 +32,7 @@ pub enum Effect {
     Full,
     /// A rank has died.
     Fatal,
-    /// A connection between two ranks may have been broken, or a rank comes too late.
+    /// A connection between two ranks may have been broken, or a rank is too late or too silent.
     Severed,
     /// A disk has lost what it had synced, which its server can tell.
     Lost,
@@ -95,10 +95,10 @@ impl Harms {
         self.all.lock().iter().any(pick)
     }
 
-    /// For how long, in all, the sites that `pick` picks have been harmed `since`.
-    fn total(&self, since: Duration, pick: impl Fn(Site) -> bool) -> Duration {
+    /// How long, in all, those harms last that `pick` picks and that are felt `since`.
+    fn total(&self, since: Duration, pick: impl Fn(&Harm) -> bool) -> Duration {
         let all = self.all.lock();
-        let harms = all.iter().filter(|harm| pick(harm.site) && harm.is_felt(since));
+        let harms = all.iter().filter(|harm| pick(harm) && harm.is_felt(since));
         harms.map(|harm| harm.until - harm.from).sum()
     }
 
@@ -143,7 +143,7 @@ impl Harms {
     fn may_lose_run(&self, span: Span) -> bool {
         let is_fatal = |harm: &Harm| matches!(harm.effect, Effect::Fatal | Effect::Severed);
         self.any(|harm| span.has(harm.site) && is_fatal(harm) && harm.from >= span.job_began)
-            || self.total(span.job_began, |site| span.has(site) || site == Site::Catalog) > HICCUP
+            || self.total(span.job_began, |harm| span.is_near(harm.site)) > HICCUP
     }
 
     fn may_refuse(&self, span: Span) -> bool {
@@ -152,19 +152,20 @@ impl Harms {
         let domains: BTreeSet<_> = in_service.map(|s| &s.failure_domain).collect();
         let is_out_of_reach =
             |harm: &Harm| matches!(harm.effect, Effect::Impaired | Effect::Slowed);
+        // A job that starts on such a node finds no catalog. A pause excuses no refusal.
+        let is_dark = |harm: &Harm| span.has(harm.site) && harm.effect == Effect::Fatal;
         let is_harmed = |site| self.any(|harm| harm.site == site && harm.is_felt(since));
         self.domains(|harm| harm.is_felt(since)).len() > parity.min(domains.len() - parity - 1)
             || self.cluster.aggregators.iter().all(|one| is_harmed(Site::Aggregator(one.id)))
-            || self.total(since, |site| site == Site::Catalog) > ELECTION
-            || self.total(since, |site| span.has(site)) > HICCUP
+            || self.total(since, |harm| harm.site == Site::Catalog) > ELECTION
+            || self.total(since, is_dark) > HICCUP
             || self.any(|harm| span.has(harm.site) && is_out_of_reach(harm) && harm.is_felt(since))
     }
 
     /// Whether nothing but deaths has come between the job's ranks and the catalog.
     pub fn has_only_deaths(&self, span: Span) -> bool {
-        let is_near = |harm: &Harm| span.has(harm.site) || harm.site == Site::Catalog;
         let is_death = |harm: &Harm| harm.effect == Effect::Fatal && harm.from > span.job_began;
-        !self.any(|harm| is_near(harm) && harm.is_felt(span.job_began) && !is_death(harm))
+        !self.any(|harm| span.is_near(harm.site) && harm.is_felt(span.job_began) && !is_death(harm))
     }
 }
 
@@ -177,5 +178,9 @@ impl Harm {
 impl Span {
     fn has(&self, site: Site) -> bool {
         matches!(site, Site::Node { lane, .. } if lane == self.lane)
+    }
+
+    fn is_near(&self, site: Site) -> bool {
+        self.has(site) || site == Site::Catalog
     }
 }

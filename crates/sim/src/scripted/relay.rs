@@ -1,15 +1,15 @@
 //! Disks are lost one after another, and repair keeps up, while whoever holds a checkpoint is
 //! paused. What it holds is then beyond parity, and what the catalog has is whole.
 //!
-//! The losses stay off the record of harm, so they excuse no failure. A pause goes on it only if
-//! it has come to more than a rank may be silent.
+//! The losses stay off the record of harm, so they excuse no failure. A pause of more than a rank
+//! may be silent excuses the loss of that one run, and nothing else. Its call must still end soon.
 
 use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::channel::mpsc;
+use futures::{FutureExt, StreamExt};
 use sheaf_coordinator::{Keeper, Opening};
 use sheaf_core::{ByteRange, ServerId};
 use sheaf_net::{Host, Step};
@@ -17,7 +17,7 @@ use sheaf_net::{Host, Step};
 use super::{load, save};
 use crate::Promise;
 use crate::check::check_aftermath;
-use crate::harm::Effect;
+use crate::harm::{Effect, LONGEST_CALL};
 use crate::job::SILENCE;
 use crate::owner::{Ending, Owner};
 use crate::pattern::File;
@@ -41,25 +41,34 @@ pub async fn tell(world: &Arc<World>, host: &Host, file: &File) {
     let holder = world.dice.pick(&[Load, Save, Begin, Close, Listing]);
     world.count(format!("held by {holder:?}"));
     let begin = Owner::begin(world, 0, file.clone(), Opening::default());
-    let opened = lose_disks_at(Step::Opened, world, host);
     save(world, file, 1).await;
     match holder {
-        Load => _ = tokio::join!(biased; opened, load(world, file)),
-        Save => _ = tokio::join!(biased; opened, save(world, file, 2)),
-        Listing => _ = tokio::join!(biased; opened, list(world, file)),
+        Load => interrupt(Step::Opened, world, host, load(world, file)).await,
+        Save => interrupt(Step::Opened, world, host, save(world, file, 2)).await,
+        Listing => interrupt(Step::Opened, world, host, list(world, file)).await,
         Begin => {
-            let ((), Some(owner)) = tokio::join!(biased; opened, begin) else { return };
+            let Some(owner) = interrupt(Step::Opened, world, host, begin).await else { return };
             load(world, &owner.draft).await;
             owner.end(Ending::Discard).await;
         }
         Close => {
             let Some(owner) = begin.await else { return };
             save(world, &owner.draft, 2).await;
-            let sealed = lose_disks_at(Step::Sealed, world, host);
-            tokio::join!(biased; sealed, owner.end(Ending::Commit));
+            interrupt(Step::Sealed, world, host, owner.end(Ending::Commit)).await;
         }
     }
     check_aftermath(world, host, std::slice::from_ref(file)).await;
+}
+
+/// Makes a `call`, which stands still at `step` while the disks are lost.
+async fn interrupt<T>(step: Step, world: &World, host: &Host, call: impl Future<Output = T>) -> T {
+    let resumed = lose_disks_at(step, world, host).map(|()| world.now());
+    let (resumed, result) = tokio::join!(biased; resumed, call);
+    let took = world.now() - resumed;
+    if took > LONGEST_CALL {
+        world.violate(Promise::Progress, format!("a call went on for {took:?} after its pause"));
+    }
+    result
 }
 
 async fn lose_disks_at(step: Step, world: &World, host: &Host) {
@@ -77,10 +86,9 @@ async fn lose_disks_at(step: Step, world: &World, host: &Host) {
         }
     }
     holder.resume();
-    let pause = world.now() - paused_at;
-    if pause > SILENCE {
+    if world.now() - paused_at > SILENCE {
         world.count("overlong pauses");
-        world.harms.add(holder.site, Effect::Paused, paused_at, pause);
+        world.harms.add(holder.site, Effect::Severed, paused_at, Duration::ZERO);
     }
 }
 
