@@ -9,7 +9,7 @@ use sheaf_core::{Failure, Status};
 use sheaf_net::{Host, LinkError};
 
 /// The longest that a call to a catalog takes.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The most keys that a swap, and the most selectors that a read, may have.
 pub(crate) const MAX_KEYS: usize = 1 << 16;

@@ -12,6 +12,7 @@ use sheaf_core::{Commits, Failure, FileName, RunId};
 use sheaf_net::Backoff;
 
 use super::Ledger;
+use crate::kv::PATIENCE;
 use crate::{Selector, Swap, Unknown, Version};
 
 /// The first byte of every record.
@@ -215,19 +216,22 @@ impl Ledger {
     }
 
     /// Asks until the catalog answers or refuses the key, or `patience` runs out.
+    ///
+    /// No try counts for more than a call may take, so a pause of this process counts for little.
     pub async fn ask_for<T, F: Future<Output = Result<T, Unknown>>>(
         &self,
         patience: Duration,
         ask: impl Fn() -> F,
     ) -> Result<T, Failure> {
-        let deadline = self.host.now() + patience;
+        let mut waited = Duration::ZERO;
         let mut backoff = Backoff::up_to(Duration::from_millis(500));
         loop {
-            let is_last_try = self.host.now() >= deadline;
+            let began = self.host.now();
             match ask().await {
-                Err(Unknown::Unreachable(_)) if !is_last_try => backoff.wait(&self.host).await,
+                Err(Unknown::Unreachable(_)) if waited < patience => backoff.wait(&self.host).await,
                 result => return Ok(result?),
             }
+            waited += (self.host.now() - began).min(PATIENCE);
         }
     }
 

@@ -1,9 +1,11 @@
 //! The embedded catalog has one disk, and must not pretend when that fails.
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
-use sheaf_catalog::{Catalog, Selector, Version};
+use sheaf_catalog::{Catalog, Ledger, Selector, Unknown, Version};
 
 use crate::meaning::{get, set};
 use crate::rig::Rig;
@@ -46,4 +48,18 @@ pub async fn an_empty_folder_is_refused(rig: &Rig) {
     assert!(rig.refusal(0).contains("No such file"));
     rig.shell("rm -r 0");
     assert!(rig.refusal(0).contains("not formatted"));
+}
+
+/// The try that the pause fell in fails, and so does the next, on a link from before the pause.
+pub async fn a_pause_does_not_use_up_a_clients_patience(rig: &Rig) {
+    let (host, patience, tries) = (rig.runtime.host(), Duration::from_secs(6), Cell::new(0));
+    let ask = || async {
+        match tries.replace(tries.get() + 1) {
+            0 => host.sleep(patience).await,
+            1 => {}
+            _ => return Ok(()),
+        }
+        Err(Unknown::Unreachable("connection reset".into()))
+    };
+    assert_eq!(Ledger::new(&host, rig.client()).ask_for(patience, ask).await, Ok(()));
 }

@@ -36,6 +36,7 @@ fn main() {
         embedded::a_failed_write_ends_the_process,
         embedded::a_crowd_may_connect_at_once,
         embedded::an_empty_folder_is_refused,
+        embedded::a_pause_does_not_use_up_a_clients_patience,
         meaning::a_folder_that_is_not_ours_is_refused,
         meaning::a_wrong_key_is_denied,
     );
