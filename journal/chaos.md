@@ -65,6 +65,19 @@ cargo run -p sheaf-cli -- chaos --catalog etcd --clusters 10 --faults 1000 --che
 
 No run has shown a wrong byte, a lost checkpoint, or ranks that disagree.
 
+## A review of the changed checks
+
+By someone who had written none of them. None is weaker than it was.
+
+| change | verdict |
+| --- | --- |
+| `audit --gone` | The old audit could only fail once a server was destroyed for good. The new one refuses to write off a server that answers, tries the fences of all the others, and wants full redundancy without it |
+| the audit's exit status | Stricter: it used to record a broken promise and succeed |
+| the memory limits moved | The same four numbers |
+| processes are found by their folder's name | It matches all that the whole path did, so "none is left" is as strict. The test still first sees that it finds some |
+| no user namespace for root | The network, mount and process namespaces remain, and so do all the faults |
+| tests are ignored in a release build | They had been compiled out of it, unseen. A debug build runs them as before |
+
 ## What it does not show
 
 - Loss of power, and torn writes. See the simulator, and the server's tests on a disk that forgets.

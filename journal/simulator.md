@@ -58,9 +58,14 @@ what an earlier 190,000 reached. A seed takes about 30 ms of one core. At 82ca7f
 | `drafts`: 18140 | An owner was paused for 35 s in its close, and given up. It took what had been reclaimed for damage, and said `CORRUPT`. A job's failure passes through the catalog, which corrects that, but a keeper's own attempts did not. | They renew their lease once more at the end, and say `PEER_LOST`. So does `verify`. |
 | `drafts`: 211, and 14 more of the first 54,000 | Beginning a draft gave up on the catalog after 4 s, where a joining job waits 15. | It waits 12 s. |
 | `drafts`: 46213; then `relapse`: 165 of 300 | A save mended what it inherited, because a server was paused. The new stripe was lost unsynced, and another disk was wiped. The mended segment had lost two, so the save said `CORRUPT`, although the checkpoint had lost one. Any save that inherits could have. | A mended segment that is beyond repair gives way to the one that it was made from. |
+| `retiring`: 3386, once a pause excused no refusal | A leader was paused for 34 s as it joined, which used up its patience with the catalog. Its one last try met a connection from before the catalog's restart, and it said `UNAVAILABLE` of a catalog that was well. | No try counts for more than the 5 s that it may take. |
 
 Seed 16048 showed a weakness that remains. A server whose every frame and disk call takes up to
 3 s is written around, but what it already holds is synced and confirmed there: the call took 35 s.
+
+Another remains: jobs share an aggregator's windows. In a script that was not kept, one job's rank stalled for 15 s
+in a large call while its leader still answered. A second job's save then took 14 to 23 s in 20 to 50 of 100 seeds.
+When the whole node was silent, it took under 8 s.
 
 ## What it found in itself
 
@@ -74,8 +79,22 @@ Seed 16048 showed a weakness that remains. A server whose every frame and disk c
 - Small buffers started out as zeros, unlike large ones, which would have hidden a missing fill.
   In tests they now start out as rubbish.
 - `relay` at first expected two extents where neighbours are merged, and a close to succeed after a pause of 34 s,
-  which is more than its lease. A pause of over 20 s now goes on the record of harm, as in the other scenarios.
+  which is more than its lease.
 - A close that confirmed nothing was forgiven every loss since the world began. Now only those since it began.
+
+## A review of the changed checks
+
+By someone who had written none of them.
+
+| change | verdict |
+| --- | --- |
+| `relay`: a pause of over 20 s is harm | The old check was wrong: a rank that is silent so long counts as dead. But the new one was too loose, since it also excused `UNAVAILABLE` and any delay. Now it excuses only `PEER_LOST` in that run, and the call must end within 30 s of the pause. A given-up close that says `UNAVAILABLE`, put in by hand, fails 2 of 3,000 seeds, and had failed none |
+| the same, for `jobs` | Not loosened by that. But there a rank that was paused for over 10 s had always excused `UNAVAILABLE`. It no longer does, which found seed 3386 above. It still excuses `PEER_LOST`, although the promise begins at 20 s |
+| `relay`: neighbours are merged | The old check was wrong: the listing is documented to merge them. The comparison is still exact |
+| a close is forgiven only losses since it began | Stricter than before, and the same rule as for a save |
+
+After these, at e7c12fa, 30,000 seeds of `jobs`, 20,000 each of `drafts` and `retiring`, 5,000 of `relay` and 1,000 of
+`relapse` keep every promise.
 
 ## Whether the checks can fail
 
