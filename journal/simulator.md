@@ -18,6 +18,7 @@ cargo run -p sheaf-sim -- --scenario drafts     # any of the five below
 | `retiring` | both kinds of work, while a retired server is put into service and retired again. Each machine gets the new cluster file in its own time |
 | `relay` | scripted: a load, a save, a listing, or a draft's beginning or close is paused, while more disks are lost than parity covers and repair keeps up |
 | `relapse` | scripted: what a save has just mended is lost before it is synced |
+| `stampede` | scripted: 100 aggregators die at once, and the catalog may be asked for 50 swaps at most ([why](full-size.md)) |
 
 A seed belongs to a commit: any change to what is sent, or when, makes it another story.
 

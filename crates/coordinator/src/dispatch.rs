@@ -1,6 +1,6 @@
 //! Getting tasks done by aggregators that may fail. The [`Schedule`] decides; this carries it out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use sheaf_core::{ByteRange, Epoch, Failure, Status};
 use crate::attempt::Attempt;
 use crate::crew::Setback;
 use crate::events;
+use crate::fencer::Fencer;
 
 /// Something to be done, and who holds its bytes.
 #[derive(Clone)]
@@ -54,7 +55,7 @@ struct Round<'r, 'a> {
     schedule: Schedule,
     results: Vec<Option<ChoreResult>>,
     withdrawals: BTreeMap<Epoch, AbortHandle>,
-    fences: FuturesUnordered<sheaf_net::Task<Vec<Grant>>>,
+    fencer: Fencer,
     drought: Option<Drought>,
     /// For each worker, its bytes and when it last finished some.
     output: BTreeMap<usize, (u64, Duration)>,
@@ -77,11 +78,11 @@ impl Attempt<'_> {
             schedule: self.schedule(chores, domains),
             started: self.context.host.now(),
             goal: self.goal(chores),
+            fencer: Fencer::new(self.context, self.id),
             attempt: self,
             chores,
             results: chores.iter().map(|_| None).collect(),
             withdrawals: BTreeMap::new(),
-            fences: FuturesUnordered::new(),
             drought: None,
             output: BTreeMap::new(),
         };
@@ -140,7 +141,7 @@ impl Round<'_, '_> {
                 .map_or(self.attempt.patience.length(), |wake| wake - now);
             tokio::select! {
                 biased;
-                Some(fenced) = self.fences.next() => {
+                fenced = self.fencer.fenced() => {
                     fenced.into_iter().for_each(|grant| self.schedule.fenced(grant));
                 }
                 Some((grant, answer)) = running.next() => {
@@ -233,30 +234,23 @@ impl Round<'_, '_> {
         })
     }
 
-    /// Withdraws grants, and fences them: first in the catalog, and then at the servers.
+    /// Withdraws grants, and has them fenced. Those that only read need no fence.
     fn revoke(&mut self, grants: Vec<Grant>, trouble: Option<&Trouble>) {
         let Some(first) = grants.first() else { return };
-        let writes = !matches!(*self.chores[first.task].work, Work::Load(_));
-        let epochs: BTreeSet<_> = grants.iter().map(|grant| grant.epoch).collect();
-        epochs
-            .iter()
-            .filter_map(|epoch| self.withdrawals.remove(epoch))
-            .for_each(|task| task.abort());
-        self.attempt.report.revoked += grants.len() as u32;
-        let (context, id) = (self.attempt.context.clone(), self.attempt.id);
+        let aggregators = &self.attempt.context.cluster.aggregators;
         for Grant { epoch, worker, .. } in &grants {
-            events::revoked(id, *epoch, context.cluster.aggregators[*worker].id, trouble);
+            self.withdrawals.remove(epoch).iter().for_each(AbortHandle::abort);
+            events::revoked(self.attempt.id, *epoch, aggregators[*worker].id, trouble);
         }
-        self.fences.push(self.attempt.context.host.task(async move {
-            if writes && context.ledger.renew(id, &epochs).await {
-                context.servers.fence(id, epochs).await;
-            }
-            grants
-        }));
+        self.attempt.report.revoked += grants.len() as u32;
+        match *self.chores[first.task].work {
+            Work::Load(_) => grants.into_iter().for_each(|grant| self.schedule.fenced(grant)),
+            Work::Save(_) | Work::Mend(..) => self.fencer.add(grants),
+        }
     }
 
     fn finish(self) -> Vec<ChoreResult> {
-        self.fences.into_iter().for_each(|fence| fence.detach());
+        self.fencer.detach();
         let rate = |bytes, last: Duration| bytes as f64 / (last - self.started).as_secs_f64();
         let busy = self.output.iter().filter(|(_, (bytes, _))| *bytes > 0);
         let rates = busy.map(|(worker, (bytes, last))| (rate(*bytes, *last) as u64, *worker));

@@ -9,6 +9,7 @@ mod call;
 mod crew;
 mod dispatch;
 mod events;
+mod fencer;
 mod hold;
 mod keeper;
 mod lease;

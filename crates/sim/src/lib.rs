@@ -50,6 +50,8 @@ pub enum Scenario {
     Relay,
     /// What a save has just mended is lost again.
     Relapse,
+    /// A great many aggregators die at once.
+    Stampede,
 }
 
 /// What users may rely on.
@@ -113,8 +115,10 @@ pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<L
     notice_panics();
     let dice = Dice::new(seed);
     let mut cluster = world::draw_cluster(&dice);
-    if scenario == Scenario::Retiring {
-        world::add_retired_server(&mut cluster);
+    match scenario {
+        Scenario::Retiring => world::add_retired_server(&mut cluster),
+        Scenario::Stampede => world::add_aggregators(&mut cluster, scripted::stampede::AGGREGATORS),
+        _ => {}
     }
     let world = World::new(dice, Arc::new(cluster), flaw);
     let logger = |level| {

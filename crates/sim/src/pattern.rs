@@ -24,6 +24,10 @@ impl File {
         Self { name: name.into(), limit, gap_at: dice.within(0..=limit), gap }
     }
 
+    pub fn dense(name: &str, limit: u64) -> Self {
+        Self { name: name.into(), limit, gap_at: limit, gap: 0 }
+    }
+
     /// The draft of it that `owner` keeps.
     pub fn draft(&self, owner: RunId) -> Self {
         Self { name: FileName::of_draft(owner).to_string(), ..self.clone() }

@@ -1,7 +1,7 @@
 //! The promises hold, the checks can fail, and a seed replays.
 
 use sheaf_net::{Flaw, Step};
-use sheaf_sim::Scenario::{self, Drafts, Jobs, Relapse, Relay, Retiring};
+use sheaf_sim::Scenario::{self, Drafts, Jobs, Relapse, Relay, Retiring, Stampede};
 use sheaf_sim::{Promise, simulate, sweep};
 
 const SEEDS: u64 = 10_000;
@@ -59,6 +59,11 @@ fn every_promise_holds_while_the_list_of_servers_changes() {
 #[test]
 fn a_mend_that_is_lost_does_not_condemn_what_it_was_made_from() {
     holds(Relapse, 300, "relapses");
+}
+
+#[test]
+fn aggregators_that_die_together_are_fenced_together() {
+    holds(Stampede, 100, "revoked");
 }
 
 #[test]

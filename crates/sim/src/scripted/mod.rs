@@ -3,6 +3,7 @@
 
 pub mod relapse;
 pub mod relay;
+pub mod stampede;
 
 use std::sync::Arc;
 

@@ -19,6 +19,7 @@ const LATEST: Duration = Duration::from_secs(40);
 pub struct Records {
     applied: Mutex<Vec<Swap>>,
     memory: Mutex<Arc<Memory>>,
+    asked: Mutex<u64>,
 }
 
 fn at_once<T>(answer: impl Future<Output = Result<T, Unknown>>) -> T {
@@ -34,6 +35,11 @@ impl Records {
         let is_applied = at_once(self.memory().swap(swap));
         self.applied.lock().extend(is_applied.then(|| swap.clone()));
         is_applied
+    }
+
+    /// How many swaps it has been asked for, whether they were applied or not.
+    pub fn swaps_asked(&self) -> u64 {
+        *self.asked.lock()
     }
 
     /// All that has happened to it.
@@ -82,7 +88,8 @@ impl Catalog for Served {
     }
 
     async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
-        let World { dice, conditions, .. } = &*self.world;
+        let World { dice, conditions, records, .. } = &*self.world;
+        *records.asked.lock() += 1;
         let apply = |delay| self.clone().apply_after(delay, swap.clone());
         let usual = self.world.disk_latency(Site::Catalog);
         if !conditions.has(Condition::Dithering) {

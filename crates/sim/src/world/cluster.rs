@@ -23,12 +23,7 @@ pub fn draw_cluster(dice: &Dice) -> Cluster {
     let servers = least + dice.skewed(12 - least);
     let domains = if dice.one_in(4) { dice.within(least..=servers) } else { servers };
     let server = |id| server(id, u64::from(id) % domains);
-    let aggregator = |id| Aggregator {
-        id: AggregatorId(id),
-        address: Site::Aggregator(AggregatorId(id)).address(0),
-        node: format!("n{id}"),
-        memory_mb: dice.pick(&[128, 256]),
-    };
+    let aggregator = |id| aggregator(id, dice.pick(&[128, 256]));
     Cluster {
         id: "simulated".into(),
         keep: dice.within(1..=3) as u32,
@@ -47,6 +42,17 @@ pub fn draw_cluster(dice: &Dice) -> Cluster {
 pub fn add_retired_server(cluster: &mut Cluster) {
     let id = cluster.servers.len() as u16;
     cluster.servers.push(Server { retired: true, ..server(id, id.into()) });
+}
+
+/// Brings the number of aggregators up to `count`.
+pub fn add_aggregators(cluster: &mut Cluster, count: u16) {
+    let new = cluster.aggregators.len() as u16..count;
+    cluster.aggregators.extend(new.map(|id| aggregator(id, Aggregator::default_memory_mb())));
+}
+
+fn aggregator(id: u16, memory_mb: u64) -> Aggregator {
+    let (node, id) = (format!("n{id}"), AggregatorId(id));
+    Aggregator { id, address: Site::Aggregator(id).address(0), node, memory_mb }
 }
 
 fn server(id: u16, rack: u64) -> Server {

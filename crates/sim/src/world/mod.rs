@@ -18,7 +18,7 @@ use sheaf_core::{AggregatorId, Cluster, ServerId};
 use sheaf_net::{Address, Flaw, Host};
 use sheaf_server::MemoryDisk;
 
-pub use self::cluster::{add_retired_server, draw_cluster};
+pub use self::cluster::{add_aggregators, add_retired_server, draw_cluster};
 pub use self::conditions::{Condition, Cue};
 pub use self::executor::{Death, Process};
 use crate::check::{Fences, History};

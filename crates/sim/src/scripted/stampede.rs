@@ -1,0 +1,36 @@
+//! A hundred aggregators die at the same moment of a save. Their fences must not each be a change to
+//! the catalog: at full size a thousand such changes kept defeating one another for 100 s.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_net::{Host, Step};
+
+use super::save;
+use crate::Promise;
+use crate::check::check_aftermath;
+use crate::harm::Effect;
+use crate::pattern::File;
+use crate::world::{Cue, Death, Site, World};
+
+pub const AGGREGATORS: u16 = 100;
+
+pub async fn tell(world: &Arc<World>, host: &Host) {
+    let file = File::dense("climate", world.cluster.group_bytes() * u64::from(AGGREGATORS));
+    let stampede = async {
+        world.cues.wait_for(Cue::Step(Step::WindowFilled), 0).await;
+        for aggregator in &world.cluster.aggregators {
+            let site = Site::Aggregator(aggregator.id);
+            let residents = world.executor.living(|other| other == site);
+            residents.iter().for_each(|process| process.kill(Death::Killed));
+            world.harms.add(site, Effect::Impaired, world.now(), Duration::ZERO);
+        }
+        world.records.swaps_asked()
+    };
+    let (before, ()) = tokio::join!(biased; stampede, save(world, &file, 1));
+    let swaps = world.records.swaps_asked() - before;
+    if swaps > u64::from(AGGREGATORS) / 2 {
+        world.violate(Promise::Progress, format!("the catalog was asked for {swaps} swaps"));
+    }
+    check_aftermath(world, host, &[file]).await;
+}
