@@ -25,7 +25,7 @@ impl Ledger {
         let name = FileName::of_draft(owner.run);
         let keys = [Self::keys_of(owner.run, Some(&name)), vec![Key::file(real).into()]].concat();
         self.change(&keys, |transaction| {
-            if transaction.get(&Key::open(owner.run))?.is_none() {
+            if transaction.attempt(owner)?.is_none() {
                 return Ok(Err(given_up(owner)));
             }
             if transaction.get(&Key::file(&name))?.is_none() {
@@ -56,7 +56,7 @@ impl Ledger {
         let name = FileName::of_draft(owner.run);
         self.change(&Self::keys_of(owner.run, Some(&name)), |transaction| {
             let newest = transaction.get(&Key::file(&name))?.and_then(|mut file| file.kept.pop());
-            let open = transaction.get(&Key::open(owner.run))?;
+            let open = transaction.attempt(owner)?;
             let Some((newest, mut open)) = newest.zip(open) else {
                 return Ok(Err(given_up(owner)));
             };

@@ -116,12 +116,14 @@ impl Ledger {
                 let over = Status::Invalid.because(format!("attempt {id} is already over"));
                 return Ok(outcome.and(Err(over)));
             }
-            if let Some(open) = transaction.get(&Key::open(id.run))? {
+            if let Err(refusal) = refuse_rollback(transaction.commits()?, witnessed) {
+                return Ok(Err(refusal));
+            }
+            // A catalog that has forgotten only reads may still show an earlier call as open.
+            if let Some(open) = transaction.attempt(id)? {
                 return Ok(Ok(open.holds));
             }
-            let record = transaction.get(&Key::file(file))?.unwrap_or_default();
-            let holds = refuse_rollback(transaction.commits()?, witnessed)
-                .and_then(|()| record.begin(file, purpose));
+            let holds = transaction.get(&Key::file(file))?.unwrap_or_default().begin(file, purpose);
             if let Ok(holds) = holds.clone() {
                 let (file, fenced) = (file.clone(), BTreeSet::new());
                 let open = OpenAttempt { id, purpose, file, holds, fenced, lease, renewals: 0 };
@@ -135,8 +137,7 @@ impl Ledger {
     /// Renews an attempt's lease, and fences `epochs`. Says whether it is still open.
     pub async fn renew(&self, id: AttemptId, epochs: &BTreeSet<Epoch>) -> bool {
         self.change(&[Key::open(id.run).into()], |transaction| {
-            let open = transaction.get(&Key::open(id.run))?.filter(|open| open.id == id);
-            let Some(mut open) = open else { return Ok(false) };
+            let Some(mut open) = transaction.attempt(id)? else { return Ok(false) };
             open.fenced.extend(epochs);
             open.renewals = open.renewals.wrapping_add(1);
             transaction.put(&Key::open(id.run), &open);
@@ -149,7 +150,7 @@ impl Ledger {
     /// that. Gives nothing, and changes nothing, if the checkpoint is no longer kept.
     pub async fn hold_anew(&self, id: AttemptId, file: &FileName, held: &Kept) -> Option<Kept> {
         self.change(&[Key::open(id.run).into(), Key::file(file).into()], |transaction| {
-            let open = transaction.get(&Key::open(id.run))?.filter(|open| open.id == id);
+            let open = transaction.attempt(id)?;
             let now = transaction.as_kept_now(file, held)?;
             let (Some(open), Some(now)) = (open, now) else { return Ok(None) };
             transaction.put(&Key::open(id.run), &OpenAttempt { holds: vec![now.clone()], ..open });
@@ -160,9 +161,8 @@ impl Ledger {
 
     /// The fenced epochs of an attempt, or `None` if it is not open.
     pub async fn fences(&self, attempt: AttemptId) -> Result<Option<BTreeSet<Epoch>>, Unknown> {
-        let key = Key::open(attempt.run);
-        let open = self.look(&[key.clone().into()]).await?.get(&key)?;
-        Ok(open.filter(|open| open.id == attempt).map(|open| open.fenced))
+        let open = self.look(&[Key::open(attempt.run).into()]).await?.attempt(attempt)?;
+        Ok(open.map(|open| open.fenced))
     }
 
     /// Gives a call that changes no file its outcome, unless it has one, and returns what it has.

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::records::{Duty, File, Kept, OpenAttempt, Rendezvous, Run};
-use sheaf_core::{Commits, Failure, FileName, RunId};
+use sheaf_core::{AttemptId, Commits, Failure, FileName, RunId};
 use sheaf_net::Backoff;
 
 use super::Ledger;
@@ -126,6 +126,11 @@ impl Transaction {
     pub fn run(&self, run: RunId) -> Result<Run, Unknown> {
         self.get(&Key::run(run))?
             .ok_or_else(|| Unknown::Unreachable(format!("it has no record of run {:016x}", run.0)))
+    }
+
+    /// The record of this very attempt, if it is open.
+    pub fn attempt(&self, id: AttemptId) -> Result<Option<OpenAttempt>, Unknown> {
+        Ok(self.get(&Key::open(id.run))?.filter(|open| open.id == id))
     }
 
     /// A checkpoint that was `held`, with any repair since, if it is still kept.

@@ -4,6 +4,7 @@
 
 mod embedded;
 mod etcd;
+mod ledger;
 mod load;
 mod meaning;
 mod rig;
@@ -33,6 +34,8 @@ fn main() {
     );
     let embedded = each!(on_embedded;
         load::a_crash_of_everything_loses_nothing,
+        ledger::an_open_call_does_not_hide_a_rollback,
+        ledger::a_call_never_takes_over_what_an_earlier_one_holds,
         embedded::a_failed_write_ends_the_process,
         embedded::a_crowd_may_connect_at_once,
         embedded::an_empty_folder_is_refused,
