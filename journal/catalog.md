@@ -70,17 +70,22 @@ look just like an honest pair.
 | --- | --- | --- | --- |
 | start from the disk, as etcd does | **write lost** | **write lost** | goes on |
 | wait for all three, then start all | a race that B can win | waits | **waits for a person** |
-| wait for all three; the last in line stays out | safe | waits | **waits for a person** |
-| **that, but after 10 s files that are no copy go on** | safe | waits, if M is a copy | goes on after 10 s |
+| **wait for all three; the last in line stays out** | safe | waits | waits for A's empty replacement |
+| that, but after 10 s files that are no copy go on | safe | **write lost**, unless M is seen to be a copy | goes on after 10 s |
 
 The chosen rule is in `etcd/muster.rs`. While the other two have a quorum, a starting member does not ask whether
 its disk is old: it sets the disk aside, is removed, and is added under a new identity. Learners add nothing here,
 since the removal needs both other members and the new identity has promised nothing. Without a quorum, the
 waiting members compare the ends of their logs, and the one furthest behind stays out until the others have
-elected. A copy is known by file times that no program can set.
+elected.
 
-Two broken variants show that the tests see the difference. With the wait cut to 0.3 s, which is close to plain
-etcd, the acknowledged write was lost. With copies taken for originals, the old and the lagging member answered.
+**We first chose the last row** (it is in f80088f), and knew a copy by file times that no program can set. We knew
+too that a virtual machine put back from a snapshot would pass, and thought that far-fetched. The
+[third review](review-3.md) did it, with the third member merely paused for 30 s, and 50 commits were lost. The
+servers noticed, but a refusal brings nothing back. A pause must cost only time, so the 10 s are gone, and with them
+the file times. The price: while one member is away, another that restarts waits for it, or for its replacement.
+The test that two go on alone became one that they go on once the third is replaced, and a new test, which the old
+rule fails, has the snapshot.
 
 **Our first version of the rule was wrong**, as writing its test showed. It let a member start as soon as any
 waiting member was behind it. Then an old copy starts because the lagging member is behind it, the lagging one
@@ -88,14 +93,14 @@ starts after 10 s because its own files are honest, and the two elect. Now all t
 
 ### What is left
 
-- A disk that is rolled back *beneath* its file system (a snapshot of a virtual machine), together with a lagging
-  member and a third that is away for over 10 s, passes for an honest pair. So does an old copy if the third dies
-  in the second between the roll call and the election. Then only the storage servers' count of commits notices,
-  and the ledger refuses the catalog. The third member's data is in its `discarded/` until it next starts anew.
+- An old disk and a lagging one can still elect, if the third member dies in the second between the roll call and the
+  election. Then only the storage servers' count of commits notices, and the ledger refuses the catalog. The third
+  member's data is in its `discarded/` until it next starts anew.
 - If two of the three disks are old or blank, a write may have no copy left. With two blank ones there is no
   quorum, and a person must restore the catalog from the third.
 - If a member dies in the few milliseconds between another's removal and its addition, the catalog waits for it.
-- A member whose folder is a copy waits for both others. If one is lost for good, start it with an empty folder.
+- If the leader dies just as another member rejoins, it may come back to two that run and have no quorum. It then waits,
+  and logs that one of them should be restarted. We have reasoned this, and not seen it.
 - Reading the end of a log depends on etcd's file format, and the flags on its version. Only 3.4.23 was tested.
 
 ## Keys

@@ -4,7 +4,6 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use sheaf_core::cluster::CatalogMember;
@@ -58,12 +57,6 @@ impl Folder {
         sync(&self.path)?;
         fs::rename(draft, self.path.join(STAMP))?;
         sync(&self.path)
-    }
-
-    /// When the stamp was written, or copied here. No program can choose this time.
-    pub(crate) fn stamped_at(&self) -> io::Result<String> {
-        let stamp = fs::metadata(self.path.join(STAMP))?;
-        Ok(format!("{}.{:09}", stamp.ctime(), stamp.ctime_nsec()))
     }
 
     /// The folder is not fit for use, because it `is` so.

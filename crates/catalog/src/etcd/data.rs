@@ -2,7 +2,6 @@
 //!
 //! ```text
 //! stamp           whose folder this is
-//! origin          when the stamp was written here, which a copy of the folder gives away
 //! etcd/           etcd's own data
 //! etcd/founder    the member was formatted, and may start a new cluster if it has no log
 //! discarded/      the etcd/ that was last given up, kept for a person to rescue
@@ -10,7 +9,7 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use prost::Message;
@@ -51,8 +50,7 @@ impl<'a> Data<'a> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
         File::create(self.path.join("founder"))?;
         sync(&self.path)?;
-        self.folder.stamp()?;
-        self.mark_original()
+        self.folder.stamp()
     }
 
     pub fn position(&self) -> io::Result<Position> {
@@ -65,25 +63,6 @@ impl<'a> Data<'a> {
         Ok(position)
     }
 
-    /// Whether these are the very files that etcd left here, rather than copies of them.
-    ///
-    /// A copy either rewrites the stamp, or sets the log's times back after writing it. A disk
-    /// that is rolled back beneath its file system passes for original.
-    pub fn is_original(&self) -> io::Result<bool> {
-        let newest = self.segments()?.pop().map(fs::metadata).transpose()?;
-        let untouched = newest
-            .is_none_or(|log| (log.ctime(), log.ctime_nsec()) == (log.mtime(), log.mtime_nsec()));
-        let origin = fs::read_to_string(self.origin()).unwrap_or_default();
-        Ok(untouched && origin == self.folder.stamped_at()?)
-    }
-
-    /// Records that the log which is about to begin, begins here.
-    pub fn mark_original(&self) -> io::Result<()> {
-        fs::write(self.origin(), self.folder.stamped_at()?)?;
-        File::open(self.origin())?.sync_all()?;
-        sync(&self.folder.path)
-    }
-
     /// Makes the member blank, in one step.
     pub fn discard(&self) -> io::Result<()> {
         let discarded = self.folder.path.join("discarded");
@@ -94,10 +73,6 @@ impl<'a> Data<'a> {
             fs::rename(&self.path, discarded)?;
         }
         sync(&self.folder.path)
-    }
-
-    fn origin(&self) -> PathBuf {
-        self.folder.path.join("origin")
     }
 
     /// The files of etcd's write-ahead log, oldest first.

@@ -116,11 +116,10 @@ impl Launch<'_> {
         let listener = host.listen(&Address::Network(address.to_owned()));
         let listener = listener.map_err(|error| cannot_listen(address, &error))?;
         let standing = Standing { position: data.position().map_err(failure)?, member: member.id };
-        let original = data.is_original().map_err(failure)?;
-        let start = Muster { host, site, others, standing, original }.decide(listener).await;
+        let start = Muster { host, site, others, standing }.decide(listener).await;
         tracing::info!(?start, ?standing.position, "starting etcd");
         if start == Start::Anew {
-            data.discard().and_then(|()| data.mark_original()).map_err(failure)?;
+            data.discard().map_err(failure)?;
             self.rejoin().await;
         }
         Ok(start)

@@ -8,13 +8,11 @@
 //! 2. **All three are present, and one that is waiting is behind it.** It starts from its disk. The
 //!    member that is furthest behind stays out, so the longest log is in the first election and
 //!    wins it. While at most one disk is old or blank, that log holds all that was committed.
-//! 3. **Neither has happened for a while, and its files are no copy.** Some member is away, maybe
-//!    for good. It starts from its disk. This rule can be fooled by a disk that was rolled back
-//!    beneath its file system, and then the storage servers' count of commits gives it away.
 //!
-//! A blank member goes on by the first rule alone. Starting one is therefore also how an operator
-//! tells the others not to wait for a disk that is lost.
+//! No length of time is a rule. A blank member goes on by the first alone, so starting one is how an
+//! operator tells the others not to wait for a disk that is lost.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,8 +27,7 @@ use self::Attendance::{Away, Running, Waiting};
 use super::channel::Channel;
 use super::data::Position;
 
-/// How long the third rule waits.
-const GRACE: Duration = Duration::from_secs(10);
+const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// How long one question to another member may take.
 const QUESTION_LIMIT: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
@@ -68,7 +65,6 @@ pub struct Muster<'a> {
     pub site: &'a Site,
     pub others: &'a [&'a CatalogMember],
     pub standing: Standing,
-    pub original: bool,
 }
 
 impl Muster<'_> {
@@ -84,7 +80,7 @@ impl Muster<'_> {
             never = sheaf_net::serve(self.host, listener, service, QUESTION_LIMIT) => match never {},
             _ = select_all(quorums) => Start::Anew,
             () = self.until(|| self.is_ahead_of_another()), if has_disk => Start::FromDisk,
-            () = self.wait_for_absentees(has_disk && self.original) => Start::FromDisk,
+            never = self.explain_the_wait() => match never {},
         }
     }
 
@@ -107,15 +103,13 @@ impl Muster<'_> {
         Peer::new(self.host, address, QUESTION_LIMIT).call(&RollCall).await.map_or(Away, Waiting)
     }
 
-    async fn wait_for_absentees(&self, may_give_up: bool) {
+    async fn explain_the_wait(&self) -> Infallible {
         loop {
-            self.host.sleep(GRACE).await;
-            if may_give_up {
-                return tracing::warn!("a member is away: trusting this one's disk without it");
-            }
+            self.host.sleep(EXPLAIN_EVERY).await;
             tracing::warn!(
-                "this member's folder is empty or a copy, so it waits for both other members. \
-                 If one has lost its disk, start it with an empty folder"
+                "the other members have no quorum, so this one waits until both are present. \
+                 If one is lost for good, start it with an empty folder. \
+                 If both are running, restart one of them"
             );
         }
     }

@@ -16,8 +16,8 @@ use crate::meaning::{get, set};
 use crate::rig::Rig;
 
 const ALL: [u16; 3] = [0, 1, 2];
-/// Longer than a member waits for one that is away, and an election after that.
-const PAST_GRACE: Duration = Duration::from_secs(15);
+/// Time for many elections.
+const A_GOOD_WHILE: Duration = Duration::from_secs(15);
 
 /// Kills each member in turn under load, runs `script` on its folder, and starts it again.
 async fn restart_each(rig: &Rig, script: impl Fn(u16) -> String) {
@@ -82,10 +82,12 @@ pub async fn two_members_may_restart_together(rig: &Rig) {
     .await;
 }
 
-pub async fn two_members_go_on_without_the_third(rig: &Rig) {
+pub async fn two_members_go_on_once_the_third_is_replaced(rig: &Rig) {
     Load::during(rig, async |_| {
         rig.kill(&ALL);
-        rig.revive(&[1, 2]).await;
+        rig.shell("rm -r 0");
+        rig.revive(&ALL).await;
+        rig.kill(&[0]);
     })
     .await;
 }
@@ -115,7 +117,7 @@ async fn exists(rig: &Rig, key: &str) -> bool {
 async fn two_wait_for_the_third(rig: &Rig) {
     rig.start(1);
     rig.start(2);
-    rig.host.sleep(PAST_GRACE).await;
+    rig.host.sleep(A_GOOD_WHILE).await;
     assert!(get(&rig.client(), "precious").await.is_err());
     rig.start(0);
     rig.until_serving(&ALL).await;
@@ -129,6 +131,12 @@ pub async fn an_old_disk_and_a_lagging_one_wait_for_the_third(rig: &Rig) {
 
 pub async fn a_blank_disk_and_a_lagging_one_wait_for_the_third(rig: &Rig) {
     strand_a_write(rig, "rm -r 1").await;
+    two_wait_for_the_third(rig).await;
+}
+
+/// As when a virtual machine is put back from a snapshot: the files are the very same, but older.
+pub async fn a_disk_from_a_snapshot_and_a_lagging_one_wait_for_the_third(rig: &Rig) {
+    strand_a_write(rig, "rm -r 1/etcd && cp -r old/etcd 1/etcd").await;
     two_wait_for_the_third(rig).await;
 }
 

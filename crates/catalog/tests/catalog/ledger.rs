@@ -13,11 +13,11 @@ const RUN: RunId = RunId(1);
 
 async fn open(
     ledger: &Ledger,
-    call: u32,
+    call: u64,
     purpose: Purpose,
     witnessed: u64,
 ) -> Result<Vec<Kept>, Failure> {
-    let (id, file) = (AttemptId { run: RUN, call: Call(call.into()) }, FileName::new("f")?);
+    let (id, file) = (AttemptId { run: RUN, call: Call(call) }, FileName::new("f")?);
     ledger.open(id, &file, purpose, Duration::from_secs(30), Commits(witnessed)).await
 }
 
