@@ -90,7 +90,7 @@ By someone who had written none of them.
 | change | verdict |
 | --- | --- |
 | `relay`: a pause of over 20 s is harm | The old check was wrong: a rank that is silent so long counts as dead. But the new one was too loose, since it also excused `UNAVAILABLE` and any delay. Now it excuses only `PEER_LOST` in that run, and the call must end within 30 s of the pause. A given-up close that says `UNAVAILABLE`, put in by hand, fails 2 of 3,000 seeds, and had failed none |
-| the same, for `jobs` | Not loosened by that. But there a rank that was paused for over 10 s had always excused `UNAVAILABLE`. It no longer does, which found seed 3386 above. It still excuses `PEER_LOST`, although the promise begins at 20 s |
+| the same, for `jobs` | Not loosened by that. But there a rank that was paused for over 10 s had always excused `UNAVAILABLE`. It no longer does, which found seed 3386 above. It still excused `PEER_LOST`, although the promise begins at 20 s. That is now 18 s, and 80,000 seeds pass |
 | `relay`: neighbours are merged | The old check was wrong: the listing is documented to merge them. The comparison is still exact |
 | a close is forgiven only losses since it began | Stricter than before, and the same rule as for a save |
 

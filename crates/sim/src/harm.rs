@@ -17,6 +17,9 @@ const AFTERMATH: Duration = Duration::from_secs(5);
 const ELECTION: Duration = Duration::from_secs(2);
 /// Ranks, or the catalog, that are out of action for less than this in all must not lose a run.
 const HICCUP: Duration = Duration::from_secs(10);
+/// The same for pauses, which cannot make a join give up on the catalog. The contract's 20 s count
+/// from the last thing that was heard, a moment before the pause.
+const NEARLY_A_SILENCE: Duration = Duration::from_secs(18);
 /// Ample for working around all tolerable faults at once, and far less than a fault can last.
 pub const LONGEST_CALL: Duration = Duration::from_secs(30);
 /// The contract's limit, which is all that holds while a server crawls: its syncs are waited for.
@@ -142,8 +145,10 @@ impl Harms {
 
     fn may_lose_run(&self, span: Span) -> bool {
         let is_fatal = |harm: &Harm| matches!(harm.effect, Effect::Fatal | Effect::Severed);
+        let is_outage = |harm: &Harm| span.is_near(harm.site) && harm.effect != Effect::Paused;
         self.any(|harm| span.has(harm.site) && is_fatal(harm) && harm.from >= span.job_began)
-            || self.total(span.job_began, |harm| span.is_near(harm.site)) > HICCUP
+            || self.total(span.job_began, |harm| span.is_near(harm.site)) > NEARLY_A_SILENCE
+            || self.total(span.job_began, is_outage) > HICCUP
     }
 
     fn may_refuse(&self, span: Span) -> bool {
