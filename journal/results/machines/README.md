@@ -18,3 +18,15 @@ one file. `tcp-N.jsonl` has each compute node's time to send 562.5 MB to the 16 
 | `before-repair`, `old`, `during-repair` | as `t-4-4-0`; a server's disk is wiped as the last begins, and `old` is repaired meanwhile |
 
 `eighth.jsonl` is a third cluster, with 500 GB: see [full-size.md](../../full-size.md).
+
+`turns.jsonl` is a fourth, of 16 compute nodes and 10 servers: see [speed.md](../../speed.md).
+
+`full.jsonl` is Cirrus-9 at full size, and `full-rehearsals.jsonl` the two runs before it. Beside them:
+
+| file | what |
+| --- | --- |
+| `full-coordinator.log.gz` | all that rank 0 logged |
+| `full-timeline.tsv` | both saves, ten seconds to a line |
+| `full-nodes.tsv` | for each machine and each of the first three calls: MB received and sent, and the shares of its processors' time that were busy and that its host withheld |
+
+The last two come from samples five seconds apart, which lack one server.
