@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use sheaf::drafts::{Revision, RunId, Span};
+use sheaf::drafts::{Place, Revision, RunId, Span};
 use sheaf::{Failure, Member, Memory, Piece, Rank};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -15,6 +15,9 @@ use crate::session;
 
 /// The most spans that a rank brings to one save or load. An access with more takes several.
 const BATCH: usize = 1 << 17;
+
+/// The most bytes that a process moves alone without a [`Place`]. Its own share covers so few.
+const MODEST: u64 = 1 << 18;
 
 pub struct Team {
     pub comm: Comm,
@@ -45,6 +48,7 @@ impl Team {
         memory: Arc<dyn Memory>,
     ) -> Result<()> {
         while let Some(batch) = self.next_batch(&mut spans) {
+            let _place = self.place_for(&batch)?;
             match self.extend(&batch, &memory) {
                 Err(overlap) if overlap.class == Class::ARGUMENT && self.comm.size > 1 => {
                     let batch = if self.repeats_a_lower_rank(&batch) { &[][..] } else { &batch };
@@ -68,9 +72,10 @@ impl Team {
         };
         let mut spans = spans.map_while(cut).fuse();
         while let Some(batch) = self.next_batch(&mut spans) {
+            let _place = self.place_for(&batch)?;
             let outcome = session()?.read(self.member()?, draft, &batch, memory.clone());
             self.told_once(outcome)?;
-            moved += batch.iter().map(|(piece, _)| piece.length).sum::<u64>();
+            moved += length(&batch);
         }
         Ok(moved)
     }
@@ -79,6 +84,12 @@ impl Team {
     fn next_batch(&self, spans: &mut impl Iterator<Item = Span>) -> Option<Vec<Span>> {
         let batch: Vec<_> = spans.take(BATCH).collect();
         (self.comm.max(batch.len() as u64) > 0).then_some(batch)
+    }
+
+    /// Waits for room on the node, if this process is about to lead a large batch by itself.
+    fn place_for(&self, batch: &[Span]) -> Result<Option<Place>> {
+        let session = session()?;
+        Ok((self.comm.size == 1 && length(batch) > MODEST).then(|| session.take_place()))
     }
 
     /// The usual overlap is that many ranks write the very same bytes, and one is enough.
@@ -157,6 +168,10 @@ impl Team {
         let tell = |error: Error| if self.comm.rank == 0 { error } else { error.class.quietly() };
         outcome.map_err(|failure| tell(failure.into()))
     }
+}
+
+fn length(batch: &[Span]) -> u64 {
+    batch.iter().map(|(piece, _)| piece.length).sum()
 }
 
 impl Drop for Team {

@@ -62,9 +62,10 @@ class Rig(unittest.TestCase):
         self.succeeds(compiler, "-Wall", "-Werror", CLIENTS / source, *flags, "-o", "client")
         return "./client"
 
-    def launch(self, mpi, ranks, *command, preload=True):
-        """Starts a job on two nodes. The library is preloaded, as it would be in a batch script."""
-        script = 'SHEAF_NODE=n$((${OMPI_COMM_WORLD_RANK:-$PMI_RANK} % 2)) LD_PRELOAD=$0 exec "$@"'
+    def launch(self, mpi, ranks, *command, preload=True, nodes=2):
+        """Starts a job. The library is preloaded, as it would be in a batch script."""
+        node = "n$((${OMPI_COMM_WORLD_RANK:-$PMI_RANK} % " + f"{nodes}))"
+        script = f'SHEAF_NODE={node} LD_PRELOAD=$0 exec "$@"'
         preloaded = library(mpi) if preload else ""
         return self.start(*LAUNCH[mpi], "-n", ranks, "sh", "-c", script, preloaded, *command)
 

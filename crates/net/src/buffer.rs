@@ -25,6 +25,14 @@ pub fn retain_buffers(bytes: usize) {
     pool.limit = pool.limit.max(bytes);
 }
 
+/// Gives the buffers that are idle now back to the kernel.
+pub fn release_buffers() {
+    let mut pool = POOL.lock();
+    let idle = std::mem::take(&mut pool.idle);
+    pool.mapped -= idle.values().flatten().map(|pages| pages.len()).sum::<usize>();
+    drop((pool, idle));
+}
+
 struct Pool {
     /// By size, and then the longest idle first.
     idle: BTreeMap<usize, VecDeque<Pages>>,

@@ -16,7 +16,7 @@ mod pipe;
 mod service;
 mod watched;
 
-pub use buffer::{Budget, Buffer, Permit, retain_buffers};
+pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
 pub use fault::{Flaw, Step};
 pub use host::{Backoff, Host, Machine, Task};
 pub use link::{Link, LinkError, Vigil};

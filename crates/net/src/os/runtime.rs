@@ -60,8 +60,17 @@ impl Runtime {
 
     /// The machine. Any thread may use it.
     pub fn host(&self) -> Host {
+        self.machine(true)
+    }
+
+    /// The same machine, except that widening it starts no threads.
+    pub fn narrow_host(&self) -> Host {
+        self.machine(false)
+    }
+
+    fn machine(&self, may_widen: bool) -> Host {
         let handle = self.threads.handle().clone();
-        Host::new(Arc::new(Os { handle, shared: self.shared.clone() }))
+        Host::new(Arc::new(Os { handle, shared: self.shared.clone(), may_widen }))
     }
 
     /// Runs `future` on the calling thread. Several threads may do so at once.
@@ -95,6 +104,7 @@ fn start_threads(workers: usize) -> io::Result<Threads> {
 struct Os {
     handle: Handle,
     shared: Arc<Shared>,
+    may_widen: bool,
 }
 
 impl Os {
@@ -166,8 +176,8 @@ impl Machine for Os {
     }
 
     fn widen(self: Arc<Self>) -> Arc<dyn Machine> {
-        match self.wide_handle() {
-            Some(handle) => Arc::new(Self { handle, shared: self.shared.clone() }),
+        match self.may_widen.then(|| self.wide_handle()).flatten() {
+            Some(handle) => Arc::new(Self { handle, shared: self.shared.clone(), ..*self }),
             None => self,
         }
     }

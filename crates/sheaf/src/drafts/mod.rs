@@ -3,19 +3,26 @@
 //! One process owns a [`Draft`], and tells the others its [`Draft::owner`]. Any job can then write
 //! to it and read from it. Each write is an ordinary save, so of two at once the second conflicts.
 //! Nothing shows in the real file until the owner commits.
+//!
+//! Any process may come to lead one of those jobs, so none keeps a leader's buffers between calls.
+
+mod places;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_coordinator::{Context, Keeper};
 pub use sheaf_coordinator::{Draft, Opening};
+use sheaf_core::codec::encode;
 use sheaf_core::summary::Intent;
 use sheaf_core::table::Table;
 pub use sheaf_core::{FileName, MAX_FILE_SIZE, RunId};
 use sheaf_net::Backoff;
 use sheaf_net::os::{Runtime, Site};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
+pub use self::places::Place;
+use self::places::Places;
 use crate::{Checkpoint, Failure, Member, Memory, Outcome, Piece, Rank, Request, Settings};
 
 /// A piece, and its position in a [`Memory`].
@@ -34,6 +41,7 @@ pub struct Revision {
 pub struct Session {
     keeper: Keeper,
     context: Context,
+    places: Places,
     site: Site,
     settings: Settings,
     // Declared last, so that it is dropped last.
@@ -42,13 +50,18 @@ pub struct Session {
 
 impl Session {
     /// Connects to the cluster that the environment names, and logs to standard error unless the
-    /// program has a subscriber. The environment's job, rank and size are not used.
+    /// program has a subscriber. The environment's rank and size are not used.
     pub fn from_env() -> Result<Self, Failure> {
         crate::log_to_stderr();
         let settings = Settings::alone()?;
         let (site, runtime, context) = crate::job::connect(&settings.cluster)?;
         let keeper = Keeper::new(&context.host, site.cluster.clone(), context.ledger.clone());
-        Ok(Self { keeper, context, site, settings, runtime })
+        // If the launcher names its run, other runs on this node have places of their own.
+        let run = Settings::from_env().ok().map(|launched| launched.job);
+        let name = xxh3_128(&encode(&(site.keys.authority(), run, &settings.node)));
+        let (host, patience) = (context.host.clone(), site.cluster.suspicion());
+        let places = Places { host, name, patience };
+        Ok(Self { keeper, context, places, site, settings, runtime })
     }
 
     /// Waits for one of the library's own futures, such as [`Draft::commit`].
@@ -69,7 +82,16 @@ impl Session {
     /// Joins a job, and waits for all its other ranks.
     pub fn join(&self, job: u64, rank: Rank, size: u32) -> Result<Member, Failure> {
         let settings = Settings { job: format!("{job:016x}"), rank, size, ..self.settings.clone() };
-        self.wait(Member::join(self.context.clone(), &settings, self.site.keys.authority()))
+        // Every rank of a node may lead a job of one, and a leader's threads take a megabyte.
+        let host = if size == 1 { self.runtime.narrow_host() } else { self.runtime.host() };
+        let context = Context { host, ..self.context.clone() };
+        self.wait(Member::join(context, &settings, self.site.keys.authority()))
+    }
+
+    /// Waits until the node has room for this process to move bulk data as a job of one. Whoever
+    /// holds a place must not wait for another rank.
+    pub fn take_place(&self) -> Place {
+        self.wait(self.places.take())
     }
 
     /// The newest revision of a draft.
@@ -128,6 +150,9 @@ impl Session {
             digest.update(bytemuck::bytes_of(&[piece.offset, piece.length, *position]));
         }
         let build = |size, overlaps| Table::new(spans.iter().copied(), spans.len(), size, overlaps);
-        self.wait(member.call_with(Request::Draft(intent), digest.digest128(), build, memory))
+        let call = member.call_with(Request::Draft(intent), digest.digest128(), build, memory);
+        let outcome = self.wait(call);
+        sheaf_net::release_buffers();
+        outcome
     }
 }
