@@ -81,3 +81,41 @@ Letting them run at once and stack their layers at the commit would help the thi
 collective writes in the buffer would help the fifth, but needs to know which of two ranks wrote last.
 
 The largest rank grew by 37 to 41 MiB, with a node's leader in it.
+
+## Memory when ranks work alone
+
+A review found that 64 ranks which had each written 3 MB by themselves kept 401 MB, against a limit of 384.
+Each had been the leader of a job of one, and a leader keeps its idle buffers and four threads. We had
+known that, and had wrongly taken it for a footnote. These are the most private memory that a node's ranks
+gained in `tests/clients/crowd.c`, sampled, from one run each:
+
+| | 32 ranks, 12 MiB each | 96 ranks, 4 MiB each |
+| --- | --- | --- |
+| the limit | 256 MB | 512 MB |
+| before | 342 | 813 |
+| buffers given back after each call, and four places a node | 155 | 427 |
+| **and no extra threads for a job of one** | 143 | 356 |
+| the last, as a sum of resident sizes | 395 | 1,120 |
+
+The third row passes, but grows by 4.25 MB a rank, so it would fail on a large enough node. The fourth
+grows by 3.3, of which 2.1 is the buffer for small writes. The last row is a miss: it counts the code once
+for each rank. The C library unmaps code that a plain rank does not run, but a rank that is alone runs it.
+
+A place is a local socket's name, since the kernel frees that when its holder dies, and a handshake tells a
+paused holder from a busy one. A file lock could not, and a plain time limit would let everyone in just when
+the calls are largest. Sending solo calls through one leader for the node was not tried: ranks that open files
+on `MPI_COMM_SELF` have no call in which to agree on one.
+
+Small calls, such as HDF5's metadata, take no place. They became cheaper, presumably because they no longer
+pass between two sets of threads. This is one rank's processor time for a call, in three alternating runs:
+
+| | before, ms | after, ms |
+| --- | --- | --- |
+| a read of 4 KiB that is a load | 1.6 to 2.7 | 0.9 to 1.1 |
+| a read of 1 MiB | 2.6 to 3.6 | 2.3 to 2.7 |
+| a write of 4 KiB, and a sync | 3.3 to 4.0 | 1.9 to 2.6 |
+
+The machine was too busy for elapsed times to settle anything: `hdf5.c` took 9 to 12 s before, and 5 to 23 s
+after. Large calls may well have become slower. The 96 ranks took 9.5 s before and 16.6 s after, and one
+collective write of 64 MiB a rank, which now maps its buffers afresh, took 0.6 to 0.8 s and 0.8 to 1.4 s.
+All the runs are in [results/mpiio-memory.txt](results/mpiio-memory.txt).
