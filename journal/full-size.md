@@ -59,11 +59,18 @@ more than a few at once.
 
 Now one batch is on its way at a time, and whatever is revoked meanwhile makes up the next (`coordinator/fencer.rs`).
 
-| | before | after |
+| | side by side | batched |
 | --- | --- | --- |
-| simulated: swaps asked of the catalog when 100 aggregators die at once | 434 to 1,278, in the twelve seeds that we looked at | 50 at most, in 100 seeds, which `make test` now requires |
-| one busy machine, 256 aggregators, etcd held to one core, a rank stopped for 30 s: etcd's processor seconds | 11.8, 27.7, 16.9 | 7.9, 8.0, 7.4 |
-| the same: seconds for the save | 35.5, 37.7, 34.2 | 34.5, 33.5, 34.3 |
+| simulated: swaps asked of the catalog when 100 aggregators die at once | 434 to 1,278, in the twelve seeds that we looked at | 50 at most in 100 seeds, as `make test` now requires |
+| three real etcd members on a busy machine: 100 fences at once, and nothing else | 0.8, 1.9, 0.8 s | 4 to 7 ms |
+| 300 | 2.2, 9.2, 3.4 s | 3 to 6 ms |
+| 900 | **36, 48, 129 s** | 5 to 31 ms |
+| whole saves on that machine, with 256 aggregators and a rank stopped for 30 s: etcd's processor time | 11.8, 27.7, 16.9 s | 7.9, 8.0, 7.4 s |
+| those saves | 35.5, 37.7, 34.2 s | 34.5, 33.5, 34.3 s |
+| whole saves on 29 machines, with 256 aggregators and a node stopped for 15 s ([raw](results/machines/fences.jsonl)) | 42.4, 40.5, 44.2 s | 43.7, 41.2, 43.2 s |
+
+So the mechanism is real, and large enough. But **we did not make a whole small save collapse**, and the last two rows
+show no gain. They had too few cells for more than a few hundred fences to wait, and other work to do meanwhile.
 
 At the rate before the collapse, what was written during it would have taken 20 s and not 100. So we expect the first
 save to take about 150 s now. **That is a projection: the whole could be run only once.**

@@ -30,3 +30,5 @@ one file. `tcp-N.jsonl` has each compute node's time to send 562.5 MB to the 16 
 | `full-nodes.tsv` | for each machine and each of the first three calls: MB received and sent, and the shares of its processors' time that were busy and that its host withheld |
 
 The last two come from samples five seconds apart, which lack one server.
+
+`fences.jsonl` has 16 aggregators on each of 16 compute nodes. `old` fences side by side, and `new` in batches.

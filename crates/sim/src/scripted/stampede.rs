@@ -1,5 +1,5 @@
 //! A hundred aggregators die at the same moment of a save. Their fences must not each be a change to
-//! the catalog: at full size a thousand such changes kept defeating one another for 100 s.
+//! the catalog: at full size hundreds of such changes kept defeating one another for 100 s.
 
 use std::sync::Arc;
 use std::time::Duration;
