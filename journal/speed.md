@@ -1,63 +1,90 @@
 # Speed on one machine
 
-Commit `0c38ac5` on a quiet 32-core virtual machine with one disk (ext4, mounted with `discard`): 10 servers,
-8 aggregators, 8 nodes, 2 GiB, or 128 MiB of tiny pieces. The systems ran in turn, as
-[benchmarking](../docs/benchmarking.md) describes, with the peers [tuned](results/compare-tuning.txt) beforehand
-and most of the machine's memory touched once. A round is one save by fresh processes, or two of tiny pieces.
+Commit `f80088f` on a 32-core virtual machine with one disk (ext4, mounted with `discard`): 10 servers,
+8 aggregators, 8 nodes, 2 GiB, or 128 MiB of tiny pieces. The systems ran in turn for three rounds, as
+[benchmarking](../docs/benchmarking.md) describes, after most of the machine's memory was touched once.
+A round is one save by fresh processes, or two of tiny pieces. The peers were [tuned](results/compare-tuning.txt)
+beforehand, but from one trial of each setting at a quarter of the size, and some rows borrow another's setting.
+
+```sh
+bench/compare.py DIR --also v0.1.0=OLD --settings journal/results/compare-settings.jsonl \
+    --patterns cirrus,records,skewed,holes,mixed --saves 1      # and --patterns tiny,tiny8 --saves 2
+```
 
 MB/s, the median (and the worst), from `bench/chart.py --table` on [every save](results/compare.jsonl):
 
 | pattern | ranks | Sheaf | v0.1.0 | ROMIO | OMPIO | disk | ROMIO-overwrite | plain |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
-| cirrus | 32 | 1,864 (1,743) | 1,874 (1,823) | 1,815 (1,615) | 1,627 (1,444) | 2,416 (2,235) | 2,500 (2,488) | 2,244 (2,158) |
-| records | 32 | 1,639 (1,612) | 1,621 (1,503) | 1,416 (1,345) | 1,365 (1,252) | 1,638 (1,636) | 2,350 (2,350) | 2,067 (1,983) |
-| skewed | 32 | 1,511 (1,490) | 1,637 (1,513) | 1,329 (1,294) | 899 (896) | 1,554 (1,524) | 2,085 (2,085) | 1,990 (1,897) |
-| holes | 32 | 1,606 (1,539) | 1,526 (1,517) | 693 (655) | 354 (348) | 1,614 (1,385) | 1,094 (1,094) | 1,831 (1,711) |
-| mixed | 32 | 1,498 (1,394) | 1,429 (1,347) | 602 (577) | 453 (379) | 1,579 (1,542) | 932 (932) | 2,052 (2,050) |
-| tiny | 32 | 521 (362) | 381 (311) | 399 (347) | 262 (247) | 1,475 (1,231) | 486 (473) | 1,666 (1,575) |
-| tiny8 | 32 | 506 (378) | 376 (311) | 413 (386) | 343 (311) | 1,584 (1,360) | 415 (404) | 1,638 (1,485) |
-| cirrus | 256 | 1,624 (1,499) | 1,549 (1,523) | 1,146 (1,131) | 1,120 (1,113) | 1,505 (1,482) | 1,830 (1,718) | 2,015 (2,015) |
-| records | 256 | 1,579 (1,500) | 1,555 (1,555) | 1,198 (1,198) | 1,176 (1,176) | 1,590 (1,488) |  | 2,024 (2,024) |
-| skewed | 256 | 1,485 (1,382) | 1,488 (1,488) | 1,124 (1,124) | 906 (906) | 1,767 (1,618) |  | 2,022 (2,022) |
-| mixed | 256 |  |  | 150 (150) |  | 1,590 (1,590) |  |  |
-| tiny | 256 | 417 (326) | 274 (238) | 118 (110) | 148 (139) | 1,611 (1,483) |  | 1,401 (1,367) |
-| tiny8 | 256 | 421 (289) | 260 (231) | 95 (91) | 186 (171) | 1,480 (1,360) |  | 1,656 (1,643) |
+| cirrus | 32 | 1,646 (1,481) | 1,657 (1,204) | 1,278 (1,100) | 1,214 (1,175) | 2,412 (1,746) | 2,218 (1,956) | 1,725 (1,443) |
+| records | 32 | 1,702 (1,518) | 1,598 (1,377) | 1,359 (1,105) | 1,285 (1,218) | 2,454 (2,022) | 2,334 (2,103) | 2,073 (1,809) |
+| skewed | 32 | 1,577 (1,494) | 1,592 (1,539) | 1,327 (1,310) | 873 (832) | 2,428 (2,167) | 2,133 (1,858) | 1,825 (1,808) |
+| holes | 32 | 1,613 (1,474) | 1,600 (1,407) | 687 (618) | 536 (276) | 2,449 (1,885) | 1,097 (996) | 2,099 (1,666) |
+| mixed | 32 | 1,383 (1,165) | 1,534 (1,259) | 639 (572) | 311 (181) | 2,417 (2,268) | 917 (880) | 2,013 (1,760) |
+| tiny | 32 | 516 (358) | 380 (311) | 404 (355) | 267 (249) | 2,314 (1,766) | 509 (425) | 1,659 (1,475) |
+| tiny8 | 32 | 543 (373) | 384 (304) | 399 (386) | 345 (327) | 2,294 (1,678) | 444 (395) | 1,699 (1,525) |
+| cirrus | 256 | 1,746 (1,522) | 1,430 (1,415) | 1,184 (775) | 1,151 (1,006) | 2,365 (2,196) |  | 1,926 (1,905) |
+| records | 256 | 1,609 (1,565) | 1,631 (1,487) | 1,249 (986) | 1,202 (1,127) | 2,402 (1,967) |  | 2,114 (1,916) |
+| skewed | 256 | 1,494 (1,436) | 1,373 (1,362) | 1,171 (1,138) | 1,068 (1,020) | 2,443 (1,929) |  | 1,924 (1,879) |
+| holes | 256 | 1,535 (1,363) | 1,541 (1,409) | 465 (231) | 142 (< 107) | 2,451 (2,203) |  | 1,987 (1,940) |
+| mixed | 256 | 1,250 (1,097) | 1,352 (1,235) | 452 (426) | < 160 (< 107) | 2,352 (2,196) |  | 1,933 (1,926) |
+| tiny | 256 | 418 (311) | 262 (218) | 101 (73) | 163 (139) | 2,237 (2,130) |  | 1,668 (1,491) |
+| tiny8 | 256 | 405 (292) | 244 (216) | 89 (75) | 162 (137) | 2,130 (1,657) |  | 1,451 (1,413) |
 
-**The table is incomplete.** At 32 ranks there are three rounds, but only one of overwriting, except on
-cirrus. At 256, cirrus has two. The other rows come from a second machine of the same kind, with three rounds
-of Sheaf and the disk, and one of the rest. Time ran out before Sheaf ran on mixed or holes at 256 ranks.
-On mixed, OMPIO was ended after 50 s.
+Every save and restart by Sheaf succeeded, and every byte was checked. At 256 ranks OMPIO was given up after 20 s
+once on holes and once on mixed. Its third run on mixed had not ended after 70 s, and is left out. Overwriting
+a cached file was not run at 256 ranks.
+
+**The host was not quiet.** Nothing else ran on the machine, but its processors waited for the host's for 4, 5
+and 17 s in the rounds at 32 ranks, and 40, 13 and 42 s at 256, out of 2,800 to 3,800 processor seconds in each.
+Four fifths of fio's runs took 0.85 to 0.97 s, and the slowest 1.23. In the first minute the disk was up to
+twice as fast, which is the 0.42 below. Three rounds cannot show a difference of under about a tenth.
 
 ## Against the targets
 
+Each figure is Sheaf's rate over the other's in the same round: the median of the three, and their range. The
+better peer is whichever of ROMIO and OMPIO was faster in that round. `bench/chart.py --ratios` lists them apart.
+
 **1.5 times the better peer, or 80% of the disk; on cirrus and records, the 80%.**
 
-| pattern | ranks | times the better peer | of the disk | of `plain` | |
-| --- | ---: | ---: | ---: | ---: | --- |
-| cirrus | 32 | 1.03 | 77% | 83% | **missed** |
-| records | 32 | 1.16 | 100% | 79% | met |
-| skewed | 32 | 1.14 | 97% | 76% | met |
-| holes | 32 | 2.32 | 99% | 88% | met |
-| mixed | 32 | 2.49 | 95% | 73% | met |
-| cirrus | 256 | 1.42 | 108% | 81% | met |
-| records | 256 | 1.32 | 99% | 78% | met |
-| skewed | 256 | 1.32 | 84% | 73% | met |
+| pattern | ranks | the better peer | the disk | `plain` | v0.1.0 | |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| cirrus | 32 | 1.36 (1.16-1.42) | 0.65 (0.42-0.72) | 0.86 (0.81-1.14) | 1.12 (0.99-1.23) | **missed** |
+| records | 32 | 1.25 (1.25-1.26) | 0.65 (0.56-0.70) | 0.84 (0.72-0.84) | 1.09 (1.01-1.10) | **missed** |
+| skewed | 32 | 1.19 (1.07-1.25) | 0.65 (0.63-0.66) | 0.82 (0.78-0.87) | 0.97 (0.90-1.03) | **missed** |
+| holes | 32 | 2.38 (2.18-2.44) | 0.69 (0.65-0.70) | 0.79 (0.77-0.88) | 1.05 (0.97-1.05) | met |
+| mixed | 32 | 2.16 (2.04-2.19) | 0.58 (0.48-0.58) | 0.71 (0.58-0.79) | 0.92 (0.90-0.95) | met |
+| cirrus | 256 | 1.38 (1.31-1.51) | 0.72 (0.65-0.77) | 0.82 (0.79-0.94) | 1.12 (1.06-1.26) | **missed** |
+| records | 256 | 1.29 (1.22-1.39) | 0.67 (0.63-0.70) | 0.76 (0.72-0.82) | 0.96 (0.95-1.09) | **missed** |
+| skewed | 256 | 1.27 (1.26-1.28) | 0.61 (0.59-0.63) | 0.77 (0.76-0.78) | 1.05 (1.04-1.09) | **missed** |
+| holes | 256 | 3.72 (2.77-5.89) | 0.62 (0.60-0.70) | 0.77 (0.70-0.81) | 0.99 (0.97-1.12) | met |
+| mixed | 256 | 2.43 (2.20-2.95) | 0.54 (0.46-0.55) | 0.61 (0.57-0.65) | 0.89 (0.82-0.93) | met |
 
-**The disk's column flatters Sheaf, so "met" cannot be trusted where it rests on the disk.** fio took 0.7 to 1.0 s
-in the first minutes and 1.1 to 1.5 s later, when `plain` beat it, so it was no true limit: [its setting was
-poor](#the-yardstick-was-too-slow). Measured by `plain`, five of these rows are under 80%. On large pieces
-Sheaf is no faster than v0.1.0.
+**Six of the ten are missed, and no save reached 80% of the disk.** Sheaf beat both peers in every round of these,
+but by 1.5 times only where there are holes. Where there are none, ROMIO overwriting a cached file is 1.3 to
+1.4 times as fast as Sheaf. An [earlier comparison](results/compare-0c38ac5.jsonl), at `0c38ac5`, had most of these
+rows as met, but only because [fio's setting was poor](#the-yardstick-was-too-slow).
 
-**Tiny pieces, 1.5 times the better peer.** The table's medians mix two kinds of save. The peers' sorting
-is never timed, and Sheaf's is, in the first save of a layout.
+**On large pieces Sheaf is about as fast as v0.1.0, and on mixed it is slower:** by 5 to 18%, in all six rounds.
+We have not looked for the cause.
 
-| times the better peer | tiny, 32 | tiny8, 32 | tiny, 256 | tiny8, 256 |
-| --- | ---: | ---: | ---: | ---: |
-| first save | **0.97** | **0.95** | 2.35 | **1.47** |
-| the same layout again | 1.73 | 1.74 | 3.74 | 3.17 |
+**Tiny pieces, 1.5 times the better peer.** The first table's medians, and the chart's, mix two kinds of save. The
+peers' sorting is never timed, and Sheaf's is, in the first save of a layout.
 
-**8 MB in 5% of the time of 2 GiB.** Met: [8 MiB](results/compare-small.jsonl) takes 22 ms at 32 ranks and 24 ms
-at 256, which is 1.9% and 1.8%. A job's first save takes 37 and 73 ms: 3.2% and **5.5%**.
+| pattern | ranks | save | the better peer | v0.1.0 | |
+| --- | ---: | --- | ---: | ---: | --- |
+| tiny | 32 | first | 0.99 (0.98-1.01) | 1.15 (1.15-1.23) | **missed** |
+| tiny8 | 32 | first | 1.00 (0.91-1.03) | 1.23 (1.22-1.37) | **missed** |
+| tiny | 256 | first | 2.04 (1.94-2.08) | 1.36 (1.33-1.43) | met |
+| tiny8 | 256 | first | 1.54 (1.50-2.01) | 1.31 (1.22-1.38) | met, barely |
+| tiny | 32 | again | 1.75 (1.34-1.79) | 1.53 (1.32-1.63) | met, but not in one round |
+| tiny8 | 32 | again | 1.72 (1.63-1.90) | 1.49 (1.37-1.62) | met |
+| tiny | 256 | again | 3.09 (2.98-4.50) | 1.86 (1.50-2.09) | met |
+| tiny8 | 256 | again | 4.01 (2.86-4.11) | 1.97 (1.95-2.26) | met |
+
+**A restart** took 0.57 to 1.01 of the time of its round's first save. The longest were on mixed.
+
+**8 MB in 5% of the time of 2 GiB.** Met, but not measured again: [8 MiB](results/compare-small.jsonl) took 22 ms at
+32 ranks and 24 ms at 256, which was 1.9% and 1.8%. A job's first save took 37 and 73 ms: 3.2% and **5.5%**.
 
 ## Where the time goes
 
@@ -157,6 +184,6 @@ commit. The comparison was unfair, since fio deleted its files. On another machi
 
 So this virtual disk slows down once it holds more than about 10 GB of fresh data, whoever writes it.
 
-The same run filled the gaps at 256 ranks, without the peers and on a machine that was being kept waiting:
+The same run tried two more patterns at 256 ranks, without the peers and on a machine that was being kept waiting:
 `holes` took 1.72, 1.73 and 1.93 s, and `mixed` 1.90, 2.31 and 1.97 s. Every memory limit held, also with the
 code counted for each rank. The closest was `mixed`, with 270 MB on a node against 279.

@@ -57,7 +57,7 @@ not the same each time. On the busy machine the wire went from 2.26 bytes a byte
 On the busy machine, in turn, `tiny8` at 32 ranks took 375 and 392 ms in two rounds, against 832 and
 908 ms for the best of ten settings of ROMIO, whose sorting is not timed. That is 2.2 times, but a
 busy machine is hard on MPI's spinning. The quiet machine's comparison, in [speed.md](speed.md), is less kind: a
-repeated layout is 1.7 to 3.7 times the better peer, but a first save at 32 ranks is only level with it.
+repeated layout is 1.7 to 4.0 times the better peer, but a first save at 32 ranks is only level with it.
 
 ## The first save
 
@@ -69,7 +69,7 @@ and cutting are the largest part.
 Two of those passes only added up the pieces, which is now done while they are checked. Making a rank's demand
 takes 115 samples where it took 318, which is about 8 ms. **In the whole save that cannot be seen**
 ([six runs in turn](results/speed-profile.txt), on a host that kept the machine waiting; this also has
-[turns](speed.md#windows-take-turns)):
+[turns](speed.md#windows-that-take-turns-built-and-removed)):
 
 | first save, ms: median (worst) | before | after |
 | --- | ---: | ---: |
