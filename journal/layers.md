@@ -76,6 +76,20 @@ servers take turns at deleting. Timed in turn at 4633a89, with the turns taken o
 The turns cut the worst, and stay. In the last run the machine was kept waiting for its processors. So the median
 meets the 25% and the worst does not, and the restart is within 1.5 times in only three runs of these six.
 
+## Once more, for 0.2
+
+Three runs at `e5af9d7`, on a machine whose processors waited for its host's for 3 to 11 s in each.
+
+| full save, s | median | worst | over 25%, of 100 | restart after 100 | stored |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 0.99 | 22% | 43% | 24 | 1.55x | 3.56 GB |
+| 1.57 | 16% | 36% | 6 | 1.25x | 3.56 GB |
+| 1.42 | 16% | 41% | 10 | 1.57x | 3.56 GB |
+
+**The median meets the 25%, the worst misses it, and the restart misses its 1.5 times in two runs of three.**
+The median update took 0.22 to 0.24 s in all of them, so the first row's shares are larger because its full save
+was faster.
+
 ## Other updates
 
 At `b53a678`, as shares of that run's full save.

@@ -64,7 +64,20 @@ was saved five times, 16 GB each, on 32 nodes and 16 servers.
 
 That is 1% in the median. The first save was 59% slower. The server was wiped at about the time that it
 began, and repair, if it found the cluster idle, had six tasks on every aggregator. Repair now has one for
-each even then; we have not measured that again.
+each even then.
+
+We measured that on one 32-core machine only, at `e5af9d7`. `bench/repair.py` replaces a server under a file of
+5 GiB, and starts a job of three 1 GiB saves as soon as the repair has begun. [Six trials](results/repair.txt):
+
+| saves | how many | median, s | range | slower by |
+| --- | ---: | ---: | ---: | ---: |
+| before and after the repair | 36 | 0.72 | 0.63-0.83 | |
+| the first during it | 6 | 1.02 | 0.89-1.10 | **41%** (23 to 52%) |
+| the second and third | 12 | 0.80 | 0.69-1.08 | 11% (at worst **49%**) |
+
+**So a short save that meets a repair is still much slower,** by 0.3 s here. The 41% cannot be set against the 59%:
+these saves are a sixth as long, and all servers share one disk. The keeper looks for open attempts once a tick, so
+presumably much of such a save is over before repair yields. We have not tried it again across a network.
 
 ## Reclaiming without a lock
 
