@@ -186,7 +186,11 @@ pub fn records(dice: &mut Dice) {
             };
             _ = ledger.commit(id, &name, Commits(0), apply).await;
         }
-        _ = (ledger.rendezvous("job").await, ledger.runs().await, ledger.remove(&name).await);
+        _ = (
+            ledger.rendezvous("job").await,
+            ledger.runs().await,
+            ledger.remove(&name, <_>::default()).await,
+        );
         Ok(())
     });
 }

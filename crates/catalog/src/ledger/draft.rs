@@ -4,10 +4,10 @@
 //! attempt is abandoned for good, and anyone may remove it.
 
 use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{AttemptId, Failure, FileName, RunId, Status};
+use sheaf_core::{AttemptId, Commits, Failure, FileName, RunId, Status};
 
-use super::Ledger;
 use super::transaction::Key;
+use super::{Ledger, refuse_rollback};
 
 fn given_up(owner: AttemptId) -> Failure {
     Status::PeerLost.because(format!("the draft was given up, because attempt {owner} was silent"))
@@ -21,10 +21,14 @@ impl Ledger {
         owner: AttemptId,
         real: &FileName,
         first: &Kept,
+        witnessed: Commits,
     ) -> Result<(), Failure> {
         let name = FileName::of_draft(owner.run);
         let keys = [Self::keys_of(owner.run, Some(&name)), vec![Key::file(real).into()]].concat();
         self.change(&keys, |transaction| {
+            if let Err(refusal) = refuse_rollback(transaction.commits()?, witnessed) {
+                return Ok(Err(refusal));
+            }
             if transaction.attempt(owner)?.is_none() {
                 return Ok(Err(given_up(owner)));
             }
@@ -43,18 +47,24 @@ impl Ledger {
     }
 
     /// A draft as it now stands.
-    pub async fn draft(&self, owner: RunId) -> Result<Kept, Failure> {
+    pub async fn draft(&self, owner: RunId, witnessed: Commits) -> Result<Kept, Failure> {
         let name = FileName::of_draft(owner);
-        let key = Key::file(&name);
-        let look = || async { self.look(&[key.clone().into()]).await?.get(&key) };
-        let file = self.insist(look).await.unwrap_or_default();
+        let look = || async {
+            let found = self.look(&[Key::file(&name).into(), Key::commits().into()]).await?;
+            Ok((found.get(&Key::file(&name))?.unwrap_or_default(), found.commits()?))
+        };
+        let (file, commits) = self.insist(look).await;
+        refuse_rollback(commits, witnessed)?;
         Ok(file.begin(&name, Purpose::Load(None))?.remove(0))
     }
 
     /// As [`Self::draft`], and adds it to what its owner holds, since a repair may yet replace it.
-    pub async fn hold_draft(&self, owner: AttemptId) -> Result<Kept, Failure> {
+    pub async fn hold_draft(&self, owner: AttemptId, witnessed: Commits) -> Result<Kept, Failure> {
         let name = FileName::of_draft(owner.run);
         self.change(&Self::keys_of(owner.run, Some(&name)), |transaction| {
+            if let Err(refusal) = refuse_rollback(transaction.commits()?, witnessed) {
+                return Ok(Err(refusal));
+            }
             let newest = transaction.get(&Key::file(&name))?.and_then(|mut file| file.kept.pop());
             let open = transaction.attempt(owner)?;
             let Some((newest, mut open)) = newest.zip(open) else {

@@ -234,9 +234,12 @@ impl Ledger {
         .await
     }
 
-    /// Removes a file's record, if there is one.
-    pub async fn remove(&self, file: &FileName) -> Result<(), Unknown> {
+    /// Removes a file's record, if there is one. That counts as a commit, and so must not be done to
+    /// a catalog that is behind what servers have `witnessed`: it would seem to have caught up.
+    pub async fn remove(&self, file: &FileName, witnessed: Commits) -> Result<(), Unknown> {
         self.try_change(&[Key::file(file).into(), Key::commits().into()], |transaction| {
+            refuse_rollback(transaction.commits()?, witnessed)
+                .map_err(|why| Unknown::Unreachable(why.message))?;
             match transaction.get(&Key::file(file))? {
                 Some(_) => transaction.put_file(file, &File::default()),
                 None => Ok(()),

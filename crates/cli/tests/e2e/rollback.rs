@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 
-use sheaf_core::Status;
-use sheaf_local::Role;
+use sheaf_coordinator::Opening;
+use sheaf_core::{FileName, Status};
+use sheaf_local::{Client, Role};
 
 use crate::image::whole;
 use crate::rig::{MIB, Rig, eventually, fails, mentions, refused, succeeds};
@@ -46,4 +47,26 @@ fn a_rolled_back_catalog_is_refused_loudly_and_nothing_is_reclaimed() {
 
     swap(&old, &newest);
     rig.expect("f", &second);
+}
+
+#[test]
+fn a_draft_neither_believes_a_rolled_back_catalog_nor_makes_it_seem_whole() {
+    let (rig, catalog) = (Rig::new(), Role::Catalog.number(0));
+    let (folder, old) = (rig.folder(catalog), rig.dir().join("old"));
+    rig.save_whole("f", 1, MIB);
+    let Client { keeper, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
+    let file = FileName::new("f").unwrap();
+    let draft = runtime.block_on(keeper.draft(&file, Opening::default())).unwrap();
+    rig.kill(catalog).unwrap();
+    succeeds(Command::new("cp").arg("-a").args([&folder, &old]));
+    rig.up().unwrap();
+    rig.save_whole("g", 1, MIB);
+
+    rig.kill(catalog).unwrap();
+    fs::remove_dir_all(&folder).and_then(|()| fs::rename(&old, &folder)).unwrap();
+    rig.up().unwrap();
+    // For all that the draft's owner knows, the commit that was lost was a save to the draft.
+    let refusal = runtime.block_on(draft.commit(0)).unwrap_err();
+    mentions(&refusal.message, &["ROLLED BACK"]);
+    mentions(&fails(&mut rig.sheaf("ls")), &["ROLLED BACK"]);
 }

@@ -15,6 +15,7 @@ use sheaf_core::{AttemptId, Checkpoint, Epoch, Failure, FileName, Report, RunId,
 use sheaf_net::Task;
 
 use super::Keeper;
+use crate::Context;
 use crate::attempt::Attempt;
 use crate::hold::Hold;
 use crate::secure::Fallback;
@@ -70,7 +71,7 @@ impl Keeper {
     pub(super) async fn remove_abandoned_drafts(&self, snapshot: &Snapshot) -> Result<(), Failure> {
         let is_gone = |owner| snapshot.open.iter().all(|open| open.id.run != owner);
         for name in snapshot.files.keys().filter(|name| name.draft_owner().is_some_and(is_gone)) {
-            self.persistently(|| self.context.ledger.remove(name)).await?;
+            self.persistently(|| self.context.ledger.remove(name, snapshot.commits)).await?;
         }
         Ok(())
     }
@@ -101,7 +102,7 @@ impl Draft {
                 Kept { number, attempt: self.id, size, declared, time, report, root, arrays }
             }
         };
-        context.ledger.start_draft(self.id, file, &first).await
+        context.ledger.start_draft(self.id, file, &first, context.servers.witnessed()).await
     }
 
     /// Commits the draft as the file's next checkpoint, unless nothing has changed it. The caller
@@ -121,7 +122,7 @@ impl Draft {
         declared: u64,
     ) -> Result<(), Failure> {
         let (file, context) = (&self.file, &self.keeper.context);
-        let newest = context.ledger.hold_draft(self.id).await?;
+        let newest = context.ledger.hold_draft(self.id, context.servers.roll_call().await).await?;
         if newest.number == UNTOUCHED && !self.is_blank {
             return Ok(());
         }
@@ -140,7 +141,8 @@ impl Draft {
 
     /// Ends the draft. Whatever the catalog does not take now, the keeper clears up later.
     pub async fn discard(self) {
-        self.keeper.context.ledger.remove(&FileName::of_draft(self.id.run)).await.ok();
+        let Context { ledger, servers, .. } = &self.keeper.context;
+        ledger.remove(&FileName::of_draft(self.id.run), servers.roll_call().await).await.ok();
         self.keeper.end(self.id, Ok(())).await.ok();
     }
 }

@@ -69,7 +69,8 @@ impl Keeper {
         if !self.files().await?.contains_key(file) {
             return Err(Status::NotCommitted.because(format!("there is no file {file}")));
         }
-        self.persistently(|| self.context.ledger.remove(file)).await?;
+        let Context { ledger, servers, .. } = &self.context;
+        self.persistently(|| ledger.remove(file, servers.witnessed())).await?;
         self.reclaim().await.map(drop)
     }
 

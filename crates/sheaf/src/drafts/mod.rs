@@ -96,7 +96,8 @@ impl Session {
 
     /// The newest revision of a draft.
     pub fn revision(&self, draft: RunId) -> Result<Revision, Failure> {
-        let newest = self.wait(self.context.ledger.draft(draft))?;
+        let witnessed = self.wait(self.context.servers.roll_call());
+        let newest = self.wait(self.context.ledger.draft(draft, witnessed))?;
         Ok(Revision { number: newest.number.0, size: newest.size })
     }
 
