@@ -65,7 +65,9 @@ but by 1.5 times only where there are holes. Where there are none, ROMIO overwri
 rows as met, but only because [fio's setting was poor](#the-yardstick-was-too-slow).
 
 **On large pieces Sheaf is about as fast as v0.1.0, and on mixed it is slower:** by 5 to 18%, in all six rounds.
-We have not looked for the cause.
+A further three rounds, at dd7e3ad and 32 ranks, gave a median of 1.48 s against 1.45, with ranges of 1.30-1.58 and
+1.36-1.54. The way that domains are dealt made no difference. Cells are now twice as large, which halves the files and
+takes 0.03 s off the sync, and the transfer is 0.07 s longer. We suspect those cells, and have not shown it.
 
 **Tiny pieces, 1.5 times the better peer.** The first table's medians, and the chart's, mix two kinds of save. The
 peers' sorting is never timed, and Sheaf's is, in the first save of a layout.
