@@ -135,3 +135,9 @@ that was rolled back goes on writing and soon passes any mark. `commits` rises o
 and no file changes until the count has been checked against a quorum of servers, so a catalog that is
 behind stays behind. Servers are told before the ranks are, which adds one small sync to a commit. The
 alternative was a keeper that finds every object unreferenced, and deletes them all.
+
+That was the intent, and the [third review](review-3.md) found three paths that did not keep to it, all under jobs that
+were running while the catalog was put back: opening a call, reading and ending a draft, and a commit that used the count
+from when it opened. Our tests had only started jobs afterwards. Each now asks the servers first. The check remains a second
+line of defence, with gaps: a caller that is paused or cut off between asking the servers and asking the catalog has an old
+count again, and a commit whose reply is lost, and which the catalog then forgets, is reported as failed.

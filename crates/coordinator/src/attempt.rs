@@ -82,7 +82,9 @@ impl<'a> Attempt<'a> {
     ) -> Outcome {
         let Context { ledger, servers, .. } = self.context;
         let apply = |record: &mut File| apply(record).map(|()| self.report.clone());
-        let (outcome, commits) = ledger.commit(self.id, file, servers.witnessed(), apply).await;
+        // Asked afresh, since others may have committed, and been forgotten, since this one opened.
+        let witnessed = servers.roll_call().await;
+        let (outcome, commits) = ledger.commit(self.id, file, witnessed, apply).await;
         servers.witness(commits, Some(self.id)).await;
         outcome
     }

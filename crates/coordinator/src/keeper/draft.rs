@@ -102,7 +102,7 @@ impl Draft {
                 Kept { number, attempt: self.id, size, declared, time, report, root, arrays }
             }
         };
-        context.ledger.start_draft(self.id, file, &first, context.servers.witnessed()).await
+        context.ledger.start_draft(self.id, file, &first, context.servers.roll_call().await).await
     }
 
     /// Commits the draft as the file's next checkpoint, unless nothing has changed it. The caller
