@@ -140,4 +140,5 @@ That was the intent, and the [third review](review-3.md) found three paths that 
 were running while the catalog was put back: opening a call, reading and ending a draft, and a commit that used the count
 from when it opened. Our tests had only started jobs afterwards. Each now asks the servers first. The check remains a second
 line of defence, with gaps: a caller that is paused or cut off between asking the servers and asking the catalog has an old
-count again, and a commit whose reply is lost, and which the catalog then forgets, is reported as failed.
+count again, and a commit whose reply is lost, and which the catalog then forgets, is reported as failed. A job that joined
+after the copy was made waits, and logs that there is no record of its run. `sheaf top` and the metrics make no check.

@@ -63,6 +63,8 @@ and no violation. It takes under five minutes and about three cores:
 cargo run -p sheaf-cli -- chaos --catalog etcd --clusters 10 --faults 1000 --checkpoints 1000 --seed 3
 ```
 
+For 0.2 it was run again at 2ee5b09, with the checker as it was last tightened: 1,080 faults, and no violation.
+
 No run has shown a wrong byte, a lost checkpoint, or ranks that disagree.
 
 ## A review of the changed checks

@@ -1,6 +1,6 @@
 # Speed on one machine
 
-Commit `f80088f` on a 32-core virtual machine with one disk (ext4, mounted with `discard`): 10 servers,
+Commit `f80088f`, after which a commit gained one more round of questions to the servers, on a 32-core virtual machine with one disk (ext4, mounted with `discard`): 10 servers,
 8 aggregators, 8 nodes, 2 GiB, or 128 MiB of tiny pieces. The systems ran in turn for three rounds, as
 [benchmarking](../docs/benchmarking.md) describes, after most of the machine's memory was touched once.
 A round is one save by fresh processes, or two of tiny pieces. The peers were [tuned](results/compare-tuning.txt)
