@@ -1,8 +1,8 @@
 # The third independent review
 
 The reviewer wrote none of Sheaf, and fixed nothing. The commit is 8c8213d. Two more reviewers, who wrote none of it
-either, [repeated the check](#the-repeats) after the fixes, and each found one more fault. The last repeat on real machines
-was at 86e81f3. The fix for finding 5 came after it, and was checked on one machine only.
+either, [repeated the check](#the-repeats) after the fixes, and each found one more fault. A fourth repeated it after the last
+fix, 2ee5b09, and found nothing. Its run on real machines left out the part that has most of the partitions.
 
 **With one fault of a kind at a time, and with power cuts, no run showed a wrong byte, a lost checkpoint or ranks that
 disagree. A catalog that was put back under a running job gave wrong answers in three ways, which are fixed. MPI-IO now
@@ -99,6 +99,8 @@ No scenario, limit or seed was changed, and each ran once on a commit.
 | one machine, finding 2's scenario | 86e81f3 | | 85 | 8 | 19 GB | **61**, all of MPI-IO's summed resident sizes |
 | 19 virtual machines, 13 minutes | 86e81f3 | the same 31 | 2,371 | 926 | 163 GB | 0 |
 | one machine, the 13 scenarios | 2ee5b09 | 175 | 2,517 | 153 | 238 GB | 0 |
+| the same, by the fourth reviewer | 2ee5b09 | 173 | 2,335 | 176 | 212 GB | 0 |
+| 19 virtual machines: power cuts, lost machines and disks | 2ee5b09 | 17 | 1,096 | 452 | 76 GB | 0 |
 
 At 86e81f3 and 2ee5b09 the checker again caught 11 of 11 falsified records, and a death was told in 22 s at most. It excuses refusals
 in finding 3's scenario, so those logs were searched too: none says `ROLLED BACK`. In one of finding 1's three runs at 86e81f3 no commit

@@ -88,6 +88,20 @@ peers' sorting is never timed, and Sheaf's is, in the first save of a layout.
 **8 MB in 5% of the time of 2 GiB.** Met, but not measured again: [8 MiB](results/compare-small.jsonl) took 22 ms at
 32 ranks and 24 ms at 256, which was 1.9% and 1.8%. A job's first save took 37 and 73 ms: 3.2% and **5.5%**.
 
+**The release, against `f80088f`.** Cirrus, in three alternating runs. Milliseconds, each run's median.
+
+| | `f80088f` | 0.2.0 |
+| --- | --- | --- |
+| 2 GiB, 32 ranks | 1,158, 1,330, 1,346 | 1,378, 1,419, 1,353 |
+| 2 GiB, 256 ranks | 1,238, 1,371, 1,403 | 1,344, 1,317, 1,378 |
+| 8 MB, 32 ranks | 23.1, 24.5, 22.8 | 22.3, 23.2, 24.8 |
+| 8 MB, 256 ranks | 23.5, 26.6, 25.0 | 25.4, 27.4, 26.6 |
+| 8 MB, 256 ranks, a job's first save | 85, 80, 82 | 81, 77, 69 |
+
+The further round before a commit costs 2 ms at most. At 32 ranks the release was slower in all three pairs, the first of
+which began on a fresh disk; at 256 it was faster in two. A save of 8 MB takes 2% of one of 2 GiB, and a job's first at 256
+ranks 5 to 6% of a first one, which mostly misses the 5%.
+
 ## Where the time goes
 
 Cirrus at 32 ranks, 2 GiB, under `bench/timeline.py` and `perf`. [Every run](results/speed-profile.txt) is saved.
