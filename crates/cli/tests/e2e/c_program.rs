@@ -144,8 +144,7 @@ fn a_reader_follows_the_repairs_that_were_made_while_it_was_paused() {
         ("SHEAF_SILENCE", "600"),
     ]);
     let reader = reader.stdout(std::process::Stdio::piped()).spawn().unwrap();
-    let state = || std::fs::read_to_string(format!("/proc/{}/stat", reader.id())).unwrap();
-    eventually("the reader holds its checkpoint, and is paused", || state().contains(") T "));
+    eventually("the reader holds its checkpoint, and is paused", || is_paused(&reader));
 
     // The checkpoint is one group, on nine of the ten servers. So it loses two stripes at least.
     for id in 0..3 {

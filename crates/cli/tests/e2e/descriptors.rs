@@ -59,8 +59,7 @@ fn a_call_ends_on_all_ranks_although_the_catalog_has_to_be_dialled_again() {
     let rig = rig_with("examples/checkpoint.c");
     let root = start(&rig, "j", (0, 2, 0), "ulimit -n 26; echo stop > $$.Opened");
     let other = start(&rig, "j", (1, 2, 1), "export SHEAF_SILENCE=600");
-    let state = || std::fs::read_to_string(format!("/proc/{}/stat", root.id())).unwrap();
-    eventually("the root has opened its save, and is paused", || state().contains(") T "));
+    eventually("the root has opened its save, and is paused", || is_paused(&root));
 
     // Its link to the catalog closes, and servers and aggregators are waiting for that descriptor.
     rig.kill(Role::Catalog.number(0)).unwrap();

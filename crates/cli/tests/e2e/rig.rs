@@ -4,7 +4,7 @@ use std::fmt::Debug;
 use std::ops::Deref;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -179,4 +179,9 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
         assert!(started.elapsed() < PATIENCE, "it never happened that {what}");
         thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Whether a signal, such as a trap's, has stopped `child`.
+pub fn is_paused(child: &Child) -> bool {
+    fs::read_to_string(format!("/proc/{}/stat", child.id())).unwrap().contains(") T ")
 }

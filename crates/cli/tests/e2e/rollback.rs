@@ -11,7 +11,7 @@ use sheaf_core::{FileName, Status};
 use sheaf_local::{Client, Role};
 
 use crate::image::whole;
-use crate::rig::{MIB, Rig, eventually, fails, mentions, refused, succeeds};
+use crate::rig::{MIB, Rig, eventually, fails, is_paused, mentions, refused, succeeds};
 
 #[test]
 fn a_rolled_back_catalog_is_refused_loudly_and_nothing_is_reclaimed() {
@@ -88,8 +88,7 @@ fn a_save_that_began_before_the_lost_commit_does_not_take_its_place() {
     import.arg(env!("CARGO_BIN_EXE_sheaf")).current_dir(rig.dir()).stderr(Stdio::piped());
     import.env("SHEAF_CLUSTER", &rig.site().path).env("SHEAF_TRAPS", rig.dir());
     let import = import.env("SHEAF_SILENCE", "600").spawn().unwrap();
-    let state = || fs::read_to_string(format!("/proc/{}/stat", import.id())).unwrap();
-    eventually("the save is about to commit, and is paused", || state().contains(") T "));
+    eventually("the save is about to commit, and is paused", || is_paused(&import));
     lose_a_commit(&rig);
     kill(Pid::from_raw(import.id().cast_signed()), Signal::SIGCONT).unwrap();
     let output = import.wait_with_output().unwrap();

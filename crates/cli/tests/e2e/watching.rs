@@ -193,8 +193,7 @@ mod in_mid_call {
             let log = fs::File::create(rig.dir().join("job.log")).unwrap();
             talkative(&mut command, rig).current_dir(rig.dir()).stderr(log);
             let import = Self(command.stdout(Stdio::null()).spawn().unwrap());
-            let stat = || fs::read_to_string(format!("/proc/{}/stat", import.0.id())).unwrap();
-            eventually("it has paused", || stat().contains(") T "));
+            eventually("it has paused", || is_paused(&import.0));
             import
         }
 
