@@ -1,4 +1,4 @@
-//! Hooks for the fault tests. A release build ignores both kinds.
+//! Hooks for the fault tests. A release build ignores them.
 
 /// A moment in the protocol at which a test can make a process fail.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +48,17 @@ impl Step {
         Self::ServerSealing,
         Self::Reclaiming,
     ];
+}
+
+/// What a job does with a disk, so that a test can make only one kind of job hang.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum DiskAccess {
+    /// It reads stripes.
+    Read,
+    /// It syncs a file or a folder.
+    Sync,
+    /// Anything else.
+    Other,
 }
 
 /// A deliberate bug, there to show that the checks would catch it.

@@ -16,7 +16,7 @@ use futures::future::{AbortHandle, BoxFuture, abortable};
 use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 
-use crate::{Address, Flaw, Listener, Pipe, Step};
+use crate::{Address, DiskAccess, Flaw, Listener, Pipe, Step};
 
 /// What a machine must provide. Roles use it through [`Host`].
 pub trait Machine: Send + Sync + 'static {
@@ -32,6 +32,10 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs work that blocks, without holding up tasks.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// As [`Self::spawn_blocking`]. Only a test's machine cares what kind of work it is.
+    fn spawn_disk_job(&self, _access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
     /// Connects. Fails with `PermissionDenied` if the two ends' keys differ, and with
     /// `Unsupported` if their protocols do. It has no time limit of its own.
     fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>>;
@@ -85,9 +89,18 @@ impl Host {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        self.disk_job(DiskAccess::Other, work).await
+    }
+
+    /// As [`Self::blocking`], for work of a known kind.
+    pub async fn disk_job<T: Send + 'static>(
+        &self,
+        access: DiskAccess,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let (sender, receiver) = oneshot::channel();
         let work = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
-        self.spawn_blocking(Box::new(work));
+        self.spawn_disk_job(access, Box::new(work));
         match receiver.await {
             Ok(output) => output.unwrap_or_else(|panic| resume_unwind(panic)),
             // The work was dropped unrun, which means that the process is on its way out.

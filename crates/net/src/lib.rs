@@ -14,10 +14,12 @@ mod pages;
 mod peer;
 mod pipe;
 mod service;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod watched;
 
 pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
-pub use fault::{Flaw, Step};
+pub use fault::{DiskAccess, Flaw, Step};
 pub use host::{Backoff, Host, Machine, Task};
 pub use link::{Link, LinkError, Vigil};
 pub use peer::Peer;

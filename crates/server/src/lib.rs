@@ -25,6 +25,7 @@ mod recent;
 mod scrub;
 mod seal;
 mod server;
+mod stall;
 mod trailers;
 mod witness;
 mod write;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use sheaf_core::codec::checksum;
 use sheaf_core::message::server::{Read, Refusal};
 use sheaf_core::{ByteRange, ObjectId};
-use sheaf_net::{Budget, Buffer, Permit};
+use sheaf_net::{Budget, Buffer, DiskAccess, Permit};
 
 use crate::damage::damage;
 use crate::format::{Checksums, Kind, Trailer};
@@ -61,7 +61,7 @@ impl Server {
         self.costs.pay(Charge::transfer(range.len())).await;
         let blocks = self.geometry.blocks(range).len().max(self.geometry.block);
         let permit = budget.reserve(Buffer::footprint(blocks as usize)).await;
-        self.on_disk(move |server| {
+        self.on_disk_to(DiskAccess::Read, move |server| {
             let _lock = lock;
             Ok((server.read_stripe(&object, wanted)?, permit))
         })

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use sheaf_core::ObjectId;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::Refused;
-use sheaf_net::{Flaw, Step};
+use sheaf_net::{DiskAccess, Flaw, Step};
 use tokio::sync::oneshot;
 
 use crate::damage::damage;
@@ -55,24 +55,25 @@ impl Server {
     /// All trailers are written before any file is synced, so that the file system can commit the
     /// growth of all the files at once.
     async fn seal_batch(self: Arc<Self>, batch: Vec<Exclusive>) {
-        let batch = self.advance(batch, Self::write_trailer).await;
-        let batch = self.advance(batch, Self::sync_file).await;
-        self.on_disk(move |server| server.publish(batch)).await;
+        let batch = self.advance(batch, DiskAccess::Other, Self::write_trailer).await;
+        let batch = self.advance(batch, DiskAccess::Sync, Self::sync_file).await;
+        self.on_disk_to(DiskAccess::Sync, move |server| server.publish(batch)).await;
     }
 
     /// Takes every object through `step`, side by side, and drops those that fail it.
     async fn advance(
         self: &Arc<Self>,
         batch: Vec<Exclusive>,
+        access: DiskAccess,
         step: fn(&Self, &Object) -> io::Result<()>,
     ) -> Vec<Exclusive> {
-        let steps = batch.into_iter().map(|object| (object, step)).collect();
-        let survivors = self.each(steps, |server, (object, step)| async move {
+        let steps = batch.into_iter().map(|object| (object, access, step)).collect();
+        let survivors = self.each(steps, |server, (object, access, step)| async move {
             let attempt = move |server: &Self| {
                 step(server, &object).map_err(|error| server.blame(&object, &error)).ok()?;
                 Some(object)
             };
-            server.on_disk(attempt).await
+            server.on_disk_to(access, attempt).await
         });
         survivors.await.into_iter().flatten().collect()
     }
@@ -116,6 +117,7 @@ impl Server {
     fn rename(&self, id: ObjectId) -> io::Result<Stat> {
         let sealed = Kind::Sealed.name(id);
         self.disk.rename(&Kind::Open.name(id), &sealed)?;
+        self.stall_timer.note_progress();
         self.disk.stat(&sealed)
     }
 

@@ -15,7 +15,9 @@ use sheaf_core::message::server::{
     Scrub, Seal, Write,
 };
 use sheaf_core::{Boot, Cluster, Failure, ObjectId, ServerId, Status};
-use sheaf_net::{Answer, Budget, Host, Incoming, Listener, Router, Service, retain_buffers};
+use sheaf_net::{
+    Answer, Budget, DiskAccess, Host, Incoming, Listener, Router, Service, retain_buffers,
+};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::damage::refusal;
@@ -26,6 +28,7 @@ use crate::format::{Geometry, Stamp, Trailer};
 use crate::model::Costs;
 use crate::objects::{Object, Objects};
 use crate::recent::Recent;
+use crate::stall::StallTimer;
 use crate::witness::Witness;
 
 /// Memory, in stripes, for writes that have arrived, reads not yet sent, and the server's own use.
@@ -56,6 +59,7 @@ pub struct Server {
     pub(crate) scratch: Budget,
     pub(crate) counters: Mutex<Counters>,
     pub(crate) damage_found: AtomicU64,
+    pub(crate) stall_timer: Arc<StallTimer>,
     degraded_bytes: Mutex<Option<u64>>,
     witness: Witness,
     disk_turns: Budget,
@@ -97,6 +101,7 @@ impl Server {
             scratch: stripes(SCRATCH_STRIPES),
             counters: Mutex::default(),
             damage_found: AtomicU64::new(0),
+            stall_timer: StallTimer::new(host, &cluster),
             degraded_bytes: Mutex::default(),
             witness,
             disk_turns: Budget::new(DISK_DEPTH),
@@ -115,6 +120,7 @@ impl Server {
             error = self.folder_lost() => unusable(self.id, error.into()),
             never = answer => match never {},
             never = self.patrol() => match never {},
+            never = self.stall_timer.run(self.id) => match never {},
         }
     }
 
@@ -157,6 +163,7 @@ impl Server {
             boot: self.boot,
             commits: self.witness.highest(),
             damage_found: self.damage_found.load(SeqCst),
+            disk_stall: self.stall_timer.stall(),
             degraded_bytes: *self.degraded_bytes.lock(),
             counters: *self.counters.lock(),
         }
@@ -192,12 +199,22 @@ impl Server {
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
+        self.on_disk_to(DiskAccess::Other, work).await
+    }
+
+    /// As [`Self::on_disk`], for work that reads stripes or syncs.
+    pub(crate) async fn on_disk_to<T: Send + 'static>(
+        self: &Arc<Self>,
+        access: DiskAccess,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
         let (turn, server) = (self.disk_turns.reserve(1).await, self.clone());
+        let job = self.stall_timer.begin();
         let work = move || {
-            let _turn = turn;
+            let _held = (job, turn);
             work(&server)
         };
-        self.host.blocking(work).await
+        self.host.disk_job(access, work).await
     }
 
     /// As [`Self::on_disk`], with a share in an object's gate.

@@ -3,6 +3,7 @@
 //! A stripe is rebuilt if its server is suspect, fails or lags. A read is corrupt only if more
 //! servers than there is parity *say* that they lack their stripes. Silence makes it unavailable.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,8 +17,9 @@ use sheaf_core::{ByteRange, Failure, Status};
 use sheaf_net::{Buffer, Permit, Watched};
 use tokio::sync::OnceCell;
 
+use crate::limits::{patience_for_one_stripe, patience_for_stragglers};
 use crate::parity::{BAND, Shape};
-use crate::{Reader, patience_for_stragglers};
+use crate::{Reader, Servers};
 
 /// Why a stripe could not be had.
 #[derive(Debug, Clone)]
@@ -51,7 +53,7 @@ pub struct GroupRead<'a> {
     reader: &'a Reader,
     group: &'a Group,
     fetches: Mutex<Vec<(usize, ByteRange, Fetch<'a>)>>,
-    /// How many wanted stripes have arrived.
+    /// How many wanted stripes have arrived or been rebuilt.
     arrived: Watched<usize>,
     started: Duration,
     /// Room for rebuilding, unless the caller has seen to that.
@@ -79,7 +81,8 @@ impl<'a> GroupRead<'a> {
     pub async fn stripes(&self, wanted: Vec<(usize, ByteRange)>) -> Result<Vec<Bytes>, Failure> {
         let mut reads = Vec::new();
         for &(index, band) in &wanted {
-            reads.push(self.stripe(index, band, self.fetch(index, band), &wanted));
+            let read = self.stripe(index, band, self.fetch(index, band), &wanted);
+            reads.push(read.inspect(|_| self.arrived.update(|arrived| *arrived += 1)));
         }
         try_join_all(reads).await
     }
@@ -113,10 +116,9 @@ impl<'a> GroupRead<'a> {
             tokio::select! {
                 biased;
                 fetched = direct.clone() => if let Ok(bytes) = fetched {
-                    self.arrived.update(|arrived| *arrived += 1);
                     return Ok(bytes);
                 },
-                () = self.overdue(wanted.len()) => {}
+                () = self.overdue(&self.arrived, wanted.len(), self.started) => {}
             }
         }
         let mut misses = tokio::select! {
@@ -133,10 +135,15 @@ impl<'a> GroupRead<'a> {
         })
     }
 
-    async fn overdue(&self, wanted: usize) {
-        let host = &self.reader.servers.host;
-        self.arrived.wait_until(|arrived| *arrived >= wanted.div_ceil(2)).await;
-        host.sleep(patience_for_stragglers(host.now() - self.started)).await;
+    /// Completes when the rest of `wanted` stripes lag behind the half that has `arrived`. If
+    /// more than half are stuck, their requests end when their servers are found to be down.
+    async fn overdue(&self, arrived: &Watched<usize>, wanted: usize, started: Duration) {
+        let Servers { host, cluster, .. } = &*self.reader.servers;
+        if wanted == 1 {
+            return host.sleep(patience_for_one_stripe(cluster)).await;
+        }
+        arrived.wait_until(|arrived| *arrived >= wanted.div_ceil(2)).await;
+        host.sleep(patience_for_stragglers(host.now() - started)).await;
     }
 
     /// Waits, the first time, for room for what rebuilding may add to the `wanted` bands.
@@ -154,23 +161,7 @@ impl<'a> GroupRead<'a> {
         let (group, width) = (self.group, self.group.width());
         let end = band.end.next_multiple_of(BAND).min(group.stripe_length.into());
         let wide = ByteRange::new(band.start / BAND * BAND, end);
-        let mut others: Vec<_> =
-            (0..group.stripes.len()).filter(|index| *index != target).collect();
-        others.sort_by_key(|index| self.reader.is_suspect(group, *index));
-
-        let mut fetches =
-            others.into_iter().map(|at| self.fetch(at, wide).map(move |bytes| (at, bytes)));
-        let mut fetching: FuturesUnordered<_> = fetches.by_ref().take(width).collect();
-        let (mut found, mut misses) = (Vec::new(), Vec::new());
-        while let Some((index, fetched)) = fetching.next().await {
-            match fetched {
-                Ok(bytes) => found.push((index, bytes)),
-                Err(miss) => {
-                    misses.push(miss);
-                    fetching.extend(fetches.next());
-                }
-            }
-        }
+        let (found, misses) = self.fetch_others(target, wide).await;
         let shape =
             Shape { width, parity: group.stripes.len() - width, length: wide.len() as usize };
         let rebuilt = (found.len() == width).then(|| shape.rebuild(target, &found)).flatten();
@@ -181,6 +172,43 @@ impl<'a> GroupRead<'a> {
             return Err(vec![Miss { gone: true, story: "the parity does not add up".into() }]);
         }
         Ok(rebuilt)
+    }
+
+    /// Fetches `band` of as many other stripes as it takes to rebuild `target`, if it can. Spare
+    /// parity is fetched only in place of a stripe that fails or lags.
+    async fn fetch_others(
+        &self,
+        target: usize,
+        band: ByteRange,
+    ) -> (Vec<(usize, Bytes)>, Vec<Miss>) {
+        let (group, width) = (self.group, self.group.width());
+        let mut others: Vec<_> =
+            (0..group.stripes.len()).filter(|index| *index != target).collect();
+        others.sort_by_key(|index| self.reader.is_suspect(group, *index));
+
+        let mut fetches =
+            others.into_iter().map(|at| self.fetch(at, band).map(move |bytes| (at, bytes)));
+        let mut fetching: FuturesUnordered<_> = fetches.by_ref().take(width).collect();
+        let (mut found, mut misses, arrived) = (Vec::new(), Vec::new(), Watched::new(0));
+        let mut overdue = pin!(self.overdue(&arrived, width, self.reader.servers.host.now()));
+        while found.len() < width {
+            tokio::select! {
+                biased;
+                fetched = fetching.next() => match fetched {
+                    Some((index, Ok(bytes))) => {
+                        found.push((index, bytes));
+                        arrived.update(|arrived| *arrived += 1);
+                    }
+                    Some((_, Err(miss))) => {
+                        misses.push(miss);
+                        fetching.extend(fetches.next());
+                    }
+                    None => break,
+                },
+                () = &mut overdue, if fetches.len() > 0 => fetching.extend(fetches.by_ref()),
+            }
+        }
+        (found, misses)
     }
 
     fn failure(&self, index: usize, misses: &[Miss]) -> Failure {

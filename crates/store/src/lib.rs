@@ -7,21 +7,18 @@
 
 mod group;
 mod image;
+mod limits;
 mod mend;
 mod parity;
 mod reader;
+mod remote;
 mod servers;
+mod stalls;
 mod writer;
-
-use std::time::Duration;
 
 pub use image::Image;
 pub use mend::mend;
 pub use reader::Reader;
+pub use remote::Remote;
 pub use servers::{Lacking, Servers};
 pub use writer::Writer;
-
-/// How much longer to wait for a group's last stripes, when the others took `elapsed`.
-fn patience_for_stragglers(elapsed: Duration) -> Duration {
-    (elapsed * 2).max(Duration::from_millis(200))
-}

@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use sheaf_core::cluster::Server;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
@@ -17,8 +18,8 @@ use sheaf_core::placement::Placement;
 use sheaf_core::{AttemptId, Cluster, Commits, Epoch, Failure, ObjectId, ServerId, Status};
 use sheaf_net::{Budget, Host, LinkError, Peer};
 
-/// A disk that takes this many times longer to sync than a server may be silent has hung.
-const HUNG: u32 = 10;
+use crate::Remote;
+use crate::stalls::Stalls;
 
 /// Enough to rebuild in six whole groups at a time.
 const REBUILDING_STRIPES: usize = 24;
@@ -35,38 +36,38 @@ pub struct Servers {
     pub(crate) client: u64,
     /// Room for the stripes that reads fetch only to rebuild others. It is taken after any other.
     pub(crate) rebuilding: Budget,
-    peers: BTreeMap<ServerId, Arc<Peer>>,
+    peers: BTreeMap<ServerId, Arc<Remote>>,
     witnessed: AtomicU64,
 }
 
 impl Servers {
     /// The servers as seen by writer number `writer` of `writers`. Nothing is dialled yet.
     pub fn new(host: &Host, cluster: &Arc<Cluster>, writer: usize, writers: usize) -> Arc<Self> {
-        let peer = |address| Arc::new(Peer::new(host, address, cluster.suspicion()));
+        let stalls = Arc::new(Mutex::new(Stalls::new(cluster)));
+        let remote = |server: &Server| {
+            let peer = || Peer::new(host, &server.address, cluster.suspicion());
+            (server.id, Remote::new(host, cluster, server.id, &stalls, peer))
+        };
         Arc::new(Self {
             host: host.clone(),
             cluster: cluster.clone(),
             placement: Mutex::new(Placement::new(cluster, writer, writers)),
             client: host.random(),
             rebuilding: Budget::new(REBUILDING_STRIPES * cluster.stripe as usize),
-            peers: cluster
-                .servers
-                .iter()
-                .map(|server| (server.id, peer(&server.address)))
-                .collect(),
+            peers: cluster.servers.iter().map(remote).collect(),
             witnessed: AtomicU64::new(0),
         })
     }
 
     /// One of them.
-    pub fn peer(&self, id: ServerId) -> Result<&Peer, LinkError> {
+    pub fn peer(&self, id: ServerId) -> Result<&Remote, LinkError> {
         let unknown = || LinkError::Broken(format!("the cluster file has no server {id}"));
         self.peers.get(&id).map(Arc::as_ref).ok_or_else(unknown)
     }
 
-    /// See [`Peer::is_down`].
+    /// See [`Remote::is_down`].
     pub fn is_down(&self, id: ServerId) -> bool {
-        self.peer(id).map_or(true, Peer::is_down)
+        self.peer(id).map_or(true, Remote::is_down)
     }
 
     /// All those that are down.
@@ -93,7 +94,7 @@ impl Servers {
         accept: impl Fn(&R::Reply) -> bool,
     ) -> BTreeMap<ServerId, R::Reply> {
         let (request, down) = (Arc::new(request), self.down());
-        let ask = |(&id, peer): (&ServerId, &Arc<Peer>)| {
+        let ask = |(&id, peer): (&ServerId, &Arc<Remote>)| {
             let (peer, request) = (peer.clone(), request.clone());
             self.host.task(async move { (id, peer.call(&*request).await) })
         };
@@ -126,7 +127,9 @@ impl Servers {
 
     /// How each server is, of those that answer.
     pub async fn health(&self) -> BTreeMap<ServerId, Health> {
-        self.probe(usize::MAX).await
+        let healths = self.probe(usize::MAX).await;
+        healths.iter().for_each(|(id, health)| self.peers[id].note_stall(health.disk_stall));
+        healths
     }
 
     /// Asks a quorum how far the catalog is known to have come.
@@ -156,32 +159,31 @@ impl Servers {
 
     /// Makes `parts` durable, but for those that it returns.
     pub async fn seal(&self, parts: impl Iterator<Item = Part>) -> Lacking {
-        self.vouch(parts, Seal, HUNG).await
+        self.vouch(parts, Seal).await
     }
 
     /// Has each server confirm afresh that it holds its `parts`, but for those that it returns.
     pub async fn confirm(&self, parts: impl Iterator<Item = Part>) -> Lacking {
-        self.vouch(parts, Confirm, HUNG).await
+        self.vouch(parts, Confirm).await
     }
 
     /// Has each server read its `parts` against their checksums, and returns those that fail.
     pub async fn scrub(&self, parts: impl Iterator<Item = Part>) -> Lacking {
         let scrub = |parts: Vec<Part>| Scrub(parts.iter().map(|part| part.object).collect());
-        self.vouch(parts, scrub, HUNG * 100).await
+        self.vouch(parts, scrub).await
     }
 
     async fn vouch<R: Request<Reply = Refused>>(
         &self,
         parts: impl Iterator<Item = Part>,
         request: impl Fn(Vec<Part>) -> R,
-        patience: u32,
     ) -> Lacking {
         let mut held = BTreeMap::<ServerId, Vec<Part>>::new();
         parts.for_each(|part| held.entry(part.server).or_default().push(part));
         let mut asked = Vec::new();
         for (&server, parts) in &held {
             for batch in parts.chunks(MAX_BATCH) {
-                asked.push(self.vouch_for_batch(server, batch, request(batch.to_vec()), patience));
+                asked.push(self.vouch_for_batch(server, batch, request(batch.to_vec())));
             }
         }
         join_all(asked).await.into_iter().flatten().collect()
@@ -192,10 +194,8 @@ impl Servers {
         server: ServerId,
         batch: &[Part],
         request: R,
-        patience: u32,
     ) -> Lacking {
-        let limit = self.cluster.suspicion() * patience;
-        match self.host.timeout(limit, self.ask(server, request)).await.flatten() {
+        match self.ask(server, request).await {
             Some(Refused(refused)) => {
                 refused.into_iter().map(|(object, why)| ((server, object), Some(why))).collect()
             }

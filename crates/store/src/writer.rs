@@ -21,8 +21,9 @@ use sheaf_core::placement::Ticket;
 use sheaf_core::{Boot, ByteRange, Failure, ObjectId, ServerId, Status};
 use sheaf_net::Bulk;
 
+use crate::Servers;
+use crate::limits::{patience_for_one_stripe, patience_for_stragglers};
 use crate::parity::{Shape, Summed};
-use crate::{Servers, patience_for_stragglers};
 
 /// Stands for "more than one boot". No server has it, so none will seal the part.
 const MIXED_BOOTS: Boot = Boot(0);
@@ -136,7 +137,8 @@ impl Writer {
         mut beside: Vec<ServerId>,
     ) -> Result<Option<Vec<Stripe>>, Failure> {
         let (host, mut writes) = (&self.servers.host, FuturesUnordered::new());
-        let (started, mut hedge_at) = (host.now(), None);
+        let (started, patience) = (host.now(), patience_for_one_stripe(&self.servers.cluster));
+        let mut hedge_at = (stripes.len() == 1).then_some(started + patience);
         let (mut placed, mut in_flight) = (vec![None; stripes.len()], vec![0; stripes.len()]);
         let mut to_send: Vec<_> = (0..stripes.len()).collect();
         while placed.contains(&None) {

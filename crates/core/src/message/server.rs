@@ -4,6 +4,7 @@
 //! durable, never changes again, and outlives the server's process.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +98,8 @@ pub struct Health {
     pub commits: Commits,
     /// How many times it has found an object damaged or gone since it started.
     pub damage_found: u64,
+    /// How long its disk has failed to finish the oldest job in progress.
+    pub disk_stall: Duration,
     /// The degraded bytes that its keeper last counted, if that is on duty. Only ever shown.
     pub degraded_bytes: Option<u64>,
     /// What it has done since it started.

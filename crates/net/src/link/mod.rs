@@ -42,6 +42,9 @@ pub enum LinkError {
     /// The other end said nothing for too long.
     #[error("silent for {0:?}")]
     Silent(Duration),
+    /// The other end still answers pings, but the caller has given up on it, for this reason.
+    #[error("{0}")]
+    Overdue(String),
     /// The connection could not be made, or broke.
     #[error("{0}")]
     Broken(String),

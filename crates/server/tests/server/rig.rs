@@ -18,10 +18,9 @@ use sheaf_core::{
     AttemptId, Boot, Call, Checkpoint, Cluster, Commits, Epoch, Failure, FileName, ObjectId, RunId,
     ServerId,
 };
+use sheaf_net::testing::Bench;
 use sheaf_net::{Host, Link, Service, Task};
 use sheaf_server::{Disk, MemoryDisk, Server};
-
-use crate::machine::Bench;
 
 pub const STRIPE: u64 = 64;
 pub const ATTEMPT: AttemptId = AttemptId { run: RunId(0xabc), call: Call(1) };
@@ -164,7 +163,6 @@ impl Life {
 
 /// What outlives a server.
 pub struct Site {
-    #[cfg_attr(not(debug_assertions), expect(dead_code, reason = "for steps and flaws"))]
     pub bench: Arc<Bench>,
     pub host: Host,
     pub cluster: Cluster,

@@ -1,5 +1,6 @@
-//! A machine on tokio's paused clock, with one address, whose blocking work ends in a seeded order.
+//! A machine on tokio's paused clock, with a network in memory, whose blocking work ends in a seeded order.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -11,23 +12,38 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sheaf_core::codec::scramble;
 use sheaf_core::message::Identity;
-use sheaf_net::{Address, Flaw, Frame, Listener, Machine, Pipe, Receiver, Sender, Step, Watched};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep};
 
+use crate::{
+    Address, DiskAccess, Flaw, Frame, Listener, Machine, Pipe, Receiver, Sender, Step, Watched,
+};
+
+/// The machine. All that runs on it shares one network.
 pub struct Bench {
     started: Instant,
     draws: AtomicU64,
-    door: Mutex<Option<UnboundedSender<Pipe>>>,
+    listeners: Mutex<BTreeMap<String, UnboundedSender<Pipe>>>,
+    /// The deliberate bug that is switched on.
     pub flaw: Mutex<Option<Flaw>>,
     /// Whoever reaches this step waits there.
     pub held: Arc<Watched<Option<Step>>>,
+    /// Disk jobs of this kind do not begin.
+    pub hung: Arc<Watched<Option<DiskAccess>>>,
 }
 
 impl Bench {
+    /// A machine whose random numbers follow from `seed`.
     pub fn new(seed: u64) -> Arc<Self> {
-        let (door, flaw, held) = Default::default();
-        Arc::new(Self { started: Instant::now(), draws: scramble(seed).into(), door, flaw, held })
+        let (listeners, flaw, held, hung) = Default::default();
+        Arc::new(Self {
+            started: Instant::now(),
+            draws: scramble(seed).into(),
+            listeners,
+            flaw,
+            held,
+            hung,
+        })
     }
 }
 
@@ -56,22 +72,30 @@ impl Machine for Bench {
         tokio::spawn(sleep(Duration::from_millis(self.random() % 4)).map(|()| work()));
     }
 
-    fn dial(&self, _: &Address) -> BoxFuture<'static, io::Result<Pipe>> {
+    fn spawn_disk_job(&self, access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
+        let (hung, latency) = (self.hung.clone(), Duration::from_millis(self.random() % 4));
+        tokio::spawn(sleep(latency).then(async move |()| {
+            hung.wait_until(|hung| *hung != Some(access)).await;
+            work();
+        }));
+    }
+
+    fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>> {
         let ((there, from_here), (here, from_there)) = (unbounded_channel(), unbounded_channel());
-        let knocked =
-            self.door.lock().as_ref().and_then(|door| door.send(pipe(here, from_here)).ok());
+        let listener = self.listeners.lock().get(&address.to_string()).cloned();
+        let knocked = listener.and_then(|door| door.send(pipe(here, from_here)).ok());
         let dialled = knocked.map(|()| pipe(there, from_there));
         std::future::ready(dialled.ok_or(io::ErrorKind::ConnectionRefused.into())).boxed()
     }
 
-    fn listen(&self, _: &Address) -> io::Result<Box<dyn Listener>> {
-        self.listen_anywhere()
+    fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
+        let (door, knocks) = unbounded_channel();
+        self.listeners.lock().insert(address.to_string(), door);
+        Ok(Box::new(Door(knocks, address.clone())))
     }
 
     fn listen_anywhere(&self) -> io::Result<Box<dyn Listener>> {
-        let (door, knocks) = unbounded_channel();
-        *self.door.lock() = Some(door);
-        Ok(Box::new(Door(knocks)))
+        self.listen(&Address::Local("bench".into()))
     }
 
     fn widen(self: Arc<Self>) -> Arc<dyn Machine> {
@@ -92,16 +116,16 @@ impl Machine for Bench {
     }
 }
 
-struct Door(UnboundedReceiver<Pipe>);
+struct Door(UnboundedReceiver<Pipe>, Address);
 
 #[async_trait]
 impl Listener for Door {
     fn address(&self) -> Address {
-        Address::Local("bench".into())
+        self.1.clone()
     }
 
     async fn accept(&mut self) -> Pipe {
-        self.0.recv().await.unwrap()
+        self.0.recv().await.expect("nobody else listens at the address meanwhile")
     }
 }
 

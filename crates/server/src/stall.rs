@@ -1,0 +1,101 @@
+//! Measuring how long the disk has been stalled, for clients to judge whether it has hung.
+//!
+//! - The disk is stalled for as long as its *oldest* job in progress stays the oldest. So a long
+//!   queue that moves is no stall, and one sync that is stuck is, whatever overtakes it.
+//! - Only time in which this process was awake counts, so a pause is not blamed on the disk.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sheaf_core::{Cluster, ServerId};
+use sheaf_net::Host;
+
+/// The stall is brought up to date this often in each `suspect_after`.
+const TICKS: u32 = 8;
+
+pub struct StallTimer {
+    host: Host,
+    limit: Duration,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    jobs_begun: u64,
+    running: BTreeSet<u64>,
+    /// The length of the stall at the time `counted_at`.
+    stall: Duration,
+    counted_at: Duration,
+}
+
+/// A job that is in progress on the disk until this is dropped.
+pub struct Job {
+    timer: Arc<StallTimer>,
+    number: u64,
+}
+
+impl StallTimer {
+    pub fn new(host: &Host, cluster: &Cluster) -> Arc<Self> {
+        Arc::new(Self { host: host.clone(), limit: cluster.suspicion(), state: Mutex::default() })
+    }
+
+    pub fn begin(self: &Arc<Self>) -> Job {
+        let mut state = self.state.lock();
+        if state.running.is_empty() {
+            self.restart(&mut state);
+        }
+        state.jobs_begun += 1;
+        let number = state.jobs_begun;
+        state.running.insert(number);
+        Job { timer: self.clone(), number }
+    }
+
+    /// A job that makes thousands of calls to the disk must say so after each of them.
+    pub fn note_progress(&self) {
+        self.restart(&mut self.state.lock());
+    }
+
+    fn restart(&self, state: &mut State) {
+        (state.stall, state.counted_at) = (Duration::ZERO, self.host.now());
+    }
+
+    /// How long the disk has been stalled.
+    pub fn stall(&self) -> Duration {
+        let mut state = self.state.lock();
+        if state.running.is_empty() {
+            return Duration::ZERO;
+        }
+        let now = self.host.now();
+        let elapsed = now - std::mem::replace(&mut state.counted_at, now);
+        // A gap much longer than a tick means that the process was not running.
+        state.stall += elapsed.min(2 * self.limit / TICKS);
+        state.stall
+    }
+
+    /// Keeps the count going, and logs when the disk hangs and when it recovers.
+    pub async fn run(&self, server: ServerId) -> Infallible {
+        let (server, mut was_hung) = (server.0, false);
+        loop {
+            self.host.sleep(self.limit / TICKS).await;
+            let is_hung = self.stall() >= self.limit;
+            match (std::mem::replace(&mut was_hung, is_hung), is_hung) {
+                (false, true) => tracing::warn!(event = "disk_hung", server, "the disk has hung"),
+                (true, false) => tracing::info!(event = "disk_back", server, "the disk is back"),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        let mut state = self.timer.state.lock();
+        if state.running.first() == Some(&self.number) {
+            self.timer.restart(&mut state);
+        }
+        state.running.remove(&self.number);
+    }
+}

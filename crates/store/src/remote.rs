@@ -1,0 +1,201 @@
+//! One server, as its clients reach it. Every request to a server goes through here.
+//!
+//! - Every request has a deadline, from [`crate::limits`].
+//! - A server whose disk has hung counts as down, like one that is silent, until it reports that
+//!   the disk works again. [`Stalls`] decides when a disk has hung.
+//! - A request that is late or abandoned starts a monitor, which probes the server for as long as
+//!   its disk is stalled.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use sheaf_core::message::Request;
+use sheaf_core::message::server::Probe;
+use sheaf_core::{Cluster, ServerId};
+use sheaf_net::{Bulk, Host, LinkError, Peer};
+
+use crate::limits::{self, TICKS, TICKS_BEFORE_PROBING};
+use crate::stalls::Stalls;
+
+/// A storage server that may come and go, and whose disk may hang.
+pub struct Remote {
+    host: Host,
+    cluster: Arc<Cluster>,
+    id: ServerId,
+    peer: Peer,
+    /// A second link, for probes. A server stops reading the first when it has no room for writes.
+    bypass: Peer,
+    stalls: Arc<Mutex<Stalls>>,
+    is_monitored: AtomicBool,
+    this: Weak<Self>,
+}
+
+impl Remote {
+    /// Server `id`, to which `peer` makes links. All servers of a cluster share `stalls`.
+    pub(crate) fn new(
+        host: &Host,
+        cluster: &Arc<Cluster>,
+        id: ServerId,
+        stalls: &Arc<Mutex<Stalls>>,
+        peer: impl Fn() -> Peer,
+    ) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            host: host.clone(),
+            cluster: cluster.clone(),
+            id,
+            peer: peer(),
+            bypass: peer(),
+            stalls: stalls.clone(),
+            is_monitored: AtomicBool::new(false),
+            this: this.clone(),
+        })
+    }
+
+    /// As [`Self::exchange`], without bulk data.
+    pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, LinkError> {
+        Ok(self.exchange(request, Vec::new()).await?.0)
+    }
+
+    /// Sends a request at most once, and waits for its reply until the server is silent, its disk
+    /// has hung, or the deadline has passed.
+    pub async fn exchange<R: Request>(
+        &self,
+        request: &R,
+        bulk: impl Into<Bulk>,
+    ) -> Result<(R::Reply, Bytes), LinkError> {
+        let mut unanswered = MonitorOnDrop(Some(self));
+        tokio::select! {
+            biased;
+            answer = self.peer.exchange(request, bulk) => {
+                unanswered.0 = None;
+                answer.map_err(|error| self.hung_disk().unwrap_or(error))
+            }
+            error = self.give_up(limits::deadline::<R>()) => Err(error),
+        }
+    }
+
+    /// Whether it failed to answer last time, or its disk has hung. See [`Peer::is_down`].
+    pub fn is_down(&self) -> bool {
+        self.peer.is_down() || self.is_hung()
+    }
+
+    /// Why it is down, if it is.
+    pub fn complaint(&self) -> Option<LinkError> {
+        self.hung_disk().or_else(|| self.peer.complaint())
+    }
+
+    fn is_hung(&self) -> bool {
+        self.stalls.lock().is_hung(self.id, self.host.now())
+    }
+
+    fn stall(&self) -> Duration {
+        self.stalls.lock().stall(self.id)
+    }
+
+    fn hung_disk(&self) -> Option<LinkError> {
+        let why = || format!("its disk has hung for {:.0?}", self.stall());
+        self.is_hung().then(|| LinkError::Overdue(why()))
+    }
+
+    /// Completes when a request has waited long enough. A server whose disk is known to have hung
+    /// is asked only as a last resort, and part of that disk may still work. So the request still
+    /// gets as long as it would with a silent server.
+    async fn give_up(&self, deadline: u32) -> LinkError {
+        for ticks in 1..=deadline * TICKS {
+            self.host.sleep(limits::tick(&self.cluster)).await;
+            if ticks >= TICKS_BEFORE_PROBING {
+                self.monitor(Duration::ZERO);
+            }
+            if ticks >= TICKS
+                && let Some(error) = self.hung_disk()
+            {
+                return error;
+            }
+        }
+        LinkError::Overdue(format!("no answer within {:?}", self.cluster.suspicion() * deadline))
+    }
+
+    /// Takes the stall that the server has reported to someone's probe.
+    pub(crate) fn note_stall(&self, stall: Duration) {
+        let tick = limits::tick(&self.cluster);
+        self.stalls.lock().report(self.id, stall, self.host.now());
+        if stall >= tick {
+            self.monitor(Duration::ZERO);
+        }
+    }
+
+    /// Starts the monitor after `delay`, unless it is running.
+    fn monitor(&self, delay: Duration) {
+        if self.is_monitored.swap(true, SeqCst) {
+            return;
+        }
+        let (host, this) = (self.host.clone(), self.this.clone());
+        let monitor = async move {
+            let (mut pause, mut was_hung) = (delay, false);
+            loop {
+                host.sleep(pause).await;
+                let Some(this) = this.upgrade() else { return };
+                let Some(next) = this.check_disk(&mut was_hung).await else { return };
+                pause = next;
+            }
+        };
+        self.host.spawn(monitor.boxed());
+    }
+
+    /// Probes once, and says when to do so again. Otherwise the monitor has ended.
+    async fn check_disk(&self, was_hung: &mut bool) -> Option<Duration> {
+        if let Some(stall) = self.probe().await {
+            self.note_stall(stall);
+        }
+        let is_hung = self.is_hung();
+        if is_hung && !*was_hung {
+            self.close_link();
+        }
+        *was_hung = is_hung;
+        // Under the lock, so that a stall that is reported just now finds a monitor or starts one.
+        let (tick, stalls) = (limits::tick(&self.cluster), self.stalls.lock());
+        let stall = stalls.stall(self.id);
+        if stall < tick {
+            self.is_monitored.store(false, SeqCst);
+            return None;
+        }
+        let until_hung = self.cluster.suspicion().checked_sub(stall);
+        Some(until_hung.map_or(tick, |left| left.clamp(tick / 8, tick)))
+    }
+
+    async fn probe(&self) -> Option<Duration> {
+        let bypass = async {
+            self.host.sleep(limits::tick(&self.cluster) / 2).await;
+            self.bypass.call(&Probe).await
+        };
+        let health = tokio::select! {
+            biased;
+            health = self.peer.call(&Probe) => health,
+            health = bypass => health,
+        };
+        Some(health.ok()?.disk_stall)
+    }
+
+    /// Fails all waiting requests, and frees the stripes that are stuck on their way to the socket.
+    fn close_link(&self) {
+        if let Some(Ok(link)) = self.peer.link().now_or_never() {
+            link.close();
+        }
+    }
+}
+
+/// Starts the monitor when a request is abandoned. Hedging abandons a request long before it is
+/// late, and nobody would otherwise find out why it was not answered.
+struct MonitorOnDrop<'a>(Option<&'a Remote>);
+
+impl Drop for MonitorOnDrop<'_> {
+    fn drop(&mut self) {
+        if let Some(remote) = self.0 {
+            remote.monitor(limits::tick(&remote.cluster) * TICKS_BEFORE_PROBING);
+        }
+    }
+}

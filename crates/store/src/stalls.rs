@@ -1,0 +1,65 @@
+//! Which servers' disks count as hung, given the stalls that the servers report.
+//!
+//! A long sync cannot be told from a hung one until it ends. Working around a few servers is safe
+//! either way, so a stall of `suspect_after` is enough for that. If many disks stall together,
+//! they probably share a busy device or are all overloaded. Giving up on those would fail a call
+//! that can still succeed, so they get much longer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_core::{Cluster, ServerId};
+
+use crate::limits;
+
+/// What one process has heard of all servers' disks.
+pub struct Stalls {
+    cluster: Arc<Cluster>,
+    /// The stalls that were going on at each server's last report.
+    current: BTreeMap<ServerId, Duration>,
+    /// When each server last reported a notable stall.
+    last_notable: BTreeMap<ServerId, Duration>,
+}
+
+impl Stalls {
+    pub fn new(cluster: &Arc<Cluster>) -> Self {
+        Self { cluster: cluster.clone(), current: BTreeMap::new(), last_notable: BTreeMap::new() }
+    }
+
+    /// Takes a server's report.
+    pub fn report(&mut self, server: ServerId, stall: Duration, now: Duration) {
+        self.current.insert(server, stall);
+        if stall >= limits::notable_stall(&self.cluster) {
+            self.last_notable.insert(server, now);
+        }
+    }
+
+    /// The stall that `server` last reported.
+    pub fn stall(&self, server: ServerId) -> Duration {
+        self.current.get(&server).copied().unwrap_or_default()
+    }
+
+    /// Whether `server` is to be worked around.
+    pub fn is_hung(&self, server: ServerId, now: Duration) -> bool {
+        let stall = self.stall(server);
+        stall >= limits::longest_shared_stall(&self.cluster)
+            || (stall >= self.cluster.suspicion() && !self.are_many_stalling(now))
+    }
+
+    /// More than one failure domain beyond parity, or so many that the rest cannot hold a group.
+    fn are_many_stalling(&self, now: Duration) -> bool {
+        let memory = limits::stall_memory(&self.cluster);
+        let (mut stalling, mut working) = (BTreeSet::new(), BTreeSet::new());
+        for server in &self.cluster.servers {
+            let domain = server.failure_domain.as_ref().ok_or(server.id);
+            if self.last_notable.get(&server.id).is_some_and(|at| now <= *at + memory) {
+                stalling.insert(domain);
+            } else if !server.retired {
+                working.insert(domain);
+            }
+        }
+        let smallest_group = usize::from(self.cluster.parity) + 1;
+        stalling.len() > smallest_group || working.len() < smallest_group
+    }
+}

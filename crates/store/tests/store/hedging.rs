@@ -1,0 +1,48 @@
+//! A stripe that is late is had elsewhere, without any help from the server that is late.
+
+use sheaf_core::extents::Extents;
+use sheaf_core::image::Entry;
+use sheaf_core::{ByteRange, ServerId};
+use sheaf_net::Budget;
+
+use crate::rig::{Rig, STRIPE, SUSPICION, server_of};
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_one_stripe_is_hedged() {
+    let rig = Rig::new(10, 1);
+    let blob = rig.put(0).await;
+    rig.disk(server_of(&blob, 0)).hang_secretly();
+    rig.within(SUSPICION / 2, rig.check(&blob, 100)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_turns_to_the_second_parity_if_one_of_its_sources_is_late() {
+    let mut rig = Rig::new(11, 2);
+    let blob = rig.put(0).await;
+    rig.kill(server_of(&blob, 0));
+    rig.disk(server_of(&blob, 1)).hang_secretly();
+    rig.within(SUSPICION / 2, rig.check(&blob, 100)).await;
+    rig.within(SUSPICION / 2, rig.check(&blob, 2 * STRIPE)).await;
+}
+
+/// Mending one stripe reads only that stripe, and writes only that stripe.
+#[tokio::test(start_paused = true)]
+async fn a_mend_waits_neither_for_the_old_server_nor_for_the_new_one() {
+    for late in 0..2 {
+        let rig = Rig::new(11, 1);
+        let (first, length) = (rig.writer(0), 8 * STRIPE as u64);
+        let data = rig.put(0).await;
+        let stripe = data.groups[0].stripes[0];
+        let unused = (0..11).map(ServerId).filter(|id| data.stripes().all(|s| s.server != *id));
+        for server in [stripe.server, unused.clone().nth(late).unwrap()] {
+            rig.disk(server).hang_secretly();
+        }
+        let extents = Extents::from_iter([ByteRange::at(0, length)]);
+        let segment = first.finish(&[Entry { extents, data }], &[]).await.unwrap();
+        let (lost, memory) = ([(stripe.server, stripe.object)].into(), Budget::new(1 << 20));
+        let (reader, writer) = (rig.reader(), rig.writer(1));
+        let mend = sheaf_store::mend(&segment, &lost, &reader, &writer, &memory);
+        let mended = rig.within(SUSPICION, mend).await.unwrap();
+        rig.check(&reader.entries(&mended).await.unwrap()[0].data, 8 * STRIPE).await;
+    }
+}

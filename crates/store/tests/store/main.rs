@@ -1,0 +1,7 @@
+//! The client against stand-ins for servers, on a virtual clock.
+
+#![allow(clippy::unwrap_used)]
+
+mod hedging;
+mod hung_disks;
+mod rig;

@@ -1,0 +1,175 @@
+//! Stand-ins for storage servers, whose disks can be made to hang.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use sheaf_core::cluster::Server;
+use sheaf_core::image::{Blob, Part};
+use sheaf_core::message::server::{Health, Probe, Read, Refused, Seal, Write};
+use sheaf_core::{AttemptId, Boot, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
+use sheaf_net::testing::Bench;
+use sheaf_net::{Address, Answer, Budget, Host, Incoming, Router, Service, Task, Watched};
+use sheaf_store::{Reader, Servers, Writer};
+
+pub const STRIPE: usize = 1024;
+/// The default of `suspect_after`.
+pub const SUSPICION: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    #[default]
+    Working,
+    HungSince(Duration),
+    /// Hung, without the server saying so.
+    SecretlyHung,
+}
+
+pub struct Disk {
+    host: Host,
+    state: Watched<State>,
+    sync_takes: Mutex<Duration>,
+    stripes: Mutex<BTreeMap<(ObjectId, u64), Bytes>>,
+}
+
+impl Disk {
+    pub fn hang(&self) {
+        self.state.update(|state| *state = State::HungSince(self.host.now()));
+    }
+
+    pub fn hang_secretly(&self) {
+        self.state.update(|state| *state = State::SecretlyHung);
+    }
+
+    pub fn recover(&self) {
+        self.state.update(|state| *state = State::Working);
+    }
+
+    pub fn make_syncs_take(&self, length: Duration) {
+        *self.sync_takes.lock() = length;
+    }
+
+    async fn until_working(&self) {
+        self.state.wait_until(|state| *state == State::Working).await;
+    }
+
+    async fn sync(self: Arc<Self>) -> Refused {
+        self.until_working().await;
+        self.hang();
+        let (disk, done) = (self.clone(), self.host.sleep(*self.sync_takes.lock()));
+        self.host.task(futures::FutureExt::map(done, move |()| disk.recover())).detach();
+        self.until_working().await;
+        Refused(Vec::new())
+    }
+
+    fn health(&self) -> Health {
+        let disk_stall = match self.state.read(|state| *state) {
+            State::HungSince(since) => self.host.now() - since,
+            State::Working | State::SecretlyHung => Duration::ZERO,
+        };
+        Health { disk_stall, ..Health::default() }
+    }
+
+    /// Like a real server, it stops reading a link when it has no room for more writes.
+    fn service(self: Arc<Self>) -> Service {
+        Router::new(self)
+            .admitting(Budget::new(2 * STRIPE))
+            .on(|disk, Incoming::<Write> { request, bulk, .. }| async move {
+                disk.until_working().await;
+                let copy = Bytes::copy_from_slice(&bulk);
+                disk.stripes.lock().insert((request.object, request.offset), copy);
+                Ok(Boot(1))
+            })
+            .on(|disk, Incoming::<Read> { request, .. }| async move {
+                disk.until_working().await;
+                let start = request.offset % STRIPE as u64;
+                let stripe = disk.stripes.lock()[&(request.object, request.offset - start)].clone();
+                let range = ByteRange::at(start, request.length.into());
+                Answer::with_bulk(Ok(()), stripe.slice(range.indices()))
+            })
+            .on(|disk, _: Incoming<Seal>| disk.sync())
+            .on(|disk, _: Incoming<Probe>| std::future::ready(disk.health()))
+            .build()
+    }
+}
+
+pub struct Rig {
+    pub host: Host,
+    pub servers: Arc<Servers>,
+    disks: Vec<Arc<Disk>>,
+    serving: BTreeMap<ServerId, Task<Infallible>>,
+}
+
+impl Rig {
+    pub fn new(count: u16, parity: u8) -> Self {
+        let host = Host::new(Bench::new(0));
+        let (mut cluster, mut disks, mut serving) = (Cluster::default(), vec![], BTreeMap::new());
+        (cluster.parity, cluster.stripe) = (parity, STRIPE as u64);
+        for id in (0..count).map(ServerId) {
+            let (address, (state, sync_takes, stripes)) = (format!("s{id}:1"), Default::default());
+            let disk = Arc::new(Disk { host: host.clone(), state, sync_takes, stripes });
+            let listener = host.listen(&Address::Network(address.clone())).unwrap();
+            let (there, service) = (host.clone(), disk.clone().service());
+            let serve = async move { sheaf_net::serve(&there, listener, service, SUSPICION).await };
+            serving.insert(id, host.task(serve));
+            disks.push(disk);
+            let (dir, failure_domain, retired) = Default::default();
+            cluster.servers.push(Server { id, address, dir, failure_domain, retired });
+        }
+        Self { servers: Servers::new(&host, &Arc::new(cluster), 0, 1), host, disks, serving }
+    }
+
+    pub fn disk(&self, server: ServerId) -> &Disk {
+        &self.disks[usize::from(server.0)]
+    }
+
+    pub fn kill(&mut self, server: ServerId) {
+        self.serving.remove(&server);
+    }
+
+    pub fn writer(&self, serial: u32) -> Writer {
+        Writer::new(&self.servers, object(serial), BTreeSet::new())
+    }
+
+    pub fn reader(&self) -> Reader {
+        Reader::new(&self.servers, BTreeSet::new())
+    }
+
+    /// Stores one full group.
+    pub async fn put(&self, serial: u32) -> Blob {
+        self.writer(serial).put(content(8 * STRIPE)).await.unwrap()
+    }
+
+    /// Reads the first bytes of what [`Self::put`] stored, and checks them.
+    pub async fn check(&self, blob: &Blob, length: usize) {
+        let chunks = self.reader().read(blob, ByteRange::at(0, length as u64)).await.unwrap();
+        assert_eq!(chunks.concat(), content(length));
+    }
+
+    /// Whether each of these servers seals a part.
+    pub async fn seal_on(&self, servers: impl Iterator<Item = u16>) -> bool {
+        let part = |id| Part { server: ServerId(id), object: object(0), boot: Boot(1), bytes: 1 };
+        self.servers.seal(servers.map(part)).await.is_empty()
+    }
+
+    /// The output of `work`, which must come within `limit` of virtual time.
+    pub async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> T {
+        self.host.timeout(limit, work).await.expect("it took too long")
+    }
+}
+
+fn object(serial: u32) -> ObjectId {
+    ObjectId { attempt: AttemptId { run: RunId(1), call: Call(1) }, epoch: Epoch(1), serial }
+}
+
+fn content(length: usize) -> Bytes {
+    (0..length as u64).map(|at| sheaf_core::codec::scramble(at) as u8).collect()
+}
+
+/// The server of a stripe of the first group.
+pub fn server_of(blob: &Blob, stripe: usize) -> ServerId {
+    blob.groups[0].stripes[stripe].server
+}
