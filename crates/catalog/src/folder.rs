@@ -8,10 +8,13 @@ use std::path::{Path, PathBuf};
 
 use sheaf_core::cluster::CatalogMember;
 use sheaf_core::{Failure, Status};
+use sheaf_format::HOW_TO_UPGRADE;
 use sheaf_net::os::Site;
 
 /// Raised whenever the contents of a folder change their meaning.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
+/// How the stamps of Sheaf 0.1 and 0.2 begin.
+const BEFORE_0_3: [&str; 2] = ["format 1,", "format 2,"];
 const STAMP: &str = "stamp";
 
 pub(crate) struct Folder {
@@ -31,6 +34,9 @@ impl Folder {
     pub(crate) fn is_stamped(&self) -> Result<bool, Failure> {
         match fs::read_to_string(self.path.join(STAMP)) {
             Ok(found) if found.trim_end() == self.stamp => Ok(true),
+            Ok(found) if BEFORE_0_3.iter().any(|old| found.starts_with(old)) => {
+                Err(self.refusal(&format!("is stamped \"{}\". {HOW_TO_UPGRADE}", found.trim_end())))
+            }
             Ok(found) => {
                 let (found, wanted) = (found.trim_end(), &self.stamp);
                 Err(self.refusal(&format!("is stamped \"{found}\" and not \"{wanted}\"")))

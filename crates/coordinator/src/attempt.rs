@@ -8,6 +8,7 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{AttemptId, Epoch, Failure, FileName, Outcome, Report, ServerId};
+use sheaf_format::Stored;
 use sheaf_net::Step;
 
 use crate::crew::Crew;
@@ -102,7 +103,9 @@ impl<'a> Attempt<'a> {
         let (time, report) = (host.date(), self.report.clone());
         let new = Kept { number, attempt: self.id, size, declared, time, report, root, arrays };
         let base = base.map(|base| base.attempt);
-        let add = |record: &mut File| record.commit(file, base, new.clone(), cluster.keep);
+        let add = |record: &mut File| {
+            record.commit(file, base, new.clone(), cluster.keep, File::stored_size)
+        };
         self.commit(file, add).await.inspect(|report| events::committed(self.id, file, report))
     }
 }

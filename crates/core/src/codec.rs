@@ -1,4 +1,5 @@
-//! The one encoding of everything that Sheaf sends or stores, and the one checksum.
+//! The one encoding of everything that Sheaf sends, and the one checksum. What is stored has
+//! schemas of its own, in `sheaf-format`.
 //!
 //! Decoding is safe on any bytes: it does not panic, its memory is bounded by its input, and a
 //! value that breaks the rule of its type does not come out.
@@ -27,6 +28,15 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     }
 }
 
+/// A type with a rule, which every decoder checks.
+pub trait Checked {
+    /// What error messages call it.
+    const NAME: &'static str;
+
+    /// Whether this value keeps the rule. Its fields are taken to keep theirs.
+    fn keeps_rule(&self) -> bool;
+}
+
 /// Gives a type, which derives its encoding with `#[serde(remote = "Self")]`, a rule. A value that
 /// breaks the rule does not decode, so code that is handed one from outside can rely on it.
 macro_rules! checked {
@@ -38,11 +48,23 @@ macro_rules! checked {
         }
 
         $(#[$doc])*
+        impl $crate::codec::Checked for $name {
+            const NAME: &'static str = stringify!($name);
+
+            fn keeps_rule(&self) -> bool {
+                let $value = self;
+                $rule
+            }
+        }
+
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                let $value = Self::deserialize(deserializer)?;
+                let value = Self::deserialize(deserializer)?;
                 let malformed = $crate::codec::Malformed(stringify!($name));
-                if $rule { Ok($value) } else { Err(serde::de::Error::custom(malformed)) }
+                match $crate::codec::Checked::keeps_rule(&value) {
+                    true => Ok(value),
+                    false => Err(serde::de::Error::custom(malformed)),
+                }
             }
         }
     };

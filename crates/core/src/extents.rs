@@ -59,6 +59,11 @@ impl Extents {
         self.last.bytes
     }
 
+    /// The encoding. Indexes store it as it is, so golden files in `sheaf-format` pin it.
+    pub fn encoded(&self) -> &[u8] {
+        &self.encoded
+    }
+
     /// The size of the encoding.
     pub fn encoded_len(&self) -> usize {
         self.encoded.len()

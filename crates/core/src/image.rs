@@ -25,7 +25,7 @@ const MAX_WINDOW: u64 = Cluster::MAX_STRIPE * Cluster::MAX_WIDTH as u64;
 const MAX_INDEX: u64 = 8 << 20;
 const MAX_SEGMENT: u64 = 1 << 40;
 /// A save adds one layer at most, and folds those that lie where it writes.
-const MAX_LAYERS: usize = 1 << 20;
+pub const MAX_LAYERS: usize = 1 << 20;
 
 /// Where one stripe is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::Contents;
-use crate::codec::{at_most, checked, encode};
+use crate::codec::{at_most, checked};
 use crate::image::Root;
 use crate::{
     AttemptId, Call, Checkpoint, Epoch, Failure, FileName, Outcome, Report, RunId, ServerId, Status,
@@ -20,12 +20,12 @@ use crate::{
 
 /// The bytes that a save may bring a file's record to. The catalog takes twice as many, which
 /// leaves room for what repairs add.
-const MAX_RECORD: usize = 2 << 20;
+pub const MAX_RECORD: usize = 2 << 20;
 /// More checkpoints than fit in that.
-const MAX_KEPT: usize = 1 << 17;
+pub const MAX_KEPT: usize = 1 << 17;
 /// Beyond this many series of expired numbers the oldest are joined, and then the numbers between
 /// them count as expired too.
-const MAX_SERIES: usize = 1 << 14;
+pub const MAX_SERIES: usize = 1 << 14;
 
 /// Where the ranks of a job find their coordinator while they join.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,8 +148,9 @@ pub struct File {
     /// Oldest first.
     #[serde(deserialize_with = "at_most::<MAX_KEPT, _, _>")]
     pub kept: Vec<Kept>,
+    /// The numbers that were committed and have since been reclaimed, oldest first.
     #[serde(deserialize_with = "at_most::<MAX_SERIES, _, _>")]
-    expired: Vec<Series>,
+    pub expired: Vec<Series>,
 }
 
 checked! {
@@ -163,10 +164,13 @@ checked! {
 
 /// Evenly spaced numbers, which is how models number their checkpoints.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Series {
-    first: u64,
-    last: u64,
-    step: u64,
+pub struct Series {
+    /// The lowest.
+    pub first: u64,
+    /// The highest.
+    pub last: u64,
+    /// The distance between two.
+    pub step: u64,
 }
 
 impl File {
@@ -206,13 +210,14 @@ impl File {
     }
 
     /// Adds `new` if the newest checkpoint is still `base`, and keeps the last `keep`. After a
-    /// failure the record is to be discarded.
+    /// failure the record is to be discarded. `stored_size` measures it as the catalog stores it.
     pub fn commit(
         &mut self,
         name: &FileName,
         base: Option<AttemptId>,
         new: Kept,
         keep: u32,
+        stored_size: fn(&Self) -> usize,
     ) -> Result<(), Failure> {
         if self.kept.last().map(|newest| newest.attempt) != base {
             return Err(Status::Conflict.because(format!(
@@ -225,7 +230,7 @@ impl File {
         for old in std::mem::replace(&mut self.kept, newest) {
             self.expire(old.number.0);
         }
-        if encode(self).len() > MAX_RECORD {
+        if self.kept.len() > MAX_KEPT || stored_size(self) > MAX_RECORD {
             return Err(Status::NoSpace.because(format!(
                 "the catalog has no room for {} checkpoints of {name}: lower `keep`",
                 self.kept.len()
@@ -258,6 +263,11 @@ impl File {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A stand-in. The tests of `sheaf-format` use the real measure.
+    fn stored_size(file: &File) -> usize {
+        100 * file.kept.len()
+    }
 
     fn kept(number: u64) -> Kept {
         let attempt = AttemptId { run: RunId(1), call: Call(number) };
@@ -294,7 +304,7 @@ mod tests {
         let numbers = [10, 20, 30, 31, 33, 50, 51];
         for number in numbers {
             let base = file.kept.last().map(|newest| newest.attempt);
-            file.commit(&name, base, kept(number), 2).unwrap();
+            file.commit(&name, base, kept(number), 2, stored_size).unwrap();
         }
         for number in 1..60 {
             let found = file.begin(&name, Purpose::Load(Some(Checkpoint(number))));
@@ -324,8 +334,9 @@ mod tests {
     fn a_record_that_outgrows_the_catalog_is_refused_until_fewer_are_kept() {
         let (name, next) = (FileName::new("f").unwrap(), MAX_KEPT as u64);
         let full = File { kept: (1..next).map(kept).collect(), ..File::default() };
-        let commit =
-            |keep| full.clone().commit(&name, Some(kept(next - 1).attempt), kept(next), keep);
+        let commit = |keep| {
+            full.clone().commit(&name, Some(kept(next - 1).attempt), kept(next), keep, stored_size)
+        };
         assert_eq!(commit(u32::MAX).unwrap_err().status, Status::NoSpace);
         assert_eq!(commit(2), Ok(()));
     }
@@ -333,8 +344,11 @@ mod tests {
     #[test]
     fn of_two_saves_from_one_base_the_second_conflicts() {
         let (name, mut file) = (FileName::new("f").unwrap(), File::default());
-        file.commit(&name, None, kept(1), 2).unwrap();
-        assert_eq!(file.commit(&name, None, kept(2), 2).unwrap_err().status, Status::Conflict);
+        file.commit(&name, None, kept(1), 2, stored_size).unwrap();
+        assert_eq!(
+            file.commit(&name, None, kept(2), 2, stored_size).unwrap_err().status,
+            Status::Conflict
+        );
         assert_eq!(file.kept, [kept(1)]);
     }
 }

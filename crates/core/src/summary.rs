@@ -46,7 +46,7 @@ pub enum Intent {
 
 checked! {
     /// The file is no larger than any can be.
-    intent: Intent => !matches!(intent, Self::Save { size, .. } if size > MAX_FILE_SIZE)
+    intent: Intent => !matches!(intent, Self::Save { size, .. } if *size > MAX_FILE_SIZE)
 }
 
 impl Intent {

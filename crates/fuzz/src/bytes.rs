@@ -13,7 +13,8 @@ use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest};
 use sheaf_core::message::{Identify, Request, aggregator, job, server, watch};
 use sheaf_core::placement::Placement;
-use sheaf_core::{Cluster, records};
+use sheaf_core::{Cluster, Commits, records};
+use sheaf_format::Stored;
 use sheaf_net::os::{FrameReader, Protection, Unseal};
 use sheaf_net::{MAX_BULK, MAX_HEAD, Receiver};
 use sheaf_server::format::{Kind, Stamp, Trailer};
@@ -88,15 +89,35 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
         server::Witness, server::Inventory, server::Delete, server::Probe, Swap,
         watch::ProbeAggregator, watch::ProbeCatalog;
-    values: Extents, Manifest, Vec<Entry>, Items, Selector, Stamp, Trailer,
+    values: Extents, Manifest, Vec<Entry>, Items, Selector,
         records::Rendezvous, records::Run, records::OpenAttempt, records::Duty, records::File
 };
+
+/// As [`round_trip`], for a stored value whose header is right.
+fn stored<T: Stored + PartialEq>(body: &[u8]) {
+    if let Ok(value) = T::decode(&[&[b'S', T::KIND, T::VERSION], body].concat()) {
+        assert!(T::decode(&value.encode()) == Ok(value));
+    }
+}
+
+const STORED: &[fn(&[u8])] = &[
+    stored::<Manifest>,
+    stored::<Vec<Entry>>,
+    stored::<Stamp>,
+    stored::<Trailer>,
+    stored::<Commits>,
+    stored::<records::Rendezvous>,
+    stored::<records::Run>,
+    stored::<records::OpenAttempt>,
+    stored::<records::Duty>,
+    stored::<records::File>,
+];
 
 /// Every message, reply and record, and the names of a server's files.
 pub fn messages(dice: &mut Dice) {
     let bytes = dice.take(usize::MAX);
-    DECODERS.iter().for_each(|decode| decode(&bytes));
-    Stamp::decode(&bytes).ok();
+    DECODERS.iter().chain(STORED).for_each(|decode| decode(&bytes));
+    Stamp::from_file(&bytes).ok();
     let name = String::from_utf8_lossy(&bytes);
     assert!(Kind::parse(&name).is_none_or(|(object, kind)| kind.name(object) == name));
 }

@@ -12,6 +12,7 @@ use sheaf_core::summary::{Demand, Intent};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Walk, Window};
 use sheaf_core::{ByteRange, Checkpoint, Epoch, FileName, NodeId, Rank};
+use sheaf_format::Stored;
 
 use crate::dice::Dice;
 use crate::machine::{object, small_cluster};
@@ -90,7 +91,7 @@ pub fn plans(dice: &mut Dice) {
     let declared: Vec<_> = cells.iter().copied().zip(tallies.clone()).collect();
     let folds = plan_folds(&small_cluster(1), &old, &declared);
     let new = stack(&old, &folds, cells.iter().map(|cell| segment(0, *cell)));
-    assert!(decode::<Manifest>(&encode(&new)).is_ok(), "a save would commit {new:?}");
+    assert!(Manifest::decode(&new.encode()).is_ok(), "a save would commit {new:?}");
 
     let domains = if dice.flip() { Domains::Local } else { Domains::Contiguous };
     let queues = deal(domains, &tallies.iter().collect::<Vec<_>>(), &[Some(NodeId(0)), None]);

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use sheaf_catalog::{Catalog, Ledger, Memory, Selector, Swap};
 use sheaf_coordinator::Context;
-use sheaf_core::codec::{checksum, encode};
+use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Index, Lost, Manifest, Root, Segment, Slice};
 use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{
     AttemptId, ByteRange, Call, Checkpoint, Commits, Failure, FileName, Report, ServerId,
 };
+use sheaf_format::Stored;
 use sheaf_net::{Budget, Host, Task};
 use sheaf_server::format::record::{self, FOOTER, FORMAT_VERSION};
 use sheaf_server::{Disk, MemoryDisk};
@@ -99,7 +100,7 @@ pub fn images(dice: &mut Dice) {
             let (segment, entries) = store.write(serial, dice).await?;
             let mut segment = Arc::unwrap_or_clone(segment);
             if dice.flip() {
-                segment.index = Index::Inline(dice.mangle(&encode(&entries)).into());
+                segment.index = Index::Inline(dice.mangle(&entries.encode()).into());
             }
             lost.insert((ServerId(dice.below(5) as u16), segment.id));
             layers.push(vec![Slice::whole(segment.into())]);
@@ -108,7 +109,8 @@ pub fn images(dice: &mut Dice) {
         let root = store.writer(2).root(&manifest).await?;
         store.servers.truncate(5 - dice.below(3));
         store.reader().manifest(&dice.corrupt(&root)).await.ok();
-        store.consume(dice.corrupt(&manifest), &lost).await;
+        let stored = Manifest::decode(&dice.mangle(&manifest.encode())).ok();
+        store.consume(stored.unwrap_or_else(|| dice.corrupt(&manifest)), &lost).await;
         Ok(())
     });
 }
@@ -182,7 +184,8 @@ pub fn records(dice: &mut Dice) {
                 arrays: Default::default(),
             };
             let apply = |file: &mut File| {
-                file.commit(&name, base, new.clone(), 1).map(|()| Report::default())
+                file.commit(&name, base, new.clone(), 1, File::stored_size)
+                    .map(|()| Report::default())
             };
             _ = ledger.commit(id, &name, Commits(0), apply).await;
         }

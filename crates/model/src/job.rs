@@ -13,6 +13,7 @@ use sheaf_core::{
     AttemptId, Boot, Call, Checkpoint, Commits, Epoch, FileName, ObjectId, Outcome, Report, RunId,
     ServerId, Status,
 };
+use sheaf_format::Stored;
 use sheaf_net::Flaw;
 
 use crate::catalog::Store;
@@ -342,7 +343,9 @@ impl Job {
             // Even this bug keeps the numbers in order, since no other record would decode.
             let newest = record.kept.last().filter(|newest| any_base && newest.number < number);
             let base = newest.map(|newest| newest.attempt).or(base);
-            record.commit(&name, base, new.clone(), 1).map(|()| Report::default())
+            record
+                .commit(&name, base, new.clone(), 1, File::stored_size)
+                .map(|()| Report::default())
         };
         let commit = async |ledger: &sheaf_catalog::Ledger| {
             ledger.commit(id, &name, Commits(0), apply).await

@@ -18,6 +18,7 @@ use sheaf_core::summary::Demand;
 use sheaf_core::{
     AttemptId, Boot, ByteRange, Call, Cluster, Epoch, NodeId, ObjectId, RunId, ServerId,
 };
+use sheaf_format::Stored as _;
 
 use crate::job::Job;
 
@@ -117,7 +118,7 @@ impl Plan {
     }
 
     fn secure(&mut self, manifest: &Manifest) {
-        self.manifest_size = encode(manifest).len();
+        self.manifest_size = manifest.stored_size();
         let parts = distinct_parts(std::slice::from_ref(manifest), &[]);
         let new = parts.clone();
         let of_servers = new.chunk_by(|a, b| a.server == b.server);

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sheaf_core::ObjectId;
 
 use crate::disk::{Disk, if_present};
-use crate::format::{Kind, Stamp};
+use crate::format::{Kind, Stamp, Unreadable};
 
 pub const STAMP: &str = "stamp";
 /// No stamp is longer.
@@ -24,12 +24,14 @@ pub enum Unusable {
     #[error("{0}; point the server at its own folder, or at an empty one to replace that")]
     Foreign(String),
     #[error(transparent)]
+    OtherVersion(Unreadable),
+    #[error(transparent)]
     Disk(#[from] io::Error),
 }
 
 /// Checks that the folder is `ours`, and stamps it so if it is new.
 pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
-    let encoded = ours.encode();
+    let encoded = ours.to_file();
     let Some(stat) = if_present(disk.stat(STAMP))? else {
         if !objects(disk)?.is_empty() {
             return Err(Unusable::Foreign("it holds objects, but has no stamp".into()));
@@ -37,8 +39,9 @@ pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
         return Ok(stamp(disk, &encoded)?);
     };
     let file = disk.read(STAMP, 0, stat.length.min(MAX_STAMP))?;
-    let flaw = match Stamp::decode(&file) {
-        Err(error) => format!("its stamp cannot be used: {error}"),
+    let flaw = match Stamp::from_file(&file) {
+        Err(error @ Unreadable::Damaged) => format!("its stamp cannot be used: {error}"),
+        Err(error) => return Err(Unusable::OtherVersion(error)),
         Ok(Stamp { cluster, .. }) if cluster != ours.cluster => {
             format!("it belongs to cluster {cluster}")
         }
@@ -55,7 +58,7 @@ pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
 /// Writes the stamp afresh if it has rotted. Only a server that has claimed the folder may: once
 /// both copies are bad, nothing else shows whose it is, and the server would never start again.
 pub fn mend_stamp(disk: &dyn Disk, ours: &Stamp) -> io::Result<()> {
-    let encoded = ours.encode();
+    let encoded = ours.to_file();
     if !disk.read(STAMP, 0, encoded.len() as u64).is_ok_and(|file| file == encoded) {
         disk.write(STAMP, 0, &encoded)?;
     }

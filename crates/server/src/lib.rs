@@ -17,7 +17,6 @@ mod delete;
 mod disk;
 mod fences;
 mod folder;
-pub mod format;
 mod model;
 mod objects;
 mod read;
@@ -36,6 +35,8 @@ use std::sync::Arc;
 use sheaf_catalog::Ledger;
 use sheaf_core::{Cluster, Failure, ServerId, Status};
 use sheaf_net::{Address, Host};
+
+pub use sheaf_format::server as format;
 
 pub use disk::{Disk, MemoryDisk, OsDisk, Snapshot, Stat};
 pub use server::Server;

@@ -241,7 +241,7 @@ impl Server {
 
 fn unusable(id: ServerId, error: Unusable) -> Failure {
     let status = match &error {
-        Unusable::Foreign(_) => Status::Invalid,
+        Unusable::Foreign(_) | Unusable::OtherVersion(_) => Status::Invalid,
         Unusable::Disk(error) if refusal(error) == Refusal::NoSpace => Status::NoSpace,
         Unusable::Disk(_) => Status::Unavailable,
     };

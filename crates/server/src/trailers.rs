@@ -51,7 +51,7 @@ impl Server {
         let tail = last(record::FOOTER.next_multiple_of(alignment))?;
         let length = record::length(&tail, alignment)?;
         let record = if length == tail.len() as u64 { tail } else { last(length)? };
-        let trailer = Trailer::decode(&record, self.geometry)?;
+        let trailer = Trailer::from_record(&record, self.geometry)?;
         if trailer.object != id || trailer.offset(self.geometry) + length != stat.length {
             return Err(damage("its trailer is not its own"));
         }

@@ -35,7 +35,8 @@ impl Witness {
         disk.sync(FILE)?;
         let file = disk.read(FILE, 0, length)?;
         let (first, second) = file.split_at(file.len() / 2);
-        let slots = [first, second].map(|slot| record::decode(slot).map_or(0, u64::from_le_bytes));
+        let slots =
+            [first, second].map(|slot| record::decode(slot).map_or(0, |Commits(count)| count));
         Ok(Self { told: AtomicU64::new(slots[0].max(slots[1])), slots: Mutex::new(slots) })
     }
 
@@ -60,5 +61,5 @@ impl Witness {
 
 /// A record whose length does not depend on the count.
 fn slot(disk: &dyn Disk, commits: u64) -> Vec<u8> {
-    record::encode(&commits.to_le_bytes(), disk.alignment())
+    record::encode(&Commits(commits), disk.alignment())
 }

@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use sheaf_core::codec::decode;
 use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Root, Segment};
 use sheaf_core::message::server::{Read, Refusal};
 use sheaf_core::{ByteRange, Failure, ObjectId, ServerId, Status};
+use sheaf_format::Stored;
 use sheaf_net::Buffer;
 
 use crate::Servers;
@@ -59,23 +59,17 @@ impl Reader {
 
     /// The manifest at `root`.
     pub async fn manifest(&self, root: &Root) -> Result<Manifest, Failure> {
-        decode(&self.whole(&root.blob).await?)
+        Manifest::decode(&self.whole(&root.blob).await?)
             .map_err(|error| Status::Corrupt.because(error.to_string()))
     }
 
     /// The entries of `segment`.
     pub async fn entries(&self, segment: &Segment) -> Result<Vec<Entry>, Failure> {
         let entries = match &segment.index {
-            Index::Inline(encoded) => decode::<Vec<Entry>>(encoded),
-            Index::Stored(blob) => decode(&self.whole(blob).await?),
+            Index::Inline(encoded) => Vec::decode(encoded),
+            Index::Stored(blob) => Vec::decode(&self.whole(blob).await?),
         };
-        let precedes = |a: &Entry, b: &Entry| a.extents.hull().end <= b.extents.hull().start;
-        entries
-            .ok()
-            .filter(|entries| !entries.is_empty() && entries.is_sorted_by(precedes))
-            .ok_or_else(|| {
-                Status::Corrupt.because(format!("the index of segment {} is malformed", segment.id))
-            })
+        entries.map_err(|error| Status::Corrupt.because(format!("segment {}: {error}", segment.id)))
     }
 
     /// Checks that each server has, for its stripe of `blob`, the checksum that the index has.

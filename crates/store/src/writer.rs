@@ -14,11 +14,11 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use sheaf_core::codec::encode;
 use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Part, Root, Segment, Stripe};
 use sheaf_core::message::server::{Refusal, Write};
 use sheaf_core::placement::Ticket;
 use sheaf_core::{Boot, ByteRange, Failure, ObjectId, ServerId, Status};
+use sheaf_format::{Stored, encode_index};
 use sheaf_net::Bulk;
 
 use crate::Servers;
@@ -263,7 +263,7 @@ impl Writer {
 
     /// Stores the index of `entries`, which are in file order and use its own or `older` parts.
     pub async fn finish(&self, entries: &[Entry], older: &[Part]) -> Result<Arc<Segment>, Failure> {
-        let encoded = Bytes::from(encode(&entries));
+        let encoded = Bytes::from(encode_index(entries));
         let (index, stored) = if encoded.len() as u64 <= self.servers.cluster.stripe / 1024 + 128 {
             (Index::Inline(encoded), Blob::default())
         } else {
@@ -288,7 +288,7 @@ impl Writer {
         if !manifest.is_sound() {
             return Err(Status::Corrupt.because("the new manifest would not be readable"));
         }
-        let blob = self.put(encode(manifest).into()).await?;
+        let blob = self.put(manifest.encode().into()).await?;
         let parts = self.parts_of(blob.stripes(), &[]);
         let named = manifest.slices().flat_map(|slice| &slice.segment.parts);
         Ok(Root { blob, parts, attempts: named.map(|part| part.object.attempt).collect() })

@@ -4,19 +4,15 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use sheaf_core::codec::{decode, encode};
 use sheaf_core::records::{Duty, File, Kept, OpenAttempt, Rendezvous, Run};
 use sheaf_core::{AttemptId, Commits, Failure, FileName, RunId};
+use sheaf_format::Stored;
 use sheaf_net::Backoff;
 
 use super::Ledger;
 use crate::kv::PATIENCE;
 use crate::{Selector, Swap, Unknown, Version};
 
-/// The first byte of every record.
-const FORMAT: u8 = 2;
 const RUNS: &str = "runs/";
 const OPEN: &str = "open/";
 const FILES: &str = "files/";
@@ -90,23 +86,17 @@ fn unreadable(key: &str) -> Unknown {
     Unknown::Unreachable(format!("its record {key:?} is damaged"))
 }
 
-fn parse<T: DeserializeOwned>(key: &str, value: &[u8]) -> Result<T, Unknown> {
-    match value.split_first() {
-        Some((&FORMAT, record)) => decode(record).map_err(|_| unreadable(key)),
-        Some((other, _)) => Err(Unknown::Unreachable(format!(
-            "its record {key:?} has format {other}, and this version of Sheaf knows only {FORMAT}"
-        ))),
-        None => Err(unreadable(key)),
-    }
+fn parse<T: Stored>(key: &str, value: &[u8]) -> Result<T, Unknown> {
+    T::decode(value).map_err(|error| Unknown::Unreachable(format!("at its key {key:?}, {error}")))
 }
 
 impl Transaction {
-    pub fn get<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<Option<T>, Unknown> {
+    pub fn get<T: Stored>(&self, key: &Key<T>) -> Result<Option<T>, Unknown> {
         self.values.get(&key.0).map(|value| parse(&key.0, value)).transpose()
     }
 
-    pub fn put<T: Serialize>(&mut self, key: &Key<T>, record: &T) {
-        let value = encode(&(FORMAT, record));
+    pub fn put<T: Stored>(&mut self, key: &Key<T>, record: &T) {
+        let value = record.encode();
         if self.values.insert(key.0.clone(), value.clone()).as_ref() != Some(&value) {
             self.changed.insert(key.0.clone(), Some(value));
         }
@@ -161,7 +151,7 @@ impl Transaction {
         self.under(OPEN, |_| Some(())).map(|found| Ok(found?.1)).collect()
     }
 
-    fn under<N, T: DeserializeOwned>(
+    fn under<N, T: Stored>(
         &self,
         prefix: &str,
         name: impl Fn(&str) -> Option<N>,

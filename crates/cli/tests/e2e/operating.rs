@@ -150,3 +150,23 @@ fn another_disk_format_is_named_to_the_user() {
     fs::write(rig.folder(server(0)).join("stamp"), record.repeat(2)).unwrap();
     mentions(&fails(&mut rig.sheaf("server --id 0")), &["it has disk format 99"]);
 }
+
+#[test]
+fn the_folders_of_0_2_are_refused_with_advice_and_left_as_they_are() {
+    const ADVICE: &str = "run `sheaf export` with 0.2";
+    const SERVER_STAMP: &[u8] = include_bytes!("../../../format/tests/golden/0.2/stamp-file.bin");
+    let rig = Rig::new();
+    LocalCluster::down(rig.dir()).unwrap();
+    let catalog_stamp =
+        format!("format 2, embedded member 0 of cluster {}\n", rig.site().cluster.id);
+    let stamps = [(Role::Catalog.number(0), catalog_stamp.as_bytes()), (server(0), SERVER_STAMP)];
+    let path = |process| rig.folder(process).join("stamp");
+    stamps.iter().for_each(|(process, stamp)| fs::write(path(*process), stamp).unwrap());
+
+    mentions(&fails(&mut rig.sheaf("catalog --id 0")), &[ADVICE]);
+    mentions(&fails(&mut rig.sheaf("server --id 0")), &[ADVICE]);
+    mentions(&fails(rig.sheaf("up").arg(rig.dir())), &[ADVICE]);
+    stamps
+        .iter()
+        .for_each(|(process, stamp)| assert_eq!(&fs::read(path(*process)).unwrap(), stamp));
+}

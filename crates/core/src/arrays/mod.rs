@@ -20,7 +20,8 @@ use crate::{Failure, MAX_FILE_SIZE, Status};
 /// The most axes that an array may have.
 pub const MAX_AXES: usize = 8;
 const MAX_NAME: usize = 255;
-const MAX_ARRAYS: usize = 2048;
+/// The most arrays that a checkpoint may have.
+pub const MAX_ARRAYS: usize = 2048;
 /// What one checkpoint's list may take of the catalog, and what those of one file may together.
 const MAX_LIST_BYTES: usize = 48 << 10;
 const MAX_KEPT_LIST_BYTES: usize = 512 << 10;

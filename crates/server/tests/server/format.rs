@@ -3,6 +3,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use sheaf_core::codec::checksum;
+use sheaf_core::records::Rendezvous;
 use sheaf_core::{AttemptId, Call, Epoch, ObjectId, RunId};
 use sheaf_server::format::{Checksums, Geometry, Kind, Stamp, Trailer, Unreadable, record};
 
@@ -14,9 +15,9 @@ fn vouched_for(value: &[u8], version: u32) -> Vec<u8> {
 
 #[test]
 fn another_format_is_told_from_damage() {
-    let stamp = vouched_for(b"from the future", 2).repeat(2);
-    assert_eq!(Stamp::decode(&stamp), Err(Unreadable::Incompatible(2)));
-    assert_eq!(Stamp::decode(&stamp[1..stamp.len() - 1]), Err(Unreadable::Damaged));
+    let stamp = vouched_for(b"from the future", 3).repeat(2);
+    assert_eq!(Stamp::from_file(&stamp), Err(Unreadable::Incompatible(3)));
+    assert_eq!(Stamp::from_file(&stamp[1..stamp.len() - 1]), Err(Unreadable::Damaged));
 }
 
 proptest! {
@@ -37,7 +38,8 @@ proptest! {
     }
 
     #[test]
-    fn a_record_knows_its_length(value in vec(any::<u8>(), 0..300), alignment in 1..100u64) {
+    fn a_record_knows_its_length(address in "[a-z]{0,300}", alignment in 1..100u64) {
+        let value = Rendezvous { run: RunId(1), address };
         let encoded = record::encode(&value, alignment);
         prop_assert_eq!(record::length(&encoded, alignment), Ok(encoded.len() as u64));
         prop_assert_eq!(record::decode(&encoded), Ok(value));
@@ -46,8 +48,8 @@ proptest! {
     #[test]
     fn no_bytes_make_a_decoder_panic(bytes in vec(any::<u8>(), 0..100)) {
         for file in [vouched_for(&bytes, record::FORMAT_VERSION), bytes] {
-            Trailer::decode(&file, Geometry::new(64, 1).unwrap()).ok();
-            Stamp::decode(&file.repeat(2)).ok();
+            Trailer::from_record(&file, Geometry::new(64, 1).unwrap()).ok();
+            Stamp::from_file(&file.repeat(2)).ok();
             Kind::parse(&String::from_utf8_lossy(&file));
         }
     }

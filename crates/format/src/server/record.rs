@@ -8,24 +8,32 @@
 
 use std::io;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use sheaf_core::codec;
 
-/// Raised whenever anything in the folder changes its form.
-pub const FORMAT_VERSION: u32 = 1;
+use crate::{FormatError, HOW_TO_UPGRADE, Stored};
+
+/// The version of the folder's layout: its files, and this framing. Each value has a version too.
+pub const FORMAT_VERSION: u32 = 2;
+/// The layout that Sheaf 0.1 and 0.2 wrote.
+const BEFORE_0_3: u32 = 1;
 /// The bytes after the value.
 pub const FOOTER: u64 = 12;
 
 /// Why a record cannot be used.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Unreadable {
     /// It is not what was written.
     #[error("it is damaged")]
     Damaged,
-    /// Another version of Sheaf wrote it.
-    #[error("it has disk format {0}, and this program knows only format {FORMAT_VERSION}")]
+    /// Sheaf 0.2 wrote it.
+    #[error("it has disk format {BEFORE_0_3}. {HOW_TO_UPGRADE}")]
+    TooOld,
+    /// A later version of Sheaf wrote it, in another layout.
+    #[error("it has disk format {0}, and this program reads up to {FORMAT_VERSION}; upgrade Sheaf")]
     Incompatible(u32),
+    /// A later version of Sheaf wrote the value in it.
+    #[error(transparent)]
+    TooNew(FormatError),
 }
 
 impl From<Unreadable> for io::Error {
@@ -35,8 +43,8 @@ impl From<Unreadable> for io::Error {
 }
 
 /// The record that holds `value`.
-pub fn encode<T: Serialize>(value: &T, alignment: u64) -> Vec<u8> {
-    let value = codec::encode(value);
+pub fn encode<T: Stored>(value: &T, alignment: u64) -> Vec<u8> {
+    let value = value.encode();
     let bare = value.len() as u64 + FOOTER;
     let mut record = vec![0; (bare.next_multiple_of(alignment) - bare) as usize];
     record.extend(&value);
@@ -47,18 +55,23 @@ pub fn encode<T: Serialize>(value: &T, alignment: u64) -> Vec<u8> {
 }
 
 /// The value that `record`, and nothing else, holds.
-pub fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T, Unreadable> {
+pub fn decode<T: Stored>(record: &[u8]) -> Result<T, Unreadable> {
     let (covered, checksum) = pop(record)?;
     if codec::checksum(covered) != checksum {
         return Err(Unreadable::Damaged);
     }
     let (rest, version) = pop(covered)?;
-    if version != FORMAT_VERSION {
-        return Err(Unreadable::Incompatible(version));
+    match version {
+        FORMAT_VERSION => {}
+        BEFORE_0_3 => return Err(Unreadable::TooOld),
+        _ => return Err(Unreadable::Incompatible(version)),
     }
     let (rest, length) = pop(rest)?;
     let start = rest.len().checked_sub(length as usize).ok_or(Unreadable::Damaged)?;
-    codec::decode(&rest[start..]).map_err(|_| Unreadable::Damaged)
+    T::decode(&rest[start..]).map_err(|error| match error {
+        FormatError::TooNew { .. } => Unreadable::TooNew(error),
+        _ => Unreadable::Damaged,
+    })
 }
 
 /// How long the record that ends with `tail` claims to be.

@@ -10,9 +10,9 @@
 
 mod name;
 pub mod record;
+mod schema;
 mod trailer;
 
-use serde::{Deserialize, Serialize};
 use sheaf_core::ServerId;
 
 pub use name::Kind;
@@ -20,7 +20,7 @@ pub use record::Unreadable;
 pub use trailer::{Checksums, Geometry, Trailer};
 
 /// Whose folder this is.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Stamp {
     /// The id in the cluster file.
     pub cluster: String,
@@ -33,12 +33,12 @@ pub struct Stamp {
 impl Stamp {
     /// The contents of the file. There are two copies, so that a flipped bit does not cost a
     /// server.
-    pub fn encode(&self) -> Vec<u8> {
+    pub fn to_file(&self) -> Vec<u8> {
         record::encode(self, self.geometry.alignment).repeat(2)
     }
 
     /// Reads whichever copy is whole.
-    pub fn decode(file: &[u8]) -> Result<Self, Unreadable> {
+    pub fn from_file(file: &[u8]) -> Result<Self, Unreadable> {
         let (first, second) = file.split_at(file.len() / 2);
         match record::decode(first) {
             Err(Unreadable::Damaged) => record::decode(second),

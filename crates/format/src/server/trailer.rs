@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use crc_fast::{CrcAlgorithm, Digest};
-use serde::{Deserialize, Serialize};
 use sheaf_core::{Boot, ByteRange, ObjectId};
 
 use super::{Unreadable, record};
 
 /// The sizes of things, in bytes. Each is a multiple of the alignment.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Geometry {
     /// The disk's unit.
     pub alignment: u64,
@@ -34,18 +33,18 @@ impl Geometry {
     }
 
     /// The slot that `offset` is in, and the offset within it.
-    pub(crate) fn locate(self, offset: u64) -> Option<(u32, u64)> {
+    pub fn locate(self, offset: u64) -> Option<(u32, u64)> {
         let slot = offset / self.stripe;
         (slot < Self::MAX_SLOTS).then_some((slot as u32, offset % self.stripe))
     }
 
     /// Where `slot` starts.
-    pub(crate) fn offset(self, slot: u32) -> u64 {
+    pub fn offset(self, slot: u32) -> u64 {
         u64::from(slot) * self.stripe
     }
 
     /// The whole blocks that `range` touches.
-    pub(crate) fn blocks(self, range: ByteRange) -> ByteRange {
+    pub fn blocks(self, range: ByteRange) -> ByteRange {
         let start = range.start - range.start % self.block;
         ByteRange::new(start, range.end.next_multiple_of(self.block))
     }
@@ -55,10 +54,10 @@ impl Geometry {
 ///
 /// So one pass gives them all, the last is that of the whole stripe, and any run of blocks can be
 /// checked by carrying on from the one before.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Checksums {
-    length: u64,
-    running: Vec<u32>,
+    pub(super) length: u64,
+    pub(super) running: Vec<u32>,
 }
 
 impl Checksums {
@@ -100,7 +99,7 @@ fn carry_on(checksum: u32, more: &[u8]) -> u32 {
 }
 
 /// What an object holds. It is in memory while the object is open, and then ends its file.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Trailer {
     /// Its name, so that a file under another's name fails.
     pub object: ObjectId,
@@ -113,11 +112,11 @@ pub struct Trailer {
 }
 
 impl Trailer {
-    /// No trailer is longer: a stripe has 32 blocks at most, and a number takes five bytes.
+    /// No trailer is longer: a stripe has 32 blocks at most, and a checksum takes four bytes.
     pub const MAX_LENGTH: u64 = Geometry::MAX_SLOTS * 192;
 
     /// Reads a trailer whose stripes fit `geometry`.
-    pub fn decode(record: &[u8], geometry: Geometry) -> Result<Self, Unreadable> {
+    pub fn from_record(record: &[u8], geometry: Geometry) -> Result<Self, Unreadable> {
         let trailer: Self = record::decode(record)?;
         let fits = |(slot, stripe): (&u32, &Checksums)| {
             u64::from(*slot) < Geometry::MAX_SLOTS && stripe.length <= geometry.stripe
@@ -126,7 +125,7 @@ impl Trailer {
     }
 
     /// Where it goes in the file: just after the last stripe.
-    pub(crate) fn offset(&self, geometry: Geometry) -> u64 {
+    pub fn offset(&self, geometry: Geometry) -> u64 {
         let last = self.stripes.last_key_value();
         let end = last.map_or(0, |(slot, stripe)| geometry.offset(*slot) + stripe.length);
         end.next_multiple_of(geometry.alignment)

@@ -1,0 +1,65 @@
+//! The list of a checkpoint's named arrays.
+
+use prost::Message;
+use sheaf_core::arrays::{Array, Contents, Element, MAX_ARRAYS, Order};
+use sheaf_core::codec::Malformed;
+
+use crate::fields::{decode_list, encode_list};
+
+#[derive(Message)]
+struct ArraySchema {
+    #[prost(string, tag = 1)]
+    name: String,
+    /// See [`element_code`].
+    #[prost(uint32, tag = 2)]
+    element: u32,
+    #[prost(bool, tag = 3)]
+    is_fortran_order: bool,
+    #[prost(uint64, repeated, tag = 4)]
+    shape: Vec<u64>,
+}
+
+fn element_code(element: Element) -> u32 {
+    match element {
+        Element::Int8 => 1,
+        Element::Int16 => 2,
+        Element::Int32 => 3,
+        Element::Int64 => 4,
+        Element::Uint8 => 5,
+        Element::Uint16 => 6,
+        Element::Uint32 => 7,
+        Element::Uint64 => 8,
+        Element::Float32 => 9,
+        Element::Float64 => 10,
+        Element::Complex64 => 11,
+        Element::Complex128 => 12,
+    }
+}
+
+/// A list of [`ArraySchema`], in the order of their names.
+pub fn encode_arrays(arrays: &Contents) -> Vec<u8> {
+    encode_list(arrays.iter().map(|(Array { name, element, order, shape }, _)| ArraySchema {
+        name: name.clone(),
+        element: element_code(*element),
+        is_fortran_order: match order {
+            Order::C => false,
+            Order::Fortran => true,
+        },
+        shape: shape.clone(),
+    }))
+}
+
+pub fn decode_arrays(list: &[u8]) -> Result<Contents, Malformed> {
+    let arrays = decode_list(list, MAX_ARRAYS, |array: ArraySchema| {
+        let element = Element::ALL.into_iter().find(|known| element_code(*known) == array.element);
+        Ok(Array {
+            name: array.name,
+            element: element.ok_or(Malformed("element type"))?,
+            order: if array.is_fortran_order { Order::Fortran } else { Order::C },
+            shape: array.shape,
+        })
+    })?;
+    // The order decides where each array is in the file, so a list out of order is not sorted.
+    let is_sorted = arrays.is_sorted_by(|a, b| a.name < b.name);
+    Contents::new(arrays).ok().filter(|_| is_sorted).ok_or(Malformed("list of arrays"))
+}

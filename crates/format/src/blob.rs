@@ -1,0 +1,155 @@
+//! Where bytes are on the servers: stripes, groups, parts, and the root of a checkpoint.
+//!
+//! Nearly all the stripes and parts of a segment, an index or a root are in one object. That one is
+//! named once, as the *default object*, and a stripe or a part names its own only if it differs.
+
+use prost::Message;
+use sheaf_core::codec::Malformed;
+use sheaf_core::image::{Blob, Group, Part, Root, Stripe};
+use sheaf_core::{AttemptId, Boot, ObjectId};
+
+use crate::fields::{UNLIMITED, checked, decode_list, encode_list, required};
+use crate::ids::{AttemptSchema, ObjectSchema, server_id};
+
+/// The object that stripes and parts are in unless they name another.
+#[derive(Clone, Copy)]
+pub struct DefaultObject(pub Option<ObjectId>);
+
+impl DefaultObject {
+    fn omit(self, object: ObjectId) -> Option<ObjectSchema> {
+        (self.0 != Some(object)).then(|| object.into())
+    }
+
+    fn restore(self, named: Option<ObjectSchema>) -> Result<ObjectId, Malformed> {
+        named.map(ObjectId::from).or(self.0).ok_or(Malformed("object name"))
+    }
+}
+
+#[derive(Message)]
+struct StripeSchema {
+    #[prost(uint32, tag = 1)]
+    server: u32,
+    #[prost(message, optional, tag = 2)]
+    object: Option<ObjectSchema>,
+    #[prost(uint32, tag = 3)]
+    slot: u32,
+    /// Required.
+    #[prost(fixed32, optional, tag = 4)]
+    checksum: Option<u32>,
+}
+
+#[derive(Message)]
+struct GroupSchema {
+    #[prost(uint32, tag = 1)]
+    length: u32,
+    #[prost(uint32, tag = 2)]
+    stripe_length: u32,
+    /// A list of [`StripeSchema`]: as many of data as the two lengths imply, and then the parity.
+    #[prost(bytes = "vec", tag = 3)]
+    stripes: Vec<u8>,
+}
+
+/// A blob is a list of [`GroupSchema`].
+pub fn encode_blob(blob: &Blob, default: DefaultObject) -> Vec<u8> {
+    let stripe = |&Stripe { server, object, slot, checksum }: &Stripe| StripeSchema {
+        server: server.0.into(),
+        object: default.omit(object),
+        slot,
+        checksum: Some(checksum),
+    };
+    encode_list(blob.groups.iter().map(|group| GroupSchema {
+        length: group.length,
+        stripe_length: group.stripe_length,
+        stripes: encode_list(group.stripes.iter().map(stripe)),
+    }))
+}
+
+pub fn decode_blob(list: &[u8], default: DefaultObject) -> Result<Blob, Malformed> {
+    let stripe = |stripe: StripeSchema| {
+        Ok(Stripe {
+            server: server_id(stripe.server)?,
+            object: default.restore(stripe.object)?,
+            slot: stripe.slot,
+            checksum: required(stripe.checksum, "checksum")?,
+        })
+    };
+    let group = |GroupSchema { length, stripe_length, stripes }| {
+        checked(Group { length, stripe_length, stripes: decode_list(&stripes, UNLIMITED, stripe)? })
+    };
+    checked(Blob { groups: decode_list(list, UNLIMITED, group)? })
+}
+
+#[derive(Message)]
+struct PartSchema {
+    #[prost(uint32, tag = 1)]
+    server: u32,
+    #[prost(message, optional, tag = 2)]
+    object: Option<ObjectSchema>,
+    /// Required.
+    #[prost(fixed64, optional, tag = 3)]
+    boot: Option<u64>,
+    #[prost(uint64, tag = 4)]
+    bytes: u64,
+}
+
+/// A list of [`PartSchema`].
+pub fn encode_parts(parts: &[Part], default: DefaultObject) -> Vec<u8> {
+    encode_list(parts.iter().map(|&Part { server, object, boot, bytes }| PartSchema {
+        server: server.0.into(),
+        object: default.omit(object),
+        boot: Some(boot.0),
+        bytes,
+    }))
+}
+
+pub fn decode_parts(list: &[u8], default: DefaultObject) -> Result<Vec<Part>, Malformed> {
+    decode_list(list, UNLIMITED, |part: PartSchema| {
+        Ok(Part {
+            server: server_id(part.server)?,
+            object: default.restore(part.object)?,
+            boot: Boot(required(part.boot, "boot")?),
+            bytes: part.bytes,
+        })
+    })
+}
+
+#[derive(Message)]
+pub struct RootSchema {
+    #[prost(message, optional, tag = 1)]
+    default_object: Option<ObjectSchema>,
+    /// A list of [`GroupSchema`], which hold the manifest.
+    #[prost(bytes = "vec", tag = 2)]
+    blob: Vec<u8>,
+    /// A list of [`PartSchema`].
+    #[prost(bytes = "vec", tag = 3)]
+    parts: Vec<u8>,
+    /// A list of [`AttemptSchema`].
+    #[prost(bytes = "vec", tag = 4)]
+    attempts: Vec<u8>,
+}
+
+impl From<&Root> for RootSchema {
+    fn from(Root { blob, parts, attempts }: &Root) -> Self {
+        let default = DefaultObject(parts.first().map(|part| part.object));
+        Self {
+            default_object: default.0.map(Into::into),
+            blob: encode_blob(blob, default),
+            parts: encode_parts(parts, default),
+            attempts: encode_list(attempts.iter().copied().map(AttemptSchema::from)),
+        }
+    }
+}
+
+impl TryFrom<RootSchema> for Root {
+    type Error = Malformed;
+
+    fn try_from(root: RootSchema) -> Result<Self, Malformed> {
+        let default = DefaultObject(root.default_object.map(Into::into));
+        let attempt = |attempt: AttemptSchema| AttemptId::try_from(attempt);
+        Ok(Self {
+            blob: decode_blob(&root.blob, default)?,
+            parts: decode_parts(&root.parts, default)?,
+            attempts: decode_list(&root.attempts, UNLIMITED, attempt)?.into_iter().collect(),
+        })
+    }
+}

@@ -1,0 +1,107 @@
+//! A file's record: the checkpoints that it keeps, and the numbers that have expired.
+
+use prost::Message;
+use sheaf_core::Checkpoint;
+use sheaf_core::codec::Malformed;
+use sheaf_core::records::{File, Kept, MAX_KEPT, MAX_SERIES, Series};
+
+use crate::Stored;
+use crate::arrays::{decode_arrays, encode_arrays};
+use crate::blob::RootSchema;
+use crate::fields::{checked, decode_list, encode_list, optional, required};
+use crate::ids::AttemptSchema;
+use crate::outcome::ReportSchema;
+
+#[derive(Message)]
+pub struct FileSchema {
+    /// A list of [`CheckpointSchema`], the oldest first.
+    #[prost(bytes = "vec", tag = 1)]
+    kept: Vec<u8>,
+    /// A list of [`SeriesSchema`], the oldest first.
+    #[prost(bytes = "vec", tag = 2)]
+    expired: Vec<u8>,
+}
+
+#[derive(Message)]
+struct SeriesSchema {
+    #[prost(uint64, tag = 1)]
+    first: u64,
+    #[prost(uint64, tag = 2)]
+    last: u64,
+    #[prost(uint64, tag = 3)]
+    step: u64,
+}
+
+impl Stored for File {
+    const NAME: &str = "file record";
+    const KIND: u8 = b'F';
+    type Schema = FileSchema;
+
+    fn to_schema(&self) -> FileSchema {
+        let series = |&Series { first, last, step }| SeriesSchema { first, last, step };
+        FileSchema {
+            kept: encode_checkpoints(&self.kept),
+            expired: encode_list(self.expired.iter().map(series)),
+        }
+    }
+
+    fn from_schema(file: FileSchema) -> Result<Self, Malformed> {
+        let series = |SeriesSchema { first, last, step }| Ok(Series { first, last, step });
+        checked(Self {
+            kept: decode_checkpoints(&file.kept)?,
+            expired: decode_list(&file.expired, MAX_SERIES, series)?,
+        })
+    }
+}
+
+#[derive(Message)]
+struct CheckpointSchema {
+    #[prost(uint64, tag = 1)]
+    number: u64,
+    /// Required.
+    #[prost(message, optional, tag = 2)]
+    attempt: Option<AttemptSchema>,
+    #[prost(uint64, tag = 3)]
+    file_size: u64,
+    #[prost(uint64, tag = 4)]
+    declared_bytes: u64,
+    #[prost(uint64, tag = 5)]
+    seconds_since_1970: u64,
+    #[prost(message, optional, tag = 6)]
+    report: Option<ReportSchema>,
+    /// Required.
+    #[prost(message, optional, tag = 7)]
+    root: Option<RootSchema>,
+    /// A list of arrays.
+    #[prost(bytes = "vec", tag = 8)]
+    arrays: Vec<u8>,
+}
+
+/// A list of [`CheckpointSchema`].
+pub fn encode_checkpoints(checkpoints: &[Kept]) -> Vec<u8> {
+    encode_list(checkpoints.iter().map(|kept| CheckpointSchema {
+        number: kept.number.0,
+        attempt: Some(kept.attempt.into()),
+        file_size: kept.size,
+        declared_bytes: kept.declared,
+        seconds_since_1970: kept.time,
+        report: Some((&kept.report).into()),
+        root: Some((&kept.root).into()),
+        arrays: encode_arrays(&kept.arrays),
+    }))
+}
+
+pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<Kept>, Malformed> {
+    decode_list(list, MAX_KEPT, |checkpoint: CheckpointSchema| {
+        Ok(Kept {
+            number: Checkpoint(checkpoint.number),
+            attempt: required(checkpoint.attempt, "attempt")?,
+            size: checkpoint.file_size,
+            declared: checkpoint.declared_bytes,
+            time: checkpoint.seconds_since_1970,
+            report: optional(checkpoint.report, "report")?.unwrap_or_default(),
+            root: required(checkpoint.root, "root")?,
+            arrays: decode_arrays(&checkpoint.arrays)?,
+        })
+    })
+}

@@ -1,0 +1,108 @@
+//! The catalog's records. The smallest are here, and show how to add one.
+
+mod attempt;
+mod file;
+
+use prost::Message;
+use sheaf_core::codec::Malformed;
+use sheaf_core::records::{Duty, Fate, Rendezvous, Run};
+use sheaf_core::{Commits, RunId};
+
+use crate::Stored;
+use crate::fields::{optional, required};
+use crate::ids::server_id;
+use crate::outcome::DecisionSchema;
+
+#[derive(Message)]
+pub struct RendezvousSchema {
+    #[prost(fixed64, tag = 1)]
+    run: u64,
+    #[prost(string, tag = 2)]
+    address: String,
+}
+
+impl Stored for Rendezvous {
+    const NAME: &str = "job record";
+    const KIND: u8 = b'J';
+    type Schema = RendezvousSchema;
+
+    fn to_schema(&self) -> RendezvousSchema {
+        RendezvousSchema { run: self.run.0, address: self.address.clone() }
+    }
+
+    fn from_schema(job: RendezvousSchema) -> Result<Self, Malformed> {
+        Ok(Self { run: RunId(job.run), address: job.address })
+    }
+}
+
+#[derive(Message)]
+pub struct RunSchema {
+    #[prost(string, tag = 1)]
+    job: String,
+    #[prost(message, optional, tag = 2)]
+    decided: Option<DecisionSchema>,
+    #[prost(string, optional, tag = 3)]
+    lost_because: Option<String>,
+}
+
+impl Stored for Run {
+    const NAME: &str = "run record";
+    const KIND: u8 = b'R';
+    type Schema = RunSchema;
+
+    fn to_schema(&self) -> RunSchema {
+        RunSchema {
+            job: self.job.clone(),
+            decided: self.fate.decided.as_ref().map(Into::into),
+            lost_because: self.fate.lost.clone(),
+        }
+    }
+
+    fn from_schema(run: RunSchema) -> Result<Self, Malformed> {
+        let fate = Fate { decided: optional(run.decided, "outcome")?, lost: run.lost_because };
+        Ok(Self { job: run.job, fate })
+    }
+}
+
+#[derive(Message)]
+pub struct DutySchema {
+    #[prost(uint32, tag = 1)]
+    server: u32,
+    #[prost(uint64, tag = 2)]
+    renewals: u64,
+}
+
+impl Stored for Duty {
+    const NAME: &str = "duty record";
+    const KIND: u8 = b'D';
+    type Schema = DutySchema;
+
+    fn to_schema(&self) -> DutySchema {
+        DutySchema { server: self.keeper.0.into(), renewals: self.renewals }
+    }
+
+    fn from_schema(duty: DutySchema) -> Result<Self, Malformed> {
+        Ok(Self { keeper: server_id(duty.server)?, renewals: duty.renewals })
+    }
+}
+
+#[derive(Message)]
+pub struct CommitsSchema {
+    /// Required, and of a fixed length, so that a server can overwrite its copy in place.
+    #[prost(fixed64, optional, tag = 1)]
+    count: Option<u64>,
+}
+
+impl Stored for Commits {
+    const NAME: &str = "commit count";
+    const KIND: u8 = b'C';
+    type Schema = CommitsSchema;
+
+    fn to_schema(&self) -> CommitsSchema {
+        CommitsSchema { count: Some(self.0) }
+    }
+
+    fn from_schema(commits: CommitsSchema) -> Result<Self, Malformed> {
+        required(commits.count, "count").map(Self)
+    }
+}

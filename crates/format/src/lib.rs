@@ -1,0 +1,121 @@
+//! Everything that Sheaf stores, with schemas and versions of its own.
+//!
+//! ```text
+//! │ b'S' │ kind │ version │ a Protocol Buffers message │
+//! ```
+//!
+//! The structs in memory and the messages on the wire may change freely. The schemas here may not:
+//! every version from 0.3 on reads what the earlier ones stored. `docs/formats.md` has the rules
+//! for changing them, and `tests/golden/` has bytes that must always decode.
+//!
+//! Decoding is safe on any bytes: it does not panic, its memory is bounded by its input, and a
+//! value that breaks the rule of its type does not come out.
+//!
+//! | kind | value | module |
+//! | --- | --- | --- |
+//! | `M`, `I` | a manifest, and a segment's index | `image` |
+//! | `F`, `O`, `R`, `J`, `D`, `C` | the catalog's records | `catalog` |
+//! | `S`, `T` | a server's stamp, and an object's trailer | [`server`] |
+
+mod arrays;
+mod blob;
+mod catalog;
+mod fields;
+mod ids;
+mod image;
+mod outcome;
+pub mod server;
+
+use prost::Message;
+use sheaf_core::codec::Malformed;
+
+pub use crate::image::encode_index;
+
+/// The first byte of every stored value.
+const MAGIC: u8 = b'S';
+
+/// What to do with data that Sheaf 0.2 stored.
+pub const HOW_TO_UPGRADE: &str = "Sheaf 0.3 and later cannot read what 0.2 stored. Nothing was \
+    changed: run `sheaf export` with 0.2 for each checkpoint that you need, and `sheaf import` \
+    them into a new cluster";
+
+/// Why stored bytes cannot be used. Each variant names the kind of value that was expected.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    /// They do not start with a header, as nothing did before 0.3.
+    #[error("the {0} has no format header, so it is damaged or from Sheaf 0.2. {HOW_TO_UPGRADE}")]
+    NoHeader(&'static str),
+    /// A later version of Sheaf wrote them, in a form that this one would misread.
+    #[error("the {name} has format {found}, and this program reads up to {known}; upgrade Sheaf")]
+    TooNew {
+        /// The kind of value.
+        name: &'static str,
+        /// The version in its header.
+        found: u8,
+        /// The latest version that this program knows.
+        known: u8,
+    },
+    /// They are not what any version of Sheaf writes.
+    #[error("the {0} is damaged: {1}")]
+    Damaged(&'static str, Malformed),
+}
+
+/// A value that can be stored. To add one, give it a schema, and a sample in the golden tests.
+pub trait Stored: Sized {
+    /// What error messages call it.
+    const NAME: &'static str;
+    /// Tells it from every other stored value. A letter is never reused.
+    const KIND: u8;
+    /// Raised only when an older reader, which skips unknown fields, would misread the value.
+    const VERSION: u8 = 1;
+    /// Its stored form.
+    type Schema: Message + Default;
+
+    /// Converts it to its stored form.
+    fn to_schema(&self) -> Self::Schema;
+
+    /// Converts it back.
+    ///
+    /// # Errors
+    /// If a required field is missing, or the value breaks a rule of its type.
+    fn from_schema(schema: Self::Schema) -> Result<Self, Malformed>;
+
+    /// The bytes to store. Equal values give equal bytes.
+    fn encode(&self) -> Vec<u8> {
+        with_header::<Self>(&self.to_schema())
+    }
+
+    /// Reads what this version of Sheaf, or any since 0.3, has stored.
+    ///
+    /// # Errors
+    /// If `bytes` are damaged, are another kind of value, or have a version that is not known.
+    fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        let damaged = |why| FormatError::Damaged(Self::NAME, why);
+        match *bytes {
+            [MAGIC, kind, version, ..] if kind != Self::KIND || version == 0 => {
+                Err(damaged(Malformed("header")))
+            }
+            [MAGIC, _, found, ..] if found > Self::VERSION => {
+                Err(FormatError::TooNew { name: Self::NAME, found, known: Self::VERSION })
+            }
+            [MAGIC, _, _, ref body @ ..] => {
+                let schema = Message::decode(body).map_err(|_| Malformed("message"));
+                schema.and_then(Self::from_schema).map_err(damaged)
+            }
+            _ => Err(FormatError::NoHeader(Self::NAME)),
+        }
+    }
+
+    /// How many bytes [`Self::encode`] gives.
+    fn stored_size(&self) -> usize {
+        self.encode().len()
+    }
+}
+
+fn with_header<T: Stored>(schema: &T::Schema) -> Vec<u8> {
+    let header = [MAGIC, T::KIND, T::VERSION];
+    let mut bytes = Vec::with_capacity(header.len() + schema.encoded_len());
+    bytes.extend(header);
+    schema.encode(&mut bytes).expect("a vector grows as needed");
+    bytes
+}

@@ -1,0 +1,113 @@
+//! Each golden file decodes to its sample, and the sample encodes to that very file.
+//!
+//! The files of a released version never change. `SHEAF_ADD_GOLDEN=1` writes those that are missing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use sheaf_core::records::{Duty, Purpose, Rendezvous};
+use sheaf_core::{Checkpoint, Commits, RunId, ServerId, Status};
+use sheaf_format::server::{Stamp, Trailer, record};
+use sheaf_format::{FormatError, Stored};
+
+use crate::samples::{self, GEOMETRY};
+
+pub fn folder(version: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden").join(version)
+}
+
+/// The golden files that have been checked, and the type that has each kind.
+#[derive(Default)]
+struct Golden {
+    names: BTreeSet<String>,
+    kinds: BTreeMap<u8, &'static str>,
+}
+
+impl Golden {
+    /// The file called `name`, which must be `encoded`.
+    fn read(&mut self, name: &str, encoded: &[u8]) -> Vec<u8> {
+        let name = format!("{name}.bin");
+        let path = folder("0.3").join(&name);
+        if env::var_os("SHEAF_ADD_GOLDEN").is_some() && !path.exists() {
+            fs::write(&path, encoded).unwrap();
+        }
+        let stored = fs::read(&path).unwrap_or_else(|error| panic!("{name}: {error}"));
+        assert_eq!(encoded, stored, "{name} is now encoded differently; see docs/formats.md");
+        self.names.insert(name);
+        stored
+    }
+
+    fn check<T: Stored + PartialEq + Debug>(&mut self, name: &str, sample: T) {
+        assert_eq!(*self.kinds.entry(T::KIND).or_insert(T::NAME), T::NAME, "they share a kind");
+        let mut stored = self.read(name, &sample.encode());
+        assert_eq!(T::decode(&stored).as_ref(), Ok(&sample), "{name}");
+
+        // Field 1000, as a later version might add it.
+        stored.extend([0xc0, 0x3e, 42]);
+        assert_eq!(T::decode(&stored), Ok(sample), "{name} with an unknown field");
+        stored[2] = T::VERSION + 1;
+        assert!(matches!(T::decode(&stored), Err(FormatError::TooNew { .. })), "{name}");
+    }
+
+    fn check_runs(&mut self) {
+        use Status::*;
+        self.check("run-new", samples::run(None, None));
+        self.check("run-succeeded", samples::run(Some(Ok(samples::report())), Some("rank 3 died")));
+        for status in [
+            Invalid,
+            NotCommitted,
+            Expired,
+            PeerLost,
+            Unavailable,
+            NoSpace,
+            Corrupt,
+            Conflict,
+            Denied,
+        ] {
+            let run = samples::run(Some(Err(status.because("why"))), None);
+            self.check(&format!("run-failed-{}", status as u8), run);
+        }
+    }
+
+    fn check_attempts(&mut self) {
+        for (name, purpose) in [
+            ("save", Purpose::Save(Checkpoint(61))),
+            ("load", Purpose::Load(Some(Checkpoint(60)))),
+            ("load-newest", Purpose::Load(None)),
+            ("repair", Purpose::Repair),
+            ("draft", Purpose::Draft),
+        ] {
+            self.check(&format!("attempt-{name}"), samples::open_attempt(purpose));
+        }
+    }
+
+    fn check_server_files(&mut self) {
+        let (stamp, trailer) = (samples::stamp(), samples::trailer());
+        let stored = self.read("stamp-file", &stamp.to_file());
+        assert_eq!(Stamp::from_file(&stored).as_ref(), Ok(&stamp));
+        let stored = self.read("trailer-record", &record::encode(&trailer, GEOMETRY.alignment));
+        assert_eq!(Trailer::from_record(&stored, GEOMETRY).as_ref(), Ok(&trailer));
+        self.check("stamp", stamp);
+        self.check("trailer", trailer);
+    }
+}
+
+#[test]
+fn every_golden_file_is_read_and_written_as_it_always_was() {
+    let mut golden = Golden::default();
+    golden.check("manifest", samples::manifest());
+    golden.check("index", samples::index());
+    golden.check("file", samples::file());
+    golden.check("job", Rendezvous { run: RunId(u64::MAX - 1), address: "n0:7000".into() });
+    golden.check("duty", Duty { keeper: ServerId(300), renewals: 1 << 33 });
+    golden.check("commits", Commits(123_456));
+    golden.check_runs();
+    golden.check_attempts();
+    golden.check_server_files();
+
+    let files = fs::read_dir(folder("0.3")).unwrap();
+    let present = files.map(|file| file.unwrap().file_name().into_string().unwrap()).collect();
+    assert_eq!(golden.names, present, "every golden file must be checked");
+}

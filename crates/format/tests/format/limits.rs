@@ -1,0 +1,127 @@
+//! Values that break their rules, and inputs that try to take much memory.
+
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use prost::Message;
+use sheaf_core::extents::Extents;
+use sheaf_core::image::{Entry, Index, Manifest, Segment};
+use sheaf_core::records::{File, MAX_RECORD, OpenAttempt, Purpose, Run};
+use sheaf_core::{ByteRange, FileName, Status};
+use sheaf_format::Stored;
+use sheaf_format::server::Trailer;
+
+use crate::samples;
+
+fn assert_refused<T: Stored>(mut value: T, spoil: fn(&mut T)) {
+    assert!(T::decode(&value.encode()).is_ok());
+    spoil(&mut value);
+    assert!(T::decode(&value.encode()).is_err());
+}
+
+fn top_segment(manifest: &mut Manifest) -> &mut Segment {
+    Arc::make_mut(&mut manifest.layers[0][0].segment)
+}
+
+#[test]
+fn a_value_that_breaks_its_rule_does_not_decode() {
+    assert_refused(samples::manifest(), |manifest| manifest.layers[1].reverse());
+    assert_refused(samples::manifest(), |manifest| manifest.layers[0][0].range.end += 1);
+    assert_refused(samples::manifest(), |manifest| top_segment(manifest).hull.end = u64::MAX);
+    assert_refused(samples::manifest(), |manifest| top_segment(manifest).bytes = 1 << 20);
+    assert_refused(samples::manifest(), |manifest| {
+        let Index::Stored(blob) = &mut top_segment(manifest).index else { panic!() };
+        blob.groups[0].stripes.pop();
+    });
+    assert_refused(samples::index(), |entries| entries.clear());
+    assert_refused(samples::index(), |entries| entries.reverse());
+    assert_refused(samples::index(), |entries| entries[0].data.groups[0].length -= 1);
+    assert_refused(samples::file(), |file| file.kept.reverse());
+    assert_refused(samples::file(), |file| {
+        let stripes = &mut file.kept[0].root.blob.groups[0].stripes;
+        stripes[1] = stripes[0];
+    });
+}
+
+#[test]
+fn a_commit_is_refused_just_when_the_stored_record_would_be_too_long() {
+    let name = FileName::new("f").unwrap();
+    let fitting =
+        MAX_RECORD / File { kept: vec![samples::kept(1000)], expired: vec![] }.encode().len();
+    let mut file = File { kept: (1..fitting as u64).map(samples::kept).collect(), expired: vec![] };
+    let refusal = loop {
+        assert!(file.encode().len() <= MAX_RECORD);
+        let newest = file.kept.last().unwrap();
+        let (base, next) = (Some(newest.attempt), samples::kept(newest.number.0 + 1));
+        if let Err(refusal) = file.commit(&name, base, next, u32::MAX, File::stored_size) {
+            break refusal;
+        }
+    };
+    assert_eq!(refusal.status, Status::NoSpace);
+    assert!(file.encode().len() > MAX_RECORD);
+}
+
+/// The most memory that decoding takes for each byte of input. An empty layer takes 24 bytes for
+/// one, and a list that grows is in memory three times for a moment.
+const MAX_EXPANSION: u64 = 80;
+
+/// Decodes a message that is one field of many short items.
+fn flood<T: Stored>(tag: u8, item: &[u8]) {
+    let mut bytes = vec![b'S', T::KIND, T::VERSION, tag << 3 | 2];
+    let list = [&[item.len() as u8], item].concat().repeat(20_000);
+    prost::encode_length_delimiter(list.len(), &mut bytes).unwrap();
+    bytes.extend(list);
+    let peak = allocation_counter::measure(|| drop(T::decode(&bytes))).bytes_max;
+    assert!(peak <= MAX_EXPANSION * bytes.len() as u64, "{} {tag} {item:?}: {peak}", T::NAME);
+}
+
+#[test]
+fn memory_is_bounded_by_the_input() {
+    let shortest_checkpoint = [2 << 3 | 2, 9, 1 << 3 | 1, 0, 0, 0, 0, 0, 0, 0, 0, 7 << 3 | 2, 0];
+    let items = [&[][..], &[2 << 3 | 2, 0, 7 << 3 | 2, 0], &shortest_checkpoint];
+    for (tag, item) in (1..8).flat_map(|tag| items.map(|item| (tag, item))) {
+        flood::<Manifest>(tag, item);
+        flood::<Vec<Entry>>(tag, item);
+        flood::<File>(tag, item);
+        flood::<OpenAttempt>(tag, item);
+        flood::<Trailer>(tag, item);
+    }
+}
+
+/// Whatever a changed byte makes of a value, that is stored and read back unchanged.
+fn change_a_byte<T: Stored + PartialEq>(value: T, at: usize, byte: u8) {
+    let mut bytes = value.encode();
+    let at = at % bytes.len();
+    bytes[at] = byte;
+    if let Ok(changed) = T::decode(&bytes) {
+        assert!(T::decode(&changed.encode()) == Ok(changed));
+    }
+}
+
+proptest! {
+    #[test]
+    fn no_changed_byte_makes_a_decoder_panic(at: usize, byte: u8) {
+        change_a_byte(samples::manifest(), at, byte);
+        change_a_byte(samples::index(), at, byte);
+        change_a_byte(samples::file(), at, byte);
+        change_a_byte(samples::trailer(), at, byte);
+        change_a_byte(samples::open_attempt(Purpose::Repair), at, byte);
+        change_a_byte::<Run>(samples::run(Some(Ok(samples::report())), None), at, byte);
+    }
+
+    /// An index stores the bytes that `Extents` has in memory, so those must stay as documented.
+    #[test]
+    fn extents_are_pairs_of_varints(steps in prop::collection::vec((0..1u64 << 40, 1..1u64 << 20), 1..50)) {
+        #[derive(Message)]
+        struct Varints(#[prost(uint64, repeated, tag = 1)] Vec<u64>);
+        #[derive(Message)]
+        struct Raw(#[prost(bytes = "vec", tag = 1)] Vec<u8>);
+
+        let mut extents = Extents::default();
+        for (gap, length) in &steps {
+            extents.push(ByteRange::at(extents.hull().end + gap, *length));
+        }
+        let varints = Varints(steps.into_iter().flat_map(<[u64; 2]>::from).collect());
+        prop_assert_eq!(Raw(extents.encoded().into()).encode_to_vec(), varints.encode_to_vec());
+    }
+}

@@ -1,0 +1,161 @@
+//! The values that the golden files hold. Every field is used, and no two have the same value.
+//!
+//! When a struct gains a field, give it here the value that older data should read as.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_core::arrays::{Array, Contents, Element, Order};
+use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Part, Root, Segment, Slice, Stripe};
+use sheaf_core::records::{Fate, File, Kept, OpenAttempt, Purpose, Run, Series};
+use sheaf_core::{
+    AttemptId, Boot, ByteRange, Call, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId,
+    Outcome, Phases, Report, RunId, ServerId, Traffic,
+};
+use sheaf_format::Stored;
+use sheaf_format::server::{Checksums, Geometry, Stamp, Trailer};
+
+pub const GEOMETRY: Geometry = Geometry { alignment: 16, block: 32, stripe: 512 };
+
+pub fn attempt(call: u64) -> AttemptId {
+    AttemptId { run: RunId(0xfedc_ba98_7654_3210), call: Call(call) }
+}
+
+fn object(serial: u32) -> ObjectId {
+    ObjectId { attempt: attempt(7), epoch: Epoch(300), serial }
+}
+
+/// Two stripes of data in one object, and their parity in another, as after a rebuild.
+fn blob(serial: u32, length: u32) -> Blob {
+    let stripe = |(server, serial): (u16, u32)| Stripe {
+        server: ServerId(server),
+        object: object(serial),
+        slot: 40 + u32::from(server),
+        checksum: 0xc0ff_ee00 + u32::from(server),
+    };
+    let stripes = [(0, serial), (1, serial), (500, 99)].map(stripe).into();
+    Blob { groups: vec![Group { length, stripe_length: 512, stripes }] }
+}
+
+fn parts(serial: u32) -> Vec<Part> {
+    let part = |&Stripe { server, object, slot, .. }: &Stripe| Part {
+        server,
+        object,
+        boot: Boot(0xb007_0000_0000_0000 + u64::from(server.0)),
+        bytes: 512 * u64::from(slot),
+    };
+    blob(serial, 1000).stripes().map(part).collect()
+}
+
+pub fn index() -> Vec<Entry> {
+    let scattered = [ByteRange::at(0, 1), ByteRange::at(1, 127), ByteRange::at(20_000, 872)];
+    let last = [ByteRange::new(MAX_FILE_SIZE - 600, MAX_FILE_SIZE)];
+    vec![
+        Entry { extents: scattered.into_iter().collect(), data: blob(1, 1000) },
+        Entry { extents: last.into_iter().collect(), data: blob(2, 600) },
+    ]
+}
+
+pub fn manifest() -> Manifest {
+    let segment = |serial, hull, index| {
+        Arc::new(Segment { id: object(serial), hull, bytes: 1600, index, parts: parts(serial) })
+    };
+    let new = segment(3, ByteRange::at(4096, 8192), Index::Stored(blob(3, 777)));
+    let old = segment(1, ByteRange::ALL, Index::Inline(index().encode().into()));
+    let cut = |range| Slice { range, segment: old.clone() };
+    let under = vec![cut(ByteRange::at(0, 4096)), cut(ByteRange::new(1 << 14, MAX_FILE_SIZE))];
+    Manifest { layers: vec![vec![Slice::whole(new)], under] }
+}
+
+/// One array of each type.
+fn arrays() -> Contents {
+    use Element::*;
+    let elements = [
+        Int8, Int16, Int32, Int64, Uint8, Uint16, Uint32, Uint64, Float32, Float64, Complex64,
+        Complex128,
+    ];
+    let array = |(number, element): (usize, Element)| Array {
+        name: format!("température {number:02}"),
+        element,
+        order: [Order::C, Order::Fortran][number % 2],
+        shape: [360, 180, 3][..number % 4].into(),
+    };
+    Contents::new(elements.into_iter().enumerate().map(array)).unwrap()
+}
+
+pub fn report() -> Report {
+    Report {
+        checkpoint: Checkpoint(50),
+        file_size: 4_000_000_000_000,
+        saved_by: Some(attempt(7)),
+        arrays: arrays(),
+        bytes: 3_000_000_000,
+        pieces: 490_000_000,
+        phases: Phases {
+            plan: Duration::new(1, 2),
+            transfer: Duration::new(53, 4),
+            sync: Duration::new(5, 6),
+        },
+        traffic: Traffic { exchange: 2_900_000_000, storage: 3_400_000_000 },
+        revoked: 11,
+        mended: 12,
+        slowest: Some(("n17".into(), 250_000_000)),
+    }
+}
+
+pub fn kept(number: u64) -> Kept {
+    Kept {
+        number: Checkpoint(number),
+        attempt: attempt(number + 1),
+        size: 1 << 42,
+        declared: 1 << 31,
+        time: 1_800_000_000,
+        report: Report { arrays: Contents::default(), ..report() },
+        root: Root {
+            blob: blob(4, 900),
+            parts: parts(4),
+            attempts: [attempt(2), attempt(7)].into(),
+        },
+        arrays: Contents::default(),
+    }
+}
+
+pub fn file() -> File {
+    File {
+        kept: vec![kept(50), Kept { arrays: arrays(), ..kept(60) }],
+        expired: vec![
+            Series { first: 10, last: 30, step: 5 },
+            Series { first: 31, last: 33, step: 2 },
+        ],
+    }
+}
+
+pub fn open_attempt(purpose: Purpose) -> OpenAttempt {
+    OpenAttempt {
+        id: attempt(70),
+        purpose,
+        file: match purpose {
+            Purpose::Draft => FileName::of_draft(RunId(77)),
+            _ => FileName::new("ocean/restart").unwrap(),
+        },
+        holds: vec![kept(60)],
+        fenced: [Epoch(3), Epoch(400)].into(),
+        lease: Duration::new(20, 500),
+        renewals: 9,
+    }
+}
+
+pub fn run(outcome: Option<Outcome>, lost: Option<&str>) -> Run {
+    let decided = outcome.map(|outcome| (Call(7), outcome));
+    Run { job: "ocean".into(), fate: Fate { decided, lost: lost.map(str::to_owned) } }
+}
+
+pub fn stamp() -> Stamp {
+    Stamp { cluster: "0123456789abcdef".into(), server: ServerId(300), geometry: GEOMETRY }
+}
+
+pub fn trailer() -> Trailer {
+    let checksums = |length| Checksums::of(&Vec::from_iter(0..length), GEOMETRY);
+    let stripes = [(0, checksums(255)), (200, checksums(33))].into();
+    Trailer { object: object(5), boot: Boot(0xb007_b007_b007_b007), taken: 800, stripes }
+}
