@@ -28,6 +28,9 @@ const KEEPALIVE: Duration = Duration::from_secs(60);
 const ABANDON_AFTER: Duration = Duration::from_secs(600);
 /// The pause before knocking again at a local listener whose backlog is full.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(10);
+/// How long one socket tries to connect, and how many are tried before the kernel is left to it.
+const SOCKET_LIFE: Duration = Duration::from_secs(2);
+const FRESH_SOCKETS: u32 = 15;
 
 static SENT: AtomicU64 = AtomicU64::new(0);
 static RECEIVED: AtomicU64 = AtomicU64::new(0);
@@ -62,12 +65,24 @@ impl Stream {
     pub async fn connect(address: &Address, priority: Priority) -> io::Result<Self> {
         let mut outcome = Err(ErrorKind::HostUnreachable.into());
         for place in address::for_dialing(address).await.map_err(explain)? {
-            outcome = Self::connect_to(&place, priority).await;
+            outcome = Self::connect_afresh(&place, priority).await;
             if outcome.is_ok() {
                 break;
             }
         }
         outcome.map_err(explain)
+    }
+
+    /// The kernel repeats an unanswered SYN ever more rarely, and so would miss the end of a cut by
+    /// many seconds. A new socket starts again at one a second.
+    async fn connect_afresh(place: &SockAddr, priority: Priority) -> io::Result<Self> {
+        for _ in 0..FRESH_SOCKETS {
+            let connecting = Self::connect_to(place, priority);
+            if let Ok(outcome) = tokio::time::timeout(SOCKET_LIFE, connecting).await {
+                return outcome;
+            }
+        }
+        Self::connect_to(place, priority).await
     }
 
     async fn connect_to(place: &SockAddr, priority: Priority) -> io::Result<Self> {
