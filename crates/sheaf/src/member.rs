@@ -235,7 +235,7 @@ async fn greet_leader(
             leader = Some(Leader::start(context, settings, listener)?);
         }
         let greeting = async {
-            let link = Link::dial(host, address, service.clone(), settings.silence).await?;
+            let link = Link::dial(host, address, service.clone(), settings.link_silence()).await?;
             let asked = host.now();
             let run = link.call(&Greet(settings.rank)).await;
             // A leader answers only once it has found rank zero, which may be late.

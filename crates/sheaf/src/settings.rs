@@ -54,6 +54,13 @@ fn invalid(message: String) -> Failure {
 }
 
 impl Settings {
+    /// How long a link within the job may hear nothing. A rank that is cut off for just under
+    /// [`Self::silence`] is not heard for longer than that: its last ping may be half a second old
+    /// when the cut begins, and TCP may take a second to retransmit when the cut ends.
+    pub(crate) fn link_silence(&self) -> Duration {
+        self.silence.saturating_add(Duration::from_secs(2))
+    }
+
     /// The settings of one rank on this machine, with the default times.
     pub fn new(cluster: impl Into<PathBuf>, job: &str, rank: Rank, size: u32) -> Self {
         let host_name = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();

@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use super::{Label, Link, LinkError};
 
-/// Ticks of silence that close a link.
-const TICKS: u32 = 8;
+/// The fewest ticks of silence that close a link.
+const LEAST_TICKS: u32 = 8;
+/// A link may close up to one tick before its limit, or one tick after it.
+const LONGEST_TICK: Duration = Duration::from_millis(500);
 
 /// Keeps a link engaged until it is dropped.
 pub struct Vigil(Link);
@@ -39,20 +41,20 @@ impl Link {
         progress: Arc<AtomicU64>,
         silence: Duration,
     ) -> Result<(), LinkError> {
-        let mut quiet_ticks = 0;
-        while quiet_ticks < TICKS {
+        let (tick, mut quiet) = ((silence / LEAST_TICKS).min(LONGEST_TICK), Duration::ZERO);
+        while quiet + tick / 2 < silence {
             let engaged = self.0.engaged.notified();
             if self.0.state.lock().vigils == 0 {
                 engaged.await;
             }
             let before = progress.load(Relaxed);
-            self.0.host.sleep(silence / TICKS).await;
+            self.0.host.sleep(tick).await;
             let (engaged, spoke) = {
                 let mut state = self.0.state.lock();
                 (state.vigils > 0, std::mem::take(&mut state.spoke))
             };
             let heard = progress.load(Relaxed) != before || self.0.admitting.load(Relaxed);
-            quiet_ticks = if heard || !engaged { 0 } else { quiet_ticks + 1 };
+            quiet = if heard || !engaged { Duration::ZERO } else { quiet + tick };
             if engaged && !(heard && spoke) {
                 self.signal(Label::Ping);
             }

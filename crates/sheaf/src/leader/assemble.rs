@@ -150,7 +150,7 @@ impl Leader {
         &self,
         ask: impl Fn() -> F,
     ) -> Result<T, Failure> {
-        self.context.ledger.ask_for(self.settings.silence * 3 / 4, ask).await
+        self.context.ledger.ask_for(self.settings.link_silence(), ask).await
     }
 
     /// Connects to the parent that the seat names.
@@ -159,7 +159,8 @@ impl Leader {
         run: RunId,
         seat: &Seat,
     ) -> Result<Link, LinkError> {
-        let (address, silence) = (Address::Network(seat.parent.clone()), self.settings.silence);
+        let (address, silence) =
+            (Address::Network(seat.parent.clone()), self.settings.link_silence());
         let link = Link::dial(&self.context.host, &address, self.tree_service(), silence).await?;
         if !link.call(&Attach { run, name: self.node.name.clone() }).await? {
             link.close();

@@ -183,7 +183,7 @@ impl Leader {
     /// Takes connections while the job assembles, and keeps them for as long as the leader lasts.
     /// The listener is closed after that, which frees its name for the job's next run.
     async fn admit(self: &Arc<Self>, mut listener: Box<dyn Listener>) {
-        let (host, silence) = (&self.context.host, self.settings.silence);
+        let (host, silence) = (&self.context.host, self.settings.link_silence());
         let (service, mut links) = (self.tree_service(), FuturesUnordered::new());
         let is_assembled =
             |state: &State| state.fate != Fate::default() || matches!(state.seat, Some(Err(_)));
