@@ -35,7 +35,7 @@ pub struct Attempt<'a> {
 impl<'a> Attempt<'a> {
     pub fn new(context: &'a Context, crew: &'a Crew, id: AttemptId, silence: Duration) -> Self {
         let (yielding, last_epoch, shunned, report) = Default::default();
-        let patience = Patience::new(context);
+        let patience = Patience::new(context, silence);
         Self { context, crew, id, silence, yielding, last_epoch, shunned, report, patience }
     }
 

@@ -135,10 +135,7 @@ impl Round<'_, '_> {
                 running.push(async move { (grant, answer.await) });
             }
             let now = host.now();
-            let wake = self
-                .schedule
-                .next_wake(now)
-                .map_or(self.attempt.patience.length(), |wake| wake - now);
+            let wake = self.schedule.next_wake(now).map_or(self.attempt.silence, |wake| wake - now);
             tokio::select! {
                 biased;
                 fenced = self.fencer.fenced() => {
@@ -213,9 +210,11 @@ impl Round<'_, '_> {
         unsent.into_iter().for_each(|grant| self.schedule.fenced(grant));
         self.revoke(revoked, Some(&trouble));
         let Drought { length, blames_a_node, .. } = self.lengthen_drought(now, &trouble);
-        let extra = if blames_a_node { self.attempt.silence } else { Duration::ZERO };
-        match self.attempt.patience.is_over(length.saturating_sub(extra)) {
-            true => Err(trouble.into_failure()),
+        let suspicion = self.attempt.context.cluster.suspicion();
+        let extra = if blames_a_node { 2 * suspicion } else { Duration::ZERO };
+        let failure = trouble.into_failure();
+        match self.attempt.patience.is_over(length.saturating_sub(extra), failure.status) {
+            true => Err(failure),
             false => Ok(()),
         }
     }

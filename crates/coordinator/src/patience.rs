@@ -1,7 +1,9 @@
 //! When trouble with servers or aggregators has lasted long enough to refuse an attempt.
 //!
-//! Never while the catalog has lately been out of reach too. It may then be this node that is cut
-//! off, which is for the job to judge.
+//! A coordinator cannot tell whether servers and aggregators are gone or its own node is cut off
+//! from them. A job must survive a cut that is shorter than a rank may be silent, so nothing is
+//! refused as unavailable before that. Nor is anything refused if the catalog was also unreachable
+//! recently: this node is then probably the one that is cut off, and the other ranks will report it.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -17,6 +19,8 @@ use crate::Context;
 #[derive(Clone)]
 pub struct Patience<'a> {
     context: &'a Context,
+    /// How long a rank may be silent.
+    silence: Duration,
     /// Until when the catalog last seemed to be out of reach.
     cut_off_until: Arc<Mutex<Duration>>,
 }
@@ -32,18 +36,24 @@ pub struct Tries<'a> {
 }
 
 impl<'a> Patience<'a> {
-    pub fn new(context: &'a Context) -> Self {
-        Self { context, cut_off_until: Arc::default() }
+    pub fn new(context: &'a Context, silence: Duration) -> Self {
+        Self { context, silence, cut_off_until: Arc::default() }
     }
 
-    pub fn length(&self) -> Duration {
-        self.context.cluster.suspicion() * 3
+    /// How long nothing may work before the attempt is refused with `status`.
+    pub fn length(&self, status: Status) -> Duration {
+        let suspicion = self.context.cluster.suspicion();
+        match status {
+            Status::NoSpace => suspicion * 3,
+            // After a cut has ended, a dial that began during it may still fail.
+            _ => (suspicion * 3).max(self.silence + suspicion),
+        }
     }
 
-    /// Whether to refuse, when nothing has worked for the length of `trouble`.
-    pub fn is_over(&self, trouble: Duration) -> bool {
+    /// Whether to refuse with `status`, when nothing has worked for the length of `trouble`.
+    pub fn is_over(&self, trouble: Duration, status: Status) -> bool {
         let in_touch = self.context.host.now().saturating_sub(*self.cut_off_until.lock());
-        trouble.min(in_touch) > self.length()
+        trouble.min(in_touch) > self.length(status)
     }
 
     /// Waits for an `answer` from the catalog, and takes note if it is overdue.
@@ -60,7 +70,8 @@ impl<'a> Patience<'a> {
 
     /// Begins a series of at `least` so many tries.
     pub fn tries(&self, least: u32) -> Tries<'a> {
-        let (patience, backoff) = (self.clone(), Backoff::up_to(self.length() / 12));
+        let (patience, backoff) =
+            (self.clone(), Backoff::up_to(self.context.cluster.suspicion() / 4));
         Tries { patience, backoff, owed: least, first_failure: None, is_last: false }
     }
 }
@@ -73,7 +84,7 @@ impl Tries<'_> {
         let host = &self.patience.context.host;
         let now = host.now();
         let trouble = now - *self.first_failure.get_or_insert(now);
-        let is_over = self.patience.is_over(trouble);
+        let is_over = self.patience.is_over(trouble, failure.status);
         let may_pass = matches!(failure.status, Status::Unavailable | Status::NoSpace);
         self.owed = self.owed.saturating_sub(1);
         if !may_pass || (is_over && self.is_last && self.owed == 0) {

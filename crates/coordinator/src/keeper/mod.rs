@@ -103,7 +103,8 @@ impl Keeper {
         let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
         let (attempt, ledger) = (self.resume(id), &self.context.ledger);
         // This stands for a job's joining, and so outwaits a hiccup as that does.
-        ledger.ask_for(attempt.patience.length(), || ledger.start_run(JOB, id.run, None)).await?;
+        let patience = attempt.patience.length(Status::Unavailable);
+        ledger.ask_for(patience, || ledger.start_run(JOB, id.run, None)).await?;
         match attempt.open(file, purpose).await {
             Ok(holds) => Ok((attempt, holds)),
             Err(failure) => self.end(id, Err(failure)).await,
