@@ -8,6 +8,7 @@ use sheaf_core::ServerId;
 use sheaf_net::{Step, Watched};
 
 use crate::harm::Effect;
+use crate::job::SILENCE;
 use crate::world::{Condition, Cue, Death, Process, Site, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -24,6 +25,8 @@ enum Fault {
     Isolation,
     OneWayIsolation,
     Cut,
+    /// Between a compute node and every server, or every aggregator.
+    CutFromRole,
     Reset,
     Dithering,
     Disk(DiskFault),
@@ -149,6 +152,7 @@ impl Nemesis {
         let length = match (self.temper, site) {
             (Temper::Gentle, Site::Catalog) => dice.time(SECOND),
             _ if dice.one_in(6) && self.is_expendable(site) => FOR_GOOD,
+            (_, Site::Node { .. }) if dice.one_in(4) => SILENCE - dice.time(8 * SECOND),
             _ if dice.one_in(3) => Duration::from_millis(dice.within(1000..=40_000)),
             _ => dice.time(SECOND * dice.pick(&[1, 10, 100])),
         };
@@ -203,6 +207,7 @@ impl Nemesis {
             }
             Site::Server(_) if dice.one_in(2) => Fault::Disk(dice.pick(&OF_DISKS)),
             Site::Catalog if dice.one_in(2) => Fault::Dithering,
+            Site::Node { .. } if dice.one_in(10) => Fault::CutFromRole,
             _ => dice.pick(&ANYWHERE),
         }
     }
@@ -230,18 +235,22 @@ impl Nemesis {
                 join_all(sites.concat().into_iter().map(|site| self.cut_power(site, length))).await;
             }
             (Fault::Slow, ..) => {
-                let slow = Condition::Slow(site, world.dice.time(3 * SECOND).min(length));
-                self.suffer(site, Effect::Slowed, &[slow], length).await;
+                let delay = world.dice.time(3 * SECOND).min(length);
+                let slow = Condition::Slow(site, delay);
+                self.suffer(site, Effect::Slowed(delay), &[slow], length).await;
             }
             (Fault::Isolation, ..) => self.impair(site, &[outward, inward], length).await,
             (Fault::OneWayIsolation, ..) => {
                 self.impair(site, &[world.dice.pick(&[outward, inward])], length).await;
             }
-            (Fault::Cut, ..) => self.cut(site, length).await,
+            (Fault::Cut, ..) => self.cut([site, self.any_site()], length).await,
+            (Fault::CutFromRole, ..) => {
+                let role = world.dice.pick(&[world.servers(), world.aggregators()]);
+                join_all(role.into_iter().map(|other| self.cut([site, other], length))).await;
+            }
             (Fault::Reset, ..) => {
-                let is_node = matches!(site, Site::Node { .. });
-                world.reset(site);
-                let effect = if is_node { Effect::Severed } else { Effect::Impaired };
+                let has_split_a_job = world.reset(site);
+                let effect = if has_split_a_job { Effect::Severed } else { Effect::Impaired };
                 self.suffer(site, effect, &[], Duration::ZERO).await;
             }
             (Fault::Dithering, ..) => self.impair(site, &[Condition::Dithering], length).await,
@@ -255,8 +264,12 @@ impl Nemesis {
     }
 
     async fn suffer(&self, site: Site, effect: Effect, conditions: &[Condition], length: Duration) {
+        self.world.harms.add(site, effect, self.world.now(), length);
+        self.impose(conditions, length).await;
+    }
+
+    async fn impose(&self, conditions: &[Condition], length: Duration) {
         let world = &self.world;
-        world.harms.add(site, effect, world.now(), length);
         let _imposed: Vec<_> = conditions.iter().map(|one| world.conditions.impose(*one)).collect();
         self.before(Phase::Healing, world.sleep(length)).await;
     }
@@ -265,12 +278,13 @@ impl Nemesis {
         self.suffer(site, Effect::Impaired, conditions, length).await;
     }
 
-    /// Cuts `site` off from one other, in one direction or both.
-    async fn cut(&self, site: Site, length: Duration) {
-        let (here, there) = (Some(site), Some(self.any_site()));
+    /// Cuts two sites off from each other, in one direction or both.
+    async fn cut(&self, ends: [Site; 2], length: Duration) {
+        let [here, there] = ends.map(Some);
         let cuts = [Condition::Cut(here, there), Condition::Cut(there, here)];
         let ways = self.world.dice.pick(&[0..1, 1..2, 0..2]);
-        self.impair(site, &cuts[ways], length).await;
+        self.world.harms.add_cut(ends, self.world.now(), length);
+        self.impose(&cuts[ways], length).await;
     }
 
     async fn kill(&self, process: &Process, length: Duration) {

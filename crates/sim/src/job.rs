@@ -128,7 +128,7 @@ impl Job {
     }
 
     fn span(&self, call_began: Duration) -> Span {
-        Span { lane: self.lane, job_began: self.began, call_began }
+        Span { lane: self.lane, job_began: self.began, call_began, is_join: false }
     }
 
     async fn run(&self, host: Host, rank: usize) -> Option<Member> {
@@ -183,8 +183,9 @@ impl Job {
         if is_split {
             self.world.violate(Promise::SameOutcome, "some ranks have joined, and some have not");
         }
+        let span = Span { is_join: true, ..self.span(self.began) };
         if let Some(failure) = failure
-            && !self.world.harms.excuse(failure.status, self.span(self.began))
+            && !self.world.harms.excuse(failure.status, span)
         {
             self.world.violate(Promise::Progress, format!("joining failed: {failure:?}"));
         }

@@ -79,7 +79,7 @@ struct Program {
 impl Program {
     async fn begin(&self, opening: Opening) -> Option<Draft> {
         let Self { world, host, file, .. } = self;
-        let (since, span) = (world.history.present(file), self.span());
+        let (since, span) = (world.history.present(file), Span { is_join: true, ..self.span() });
         let keeper = Keeper::new(host, world.cluster.clone(), world.ledger(host));
         let result = keeper.draft(&file.key(), opening).await;
         let owner = result.as_ref().map(Draft::owner).map_err(Failure::clone);
@@ -112,7 +112,12 @@ impl Program {
 
     /// That of a call which begins now.
     fn span(&self) -> Span {
-        Span { lane: self.lane, job_began: self.began, call_began: self.world.now() }
+        Span {
+            lane: self.lane,
+            job_began: self.began,
+            call_began: self.world.now(),
+            is_join: false,
+        }
     }
 
     fn report<T>(

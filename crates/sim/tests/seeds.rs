@@ -9,7 +9,7 @@ const SEEDS: u64 = 10_000;
 /// What the seeds must reach between them, besides a fault at every step.
 const WORTH_REACHING: &str = "\
     fault Blackout, fault Cut, fault Dithering, fault Isolation, fault Kill, \
-    fault OneWayIsolation, \
+    fault CutFromRole, fault OneWayIsolation, \
     fault Pause, fault PowerLoss, fault Reset, fault Rollback, fault Slow, \
     fault Disk(FailingSyncs), fault Disk(FailingWrites), fault Disk(Full), fault Disk(Old), \
     fault Disk(Rot), fault Disk(Wiped), more lost than parity covers, swaps with unknown results, \

@@ -126,13 +126,18 @@ impl World {
     }
 
     /// Breaks some of the connections between `site` and others, losing what is in flight.
-    pub fn reset(&self, site: Site) {
+    /// Says whether one of them was between two compute nodes.
+    pub fn reset(&self, site: Site) -> bool {
+        let mut has_split_a_job = false;
         let wires: Vec<_> = self.network.wires.lock().iter().filter_map(Weak::upgrade).collect();
         let is_hit = |wire: &&Arc<Wire>| (wire.from == site) != (wire.to == site);
         for wire in wires.iter().filter(is_hit).filter(|_| self.dice.one_in(3)) {
             wire.state.update(|state| state.frames.truncate(self.dice.below(2)));
             wire.carry(self, [None]);
+            has_split_a_job |=
+                matches!([wire.from, wire.to], [Site::Node { .. }, Site::Node { .. }]);
         }
+        has_split_a_job
     }
 }
 

@@ -1,0 +1,139 @@
+//! What the contract lets go wrong after the harm on record, and nothing more.
+//!
+//! | status | needs |
+//! | --- | --- |
+//! | `PEER_LOST` | a rank that died, came too late, or was silent for 20 s without a break |
+//! | `UNAVAILABLE` | too few servers or aggregators at one moment; in a join, 20 s without a catalog |
+//! | `NO_SPACE` | too few servers, of which one is full |
+//! | `CORRUPT` | more lost than parity covers |
+//!
+//! Any other trouble with the job's nodes or with the catalog may only cost the time that it lasts.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use sheaf_core::Status;
+
+use super::{Effect, Harm, Harms, Span};
+use crate::job::SILENCE;
+use crate::world::Site;
+
+/// Two outages that are closer than this count as one. Pings are up to a second apart, so no
+/// message need pass in a shorter gap.
+const SHORTEST_BREAK: Duration = Duration::from_secs(1);
+/// A server or an aggregator whose frames take longer than this can miss a deadline of 4 s, and so
+/// counts as paused. One that is slowed less must be used.
+const CRAWL: Duration = Duration::from_secs(1);
+/// Ample for working around all tolerable faults at once, and far less than a fault can last.
+pub const LONGEST_CALL: Duration = Duration::from_secs(30);
+/// What [`LONGEST_CALL`] has room for: an election in the catalog, and pauses of the job's ranks.
+const ELECTION: Duration = Duration::from_secs(2);
+const PAUSES: Duration = Duration::from_secs(18);
+/// The contract's limit, which is all that holds while a server crawls: its syncs are waited for.
+const CEILING: Duration = Duration::from_secs(240);
+
+impl Harms {
+    /// Whether the contract lets a call in `span` fail with `status`, whatever it asked for.
+    pub fn excuse(&self, status: Status, span: Span) -> bool {
+        let is_full = |harm: &Harm| harm.effect == Effect::Full && harm.is_felt(span.call_began);
+        match status {
+            // A rank that gives up on the catalog never arrives.
+            Status::PeerLost => self.may_lose_run(span) || self.finds_no_catalog(span),
+            Status::Unavailable => self.has_too_few(span) || self.finds_no_catalog(span),
+            Status::NoSpace => self.has_too_few(span) && self.any(is_full),
+            Status::Corrupt => self.is_ruinous(),
+            _ => false,
+        }
+    }
+
+    /// How long a call in `span` may take, unless it may fail. It may wait for its own nodes and
+    /// for the catalog, but for no server or aggregator that it can do without.
+    pub fn time_allowed(&self, span: Span) -> Option<Duration> {
+        let since = span.call_began;
+        let is_slow = |harm: &Harm| !harm.delay().is_zero() && harm.is_felt(since);
+        let working = if self.domains(is_slow).is_empty() { LONGEST_CALL } else { CEILING };
+        let is_pause = |harm: &Harm| harm.effect == Effect::Paused;
+        let is_stranded = self.is_ever_short(span, true);
+        let waiting = self.total(since, |harm| harm.site == Site::Catalog).saturating_sub(ELECTION)
+            + self.total(since, |h| span.has(h.site) && is_pause(h)).saturating_sub(PAUSES)
+            + self.total(since, |h| span.has(h.site) && !is_pause(h))
+            + self.total(since, |h| is_stranded && h.lane == Some(span.lane));
+        let may_fail = [Status::PeerLost, Status::Unavailable].map(|one| self.excuse(one, span));
+        (!may_fail.contains(&true)).then_some(working + waiting)
+    }
+
+    /// Whether nothing but deaths has come between the job's ranks and the catalog.
+    pub fn has_only_deaths(&self, span: Span) -> bool {
+        let is_death = |harm: &Harm| harm.effect == Effect::Fatal && harm.from > span.job_began;
+        !self.any(|harm| span.is_near(harm.site) && harm.is_felt(span.job_began) && !is_death(harm))
+    }
+
+    fn may_lose_run(&self, span: Span) -> bool {
+        let is_fatal = |harm: &Harm| matches!(harm.effect, Effect::Fatal | Effect::Severed);
+        self.any(|harm| span.has(harm.site) && is_fatal(harm) && harm.from >= span.job_began)
+            || self.longest_silence(span.job_began, |harm| span.has(harm.site)) >= SILENCE
+    }
+
+    fn finds_no_catalog(&self, span: Span) -> bool {
+        span.is_join
+            && self.longest_silence(span.job_began, |harm| span.is_near(harm.site)) >= SILENCE
+    }
+
+    /// Cuts from the job's own nodes count only if they last for 20 s.
+    fn has_too_few(&self, span: Span) -> bool {
+        let is_own = |harm: &Harm| span.has(harm.site) || harm.lane == Some(span.lane);
+        self.is_ever_short(span, self.longest_silence(span.job_began, is_own) >= SILENCE)
+    }
+
+    /// Whether, at some moment of the call, it had no aggregator or more than parity's worth of
+    /// servers was out of order.
+    fn is_ever_short(&self, span: Span, counts_own_cuts: bool) -> bool {
+        let parity = usize::from(self.cluster.parity);
+        let in_service = self.cluster.servers.iter().filter(|server| !server.retired);
+        let domains: BTreeSet<_> = in_service.map(|server| &server.failure_domain).collect();
+        let is_short_at = |moment: Duration| {
+            let is_out = |harm: &Harm| {
+                let is_usable = matches!(harm.effect, Effect::Slowed(delay) if delay <= CRAWL);
+                let is_noticed = harm.lane.is_none_or(|lane| lane == span.lane && counts_own_cuts);
+                harm.from <= moment && harm.is_felt(moment) && is_noticed && !is_usable
+            };
+            let is_gone = |site| self.any(|harm| harm.site == site && is_out(harm));
+            self.domains(is_out).len() > parity.min(domains.len() - parity - 1)
+                || self.cluster.aggregators.iter().all(|one| is_gone(Site::Aggregator(one.id)))
+        };
+        let onsets: Vec<_> = self.all.lock().iter().map(|harm| harm.from).collect();
+        onsets.into_iter().any(|onset| is_short_at(onset.max(span.call_began)))
+    }
+
+    /// The longest time, `since` then, that the pauses and cuts which `pick` picks have lasted
+    /// without a break. Where a site is slowed, a round trip is added to each outage, and to each break.
+    fn longest_silence(&self, since: Duration, pick: impl Fn(&Harm) -> bool) -> Duration {
+        let all = self.all.lock();
+        let mut harms: Vec<_> = all.iter().filter(|h| pick(h) && h.until > since).collect();
+        harms.sort_by_key(|harm| harm.from);
+        let (mut longest, mut stretch) = (Duration::ZERO, since..since);
+        for outage in harms.iter().filter(|harm| harm.delay().is_zero()) {
+            let slow = harms.iter().filter(|h| h.from <= outage.until && h.is_felt(outage.from));
+            let round_trip = 2 * slow.map(|harm| harm.delay()).max().unwrap_or_default();
+            if stretch.is_empty() || outage.from > stretch.end + SHORTEST_BREAK + round_trip {
+                stretch.start = outage.from.max(since);
+            }
+            stretch.end = stretch.end.max(outage.until);
+            longest = longest.max(stretch.end - stretch.start + round_trip);
+        }
+        longest
+    }
+
+    /// How long, in all, those harms last that `pick` picks and that are felt `since`.
+    fn total(&self, since: Duration, pick: impl Fn(&Harm) -> bool) -> Duration {
+        let all = self.all.lock();
+        let harms = all.iter().filter(|harm| pick(harm) && harm.is_felt(since));
+        harms.map(|harm| harm.until - harm.from).sum()
+    }
+}
+
+impl Harm {
+    fn delay(&self) -> Duration {
+        if let Effect::Slowed(delay) = self.effect { delay } else { Duration::ZERO }
+    }
+}
