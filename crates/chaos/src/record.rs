@@ -119,12 +119,20 @@ pub enum Harm {
     Delay,
     /// Lose the run, since a rank may have been silent or late for too long.
     Silence,
-    /// That, or have a call refused meanwhile, since a node has reached no process of some role.
+    /// That, or have its join refused, since a node has had no catalog for as long.
+    Disconnection,
+    /// Have a call refused meanwhile, since a node has reached no process of some role for as long.
     Isolation,
     /// Lose the run, which the other ranks must learn in time.
     Death,
-    /// Have any call refused, or any run lost, while it lasts.
+    /// Have any call refused while it lasts, since too few servers or aggregators are left.
     Outage,
+    /// Have any save refused for lack of space while it lasts.
+    FullDisks,
+    /// Hold up every call, since the catalog is away for less than a rank may be silent.
+    ShortCatalogOutage,
+    /// That, or have a join fail, since the catalog is away for longer.
+    LongCatalogOutage,
 }
 
 /// The contract's promises, by their numbers.

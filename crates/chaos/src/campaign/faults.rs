@@ -39,6 +39,9 @@ enum DiskBlow {
     Marked(&'static str),
 }
 
+/// After a rank's fault, so that the next is not part of the same silence. TCP takes up to a second
+/// to retransmit, and pings are up to a second apart.
+const BREAK: Duration = Duration::from_secs(2);
 const SERVER_STEPS: &[Step] = &[Step::ServerWriting, Step::ServerSealing, Step::Reclaiming];
 const AGGREGATOR_STEPS: &[Step] = &[Step::WindowFilled, Step::TaskDone];
 const DISK_BLOWS: [DiskBlow; 7] = [
@@ -237,8 +240,14 @@ impl Stage {
         // A few steps to a draw, or there would be little but traps.
         let some_steps = [pick(random, &steps), pick(random, &steps), pick(random, &steps)];
         let blow = self.draw(&some_steps, random);
-        let length = self.silence().mul_f64(1.6 * random.f64());
-        run.as_mut().map_or(Ok(()), |run| self.strike_run(run, blow, length, random.fork()))
+        // A third of the lengths are just short of the silence, where a job is hardest to keep.
+        let share =
+            if random.u32(..3) == 0 { 1.0 - random.f64() / 8.0 } else { 1.6 * random.f64() };
+        let length = self.silence().mul_f64(share);
+        let struck = run.as_mut().map(|run| self.strike_run(run, blow, length, random.fork()));
+        drop(run);
+        sleep(BREAK);
+        struck.unwrap_or(Ok(()))
     }
 
     fn strike_run(
@@ -262,22 +271,22 @@ impl Stage {
         living.retain(|(_, pid)| hit.contains(pid));
         let victims: Vec<Rank> = living.iter().map(|(rank, _)| *rank).collect();
         let coordinates = run.machine(first) == run.machine(Rank(0));
-        let needs = |role| role == "aggregator" || (role == "server" && coordinates);
         let harm = match blow {
             _ if victims.is_empty() => return Ok(()),
             Blow::Kill | Blow::KillAt(_) => Harm::Death,
             Blow::Crawl => Harm::Delay,
-            // After a cut, TCP may take as long again to resend.
-            Blow::Cut(..) if length <= self.silence() / 4 => Harm::Delay,
+            _ if length < self.silence() => Harm::Delay,
             // The job has a catalog and too few of a role, which is when a call must be refused.
-            Blow::Cut(_, role) if length > self.silence() / 2 && needs(role) => Harm::Isolation,
-            Blow::Cut(..) => Harm::Silence,
-            _ if length <= self.silence() * 3 / 5 => Harm::Delay,
+            Blow::Cut(_, "aggregator") => Harm::Isolation,
+            Blow::Cut(_, "server") if coordinates => Harm::Isolation,
+            Blow::Cut(_, "server") => Harm::Delay,
+            Blow::Cut(_, "" | "catalog") => Harm::Disconnection,
             _ => Harm::Silence,
         };
+        let survivable = if harm == Harm::Delay { ", which it must survive" } else { "" };
         run.doomed.extend(victims.iter().filter(|_| harm == Harm::Death));
         self.note(
-            format!("rank {}", blow.name()),
+            format!("rank {}{survivable}", blow.name()),
             format!("{victims:?}"),
             since,
             Some(run.number),

@@ -48,9 +48,18 @@ impl Stage {
         let possible = &OUTAGES[..OUTAGES.len() - usize::from(!cfg!(debug_assertions))];
         let (since, outage) = (now(), pick(random, possible));
         let what = self.inflict(outage, random)?;
+        let is_long = now() - since >= self.silence().as_secs_f64();
+        let harm = match outage {
+            Outage::Killed(Role::Catalog, _) | Outage::CatalogPaused if is_long => {
+                Harm::LongCatalogOutage
+            }
+            Outage::Killed(Role::Catalog, _) | Outage::CatalogPaused => Harm::ShortCatalogOutage,
+            Outage::DisksFull => Harm::FullDisks,
+            Outage::Blackout | Outage::Killed(..) => Harm::Outage,
+        };
         // Processes take a moment to find that the others are back.
         sleep(self.suspicion());
-        self.note(format!("outage, {what}"), "the cluster".into(), since, None, Harm::Outage)
+        self.note(format!("outage, {what}"), "the cluster".into(), since, None, harm)
     }
 
     fn inflict(&self, outage: Outage, random: &mut Rng) -> Result<String> {

@@ -14,9 +14,13 @@ pub fn check(history: &History, call: &Call, allowances: &Allowances, summary: &
     let ended = call.returns.iter().map(|one| one.at).fold(call.began, Time::max);
     let bears_on_it = |(fault, over): &&(Fault, Time)| {
         let is_recent = *over + skew >= call.began;
-        let is_final = matches!(fault.harm, Harm::Silence | Harm::Isolation | Harm::Death);
+        let is_final = matches!(fault.harm, Harm::Silence | Harm::Disconnection | Harm::Death);
         let is_its = fault.run == Some(call.who.run) && (is_final || is_recent);
-        fault.since <= ended + skew && (is_its || (fault.harm == Harm::Outage && is_recent))
+        let is_outage = matches!(
+            fault.harm,
+            Harm::Outage | Harm::FullDisks | Harm::ShortCatalogOutage | Harm::LongCatalogOutage
+        );
+        fault.since <= ended + skew && (is_its || (is_outage && is_recent))
     };
     let faults = history.faults.iter().filter(bears_on_it).collect();
     let case = Case { history, call, faults, allowances };
@@ -69,22 +73,23 @@ impl Case<'_> {
     /// Statuses that depend on the state of the file are judged with the file.
     fn unfounded(&self, Failure { status, message }: &Failure) -> Option<Violation> {
         let (call, allowances) = (self.call, self.allowances);
-        let is_outage = self.suffered(Harm::Outage) || allowances.outages;
-        let is_silence =
-            [Harm::Silence, Harm::Isolation].into_iter().any(|harm| self.suffered(harm))
-                || allowances.silent_ranks;
-        let isolates = |(fault, over): &&(Fault, Time)| {
-            fault.harm == Harm::Isolation && *over + allowances.skew() >= call.began
-        };
+        let any_of = |harms: &[Harm]| harms.iter().any(|harm| self.suffered(*harm));
+        let is_silence = any_of(&[Harm::Silence, Harm::Disconnection]) || allowances.silent_ranks;
+        let lacks_catalog =
+            call.ask == Ask::Join && any_of(&[Harm::Disconnection, Harm::LongCatalogOutage]);
         // Where the faults are on record, a rank that is missing is no cause unless one hit it.
         let is_death = self.suffered(Harm::Death)
             || (self.history.faults.is_empty() && self.history.lacks_a_rank(call));
         let has_cause = match (status, &call.ask) {
             (Status::Invalid, _) => self.is_spoiled(),
-            (Status::PeerLost, _) => is_outage || is_silence || is_death,
-            (Status::Unavailable, Ask::Join) => is_outage || is_silence,
-            (Status::Unavailable, _) => is_outage || self.faults.iter().any(isolates),
-            (Status::NoSpace, _) => is_outage,
+            (Status::PeerLost | Status::Unavailable | Status::NoSpace, _) if allowances.outages => {
+                true
+            }
+            // A rank that gives up on the catalog never arrives.
+            (Status::PeerLost, _) => is_silence || is_death || lacks_catalog,
+            (Status::Unavailable, Ask::Join) => lacks_catalog || allowances.silent_ranks,
+            (Status::Unavailable, _) => any_of(&[Harm::Outage, Harm::Isolation]),
+            (Status::NoSpace, Ask::Save { .. }) => self.suffered(Harm::FullDisks),
             (Status::Conflict, Ask::Save { .. }) => true,
             (Status::NotCommitted | Status::Expired, Ask::Load { .. }) => true,
             _ => false,

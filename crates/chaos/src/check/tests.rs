@@ -224,6 +224,25 @@ fn a_rank_that_lacks_a_whole_role_may_be_refused_but_not_one_that_is_silent() {
 }
 
 #[test]
+fn a_fault_excuses_only_the_status_that_the_contract_names_for_it() {
+    use Status::{NoSpace, PeerLost, Unavailable};
+    for (harm, excused) in [
+        (Harm::Silence, Some(PeerLost)),
+        (Harm::Disconnection, Some(PeerLost)),
+        (Harm::Isolation, Some(Unavailable)),
+        (Harm::Outage, Some(Unavailable)),
+        (Harm::FullDisks, Some(NoSpace)),
+        (Harm::ShortCatalogOutage, None),
+        (Harm::LongCatalogOutage, None),
+    ] {
+        for status in [NoSpace, PeerLost, Unavailable] {
+            let broken = if excused == Some(status) { &[][..] } else { &[Promise::Progress] };
+            Story::honest().fail(save(6, STRAY), status).fault(harm).breaks(broken);
+        }
+    }
+}
+
+#[test]
 fn survivors_must_learn_in_time() {
     for (wait, broken) in [(29.0, &[][..]), (31.0, &[Promise::Progress])] {
         let mut story = Story::honest();
