@@ -13,7 +13,7 @@ use sheaf_core::{Rank, ServerId};
 use sheaf_local::{Process, Role, Signal};
 use sheaf_net::Step;
 
-use super::jobs::Run;
+use super::jobs::{Run, Slot};
 use super::network::{Direction, feed};
 use super::stage::Stage;
 use super::victim::{Trap, crawl, pause, signal};
@@ -55,6 +55,14 @@ const DISK_BLOWS: [DiskBlow; 7] = [
 ];
 
 impl Blow {
+    fn draw_cut(random: &mut Rng) -> Self {
+        let direction = pick(random, &[Direction::Both, Direction::Inbound, Direction::Outbound]);
+        Self::Cut(
+            direction,
+            pick(random, &["", "", "", "", "job", "server", "catalog", "aggregator"]),
+        )
+    }
+
     fn name(self) -> String {
         match self {
             Self::Kill => "killed".into(),
@@ -81,11 +89,10 @@ pub fn around(limit: Duration, random: &mut Rng) -> Duration {
 impl Stage {
     /// A blow that this build and this network can deal.
     fn draw(&self, steps: &[Step], random: &mut Rng) -> Blow {
-        let direction = pick(random, &[Direction::Both, Direction::Inbound, Direction::Outbound]);
-        let others = pick(random, &["", "", "", "", "job", "server", "catalog", "aggregator"]);
+        let cut = Blow::draw_cut(random);
         let mut menu = vec![Blow::Kill, Blow::Pause, Blow::Crawl];
         if self.network.is_some() {
-            menu.extend([Blow::Cut(direction, others); 2]);
+            menu.extend([cut; 2]);
         }
         if cfg!(debug_assertions) {
             menu.extend(steps.iter().flat_map(|&step| [Blow::KillAt(step), Blow::PauseAt(step)]));
@@ -248,6 +255,15 @@ impl Stage {
         drop(run);
         sleep(BREAK);
         struck.unwrap_or(Ok(()))
+    }
+
+    /// Cuts off a node of the job in `slot`, for nearly as long as the job must survive.
+    pub fn cut_rank(&self, slot: &Slot, random: &mut Rng) -> Result<()> {
+        sleep(BREAK.mul_f64(1.0 + random.f64()));
+        let blow = Blow::draw_cut(random);
+        let length = self.silence().mul_f64(0.999 - random.f64() / 10.0);
+        let mut run = slot.run.lock();
+        run.as_mut().map_or(Ok(()), |run| self.strike_run(run, blow, length, random.fork()))
     }
 
     fn strike_run(

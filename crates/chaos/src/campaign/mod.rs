@@ -71,6 +71,9 @@ struct Plan {
     /// Use no namespaces, and so cut nobody off
     #[arg(long)]
     no_partitions: bool,
+    /// After the drills, do nothing but cut the jobs' nodes off for just under the silence limit
+    #[arg(long, conflicts_with = "no_partitions")]
+    only_rank_cuts: bool,
 }
 
 impl Args {

@@ -109,6 +109,10 @@ impl Stage {
             lanes.push(Box::new(move |random| self.strike_process(&flock, random)));
         }
         lanes.push(Box::new(|random| self.strike_rank(random)));
+        if self.plan.only_rank_cuts {
+            let lane = |slot| Box::new(move |random: &mut Rng| self.cut_rank(slot, random)) as Lane;
+            lanes = self.slots.iter().map(lane).collect();
+        }
         for slot in &self.slots {
             lanes.push(Box::new(|random| self.run_job(slot, random)));
         }

@@ -45,6 +45,11 @@ fn every_promise_is_kept_with_etcd() {
     keeps_every_promise("--catalog etcd");
 }
 
+#[test]
+fn jobs_survive_cuts_of_nearly_the_silence_limit() {
+    keeps_every_promise("--only-rank-cuts --clusters 2");
+}
+
 /// A missing sync of data or of a folder is not here: only a loss of power shows it.
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "only a debug build has flaws")]
