@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sheaf_core::ServerId;
-use sheaf_net::{Step, Watched};
+use sheaf_net::{DiskAccess, Step, Watched};
 
 use crate::harm::Effect;
 use crate::job::SILENCE;
@@ -42,15 +42,18 @@ enum DiskFault {
     FailingSyncs,
     FailingWrites,
     Full,
+    Hung,
+    HungSyncs,
+    HungReads,
 }
 
 const ANYWHERE: [Fault; 8] = {
     use Fault::*;
     [Kill, PowerLoss, Pause, Slow, Isolation, OneWayIsolation, Cut, Reset]
 };
-const OF_DISKS: [DiskFault; 7] = {
+const OF_DISKS: [DiskFault; 10] = {
     use DiskFault::*;
-    [Wiped, Wiped, Old, Rot, FailingSyncs, FailingWrites, Full]
+    [Wiped, Wiped, Old, Rot, FailingSyncs, FailingWrites, Full, Hung, HungSyncs, HungReads]
 };
 
 /// How far a simulation's faults go.
@@ -319,6 +322,9 @@ impl Nemesis {
                 return (0..=dice.skewed(16)).for_each(|_| _ = disk.rot(dice.any()));
             }
             DiskFault::Wiped | DiskFault::Old | DiskFault::Rot => return,
+            DiskFault::Hung => return self.hang(site, None, length).await,
+            DiskFault::HungSyncs => return self.hang(site, Some(DiskAccess::Sync), length).await,
+            DiskFault::HungReads => return self.hang(site, Some(DiskAccess::Read), length).await,
             DiskFault::FailingSyncs => disk.fail_syncs(count),
             DiskFault::FailingWrites => disk.fail_writes(count),
             DiskFault::Full => disk.limit(Some(disk.used() + dice.skewed(4096))),
@@ -328,6 +334,11 @@ impl Nemesis {
         disk.fail_syncs(0);
         disk.fail_writes(0);
         disk.limit(None);
+    }
+
+    /// The contract counts a server whose disk hangs as paused.
+    async fn hang(&self, site: Site, access: Option<DiskAccess>, length: Duration) {
+        self.suffer(site, Effect::Paused, &[Condition::Hung(site, access)], length).await;
     }
 
     /// Records a loss of data, unless the temper does not run to it.

@@ -13,6 +13,7 @@ const WORTH_REACHING: &str = "\
     fault Pause, fault PowerLoss, fault Reset, fault Rollback, fault Slow, \
     fault Disk(FailingSyncs), fault Disk(FailingWrites), fault Disk(Full), fault Disk(Old), \
     fault Disk(Rot), fault Disk(Wiped), more lost than parity covers, swaps with unknown results, \
+    fault Disk(Hung), fault Disk(HungSyncs), fault Disk(HungReads), fault Epidemic(Hung), \
     struck at Frame, struck at Success, \
     status Ok, status Invalid, status NotCommitted, status Expired, status PeerLost, \
     status Unavailable, status NoSpace, status Corrupt, status Conflict, \

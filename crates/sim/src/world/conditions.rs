@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use sheaf_net::{Step, Watched};
+use sheaf_net::{DiskAccess, Step, Watched};
 
 use super::{Process, Site};
 
@@ -15,6 +15,8 @@ pub enum Condition {
     Cut(Option<Site>, Option<Site>),
     /// Its frames and its disk take up to this much longer.
     Slow(Site, Duration),
+    /// Its disk begins no job of this kind. `None` is every kind.
+    Hung(Site, Option<DiskAccess>),
     /// Its program is not started again.
     Down(Site),
     /// The catalog loses replies, and applies swaps late or twice.
@@ -53,6 +55,11 @@ impl Conditions {
             _ => false,
         };
         self.0.wait_until(|all| from == to || !all.iter().any(blocks)).await;
+    }
+
+    pub async fn until_disk_works(&self, site: Site, access: DiskAccess) {
+        let blockers = [None, Some(access)].map(|access| Condition::Hung(site, access));
+        self.0.wait_until(|all| !blockers.iter().any(|one| all.contains(one))).await;
     }
 
     /// The worst slowness of any of `sites`.

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
-use sheaf_net::{Address, Flaw, Listener, Machine, Pipe, Step};
+use sheaf_net::{Address, DiskAccess, Flaw, Listener, Machine, Pipe, Step};
 
 use super::{Cue, Process, World};
 
@@ -42,8 +42,17 @@ impl Machine for Simulated {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        let latency = self.world.disk_latency(self.process.site);
-        self.spawn(self.world.sleep(latency).map(|()| work()).boxed());
+        self.spawn_disk_job(DiskAccess::Other, work);
+    }
+
+    fn spawn_disk_job(&self, access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
+        let (world, site) = (self.world.clone(), self.process.site);
+        let latency = world.sleep(world.disk_latency(site));
+        self.spawn(Box::pin(async move {
+            latency.await;
+            world.conditions.until_disk_works(site, access).await;
+            work();
+        }));
     }
 
     fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>> {
