@@ -44,7 +44,7 @@ enum DiskBlow {
 const BREAK: Duration = Duration::from_secs(2);
 const SERVER_STEPS: &[Step] = &[Step::ServerWriting, Step::ServerSealing, Step::Reclaiming];
 const AGGREGATOR_STEPS: &[Step] = &[Step::WindowFilled, Step::TaskDone];
-const DISK_BLOWS: [DiskBlow; 7] = [
+const DISK_BLOWS: [DiskBlow; 10] = [
     DiskBlow::Wiped,
     DiskBlow::Old,
     DiskBlow::Rot,
@@ -52,6 +52,9 @@ const DISK_BLOWS: [DiskBlow; 7] = [
     DiskBlow::Marked("fault.fsync"),
     DiskBlow::Marked("fault.write"),
     DiskBlow::Marked("fault.slow"),
+    DiskBlow::Marked("fault.hang"),
+    DiskBlow::Marked("fault.hang-sync"),
+    DiskBlow::Marked("fault.hang-read"),
 ];
 
 impl Blow {
@@ -140,11 +143,11 @@ impl Stage {
         let (process, length) = (pick(random, flock), around(self.suspicion() * 3 / 2, random));
         self.require_alive(process)?;
         let (steps, disk_blows) = match process.role {
-            Role::Server => (SERVER_STEPS, if cfg!(debug_assertions) { 7 } else { 3 }),
+            Role::Server => (SERVER_STEPS, if cfg!(debug_assertions) { 10 } else { 3 }),
             Role::Aggregator => (AGGREGATOR_STEPS, 0),
             Role::Catalog => (&[][..], 2),
         };
-        if let Some(blow) = DISK_BLOWS[..disk_blows].get(random.usize(..14)) {
+        if let Some(blow) = DISK_BLOWS[..disk_blows].get(random.usize(..7 + disk_blows.max(7))) {
             return self.strike_disk(process, *blow, length, random);
         }
         let blow = self.draw(steps, random);

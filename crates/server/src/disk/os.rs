@@ -15,6 +15,9 @@
 //! | `fault.write` | every write fails |
 //! | `fault.fsync` | every sync of a file fails |
 //! | `fault.slow` | every read, write and sync of a file takes 100 ms longer |
+//! | `fault.hang` | every call blocks |
+//! | `fault.hang-sync` | every sync blocks |
+//! | `fault.hang-read` | every read blocks |
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
@@ -67,6 +70,7 @@ impl OsDisk {
 
     /// The folder's path, provided that it has always led to the folder that was locked.
     fn folder(&self) -> io::Result<&Path> {
+        self.hang_on("fault.hang");
         let lock = if_present(fs::metadata(self.dir.join(LOCK)))?;
         if lock.is_some_and(|lock| inode(&lock) == self.lock_inode) && !self.lost.load(Relaxed) {
             return Ok(&self.dir);
@@ -85,6 +89,12 @@ impl OsDisk {
 
     fn has_fault(&self, marker: &str) -> bool {
         cfg!(debug_assertions) && self.dir.join(marker).exists()
+    }
+
+    fn hang_on(&self, marker: &str) {
+        while self.has_fault(marker) {
+            std::thread::sleep(Duration::from_millis(20));
+        }
     }
 
     fn fail_on(&self, marker: &str, code: i32) -> io::Result<()> {
@@ -123,6 +133,7 @@ impl Disk for OsDisk {
     }
 
     fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes> {
+        self.hang_on("fault.hang-read");
         let file = self.file(name, File::options().read(true))?;
         let (mut buffer, padded) = pages(length as usize);
         match file.read_exact_at(&mut buffer[..padded], offset) {
@@ -144,6 +155,7 @@ impl Disk for OsDisk {
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
+        self.hang_on("fault.hang-sync");
         self.fail_on("fault.fsync", libc::EIO)?;
         self.file(name, File::options().write(true))?.sync_data()
     }
@@ -158,6 +170,7 @@ impl Disk for OsDisk {
     }
 
     fn sync_folder(&self) -> io::Result<()> {
+        self.hang_on("fault.hang-sync");
         File::open(self.folder()?)?.sync_all()
     }
 }
