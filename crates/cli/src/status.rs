@@ -1,5 +1,6 @@
 //! `sheaf status`: which processes answer, and whether every checkpoint has its redundancy.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -7,10 +8,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::{join, join_all};
 use serde::Serialize;
-use sheaf_core::Failure;
 use sheaf_core::Status::{Denied, Unavailable};
+use sheaf_core::message::server::Health;
+use sheaf_core::{Failure, ServerId};
 use sheaf_local::options::ClusterOption;
-use sheaf_local::{Client, Life, LocalCluster, Process};
+use sheaf_local::{Client, Life, LocalCluster, Process, Role};
 use sheaf_net::os::Site;
 use sheaf_net::{Host, LinkError};
 
@@ -24,8 +26,9 @@ const COUNTING_LIMIT: Duration = Duration::from_secs(3);
 
 /// Show the cluster's processes, and how many bytes lack their full redundancy
 ///
-/// A process is up if it answers. If degraded_bytes cannot be established it is 2^53 - 1, never
-/// zero, and degraded_unknown says why. Fails, and shows nothing, if the cluster refuses the key.
+/// A process is up if it answers, unless it is a server whose disk has hung. If degraded_bytes
+/// cannot be established it is 2^53 - 1, never zero, and degraded_unknown says why. Fails, and
+/// shows nothing, if the cluster refuses the key.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  sheaf status --json | jq '.processes[] | select(.up | not)'")]
 pub struct Args {
@@ -50,6 +53,7 @@ struct Entry {
     pid: Option<u32>,
     dir: Option<PathBuf>,
     up: bool,
+    disk_hung: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     why_not: Option<String>,
     address: Option<String>,
@@ -63,8 +67,12 @@ impl Args {
         let client = self.cluster.connect()?;
         let (host, cluster) = (client.runtime.host(), LocalCluster::at(client.site.clone()));
         let entries = cluster.processes().into_iter().map(|one| Entry::of(&host, &cluster, one));
-        let (processes, degraded) =
-            client.runtime.block_on(join(join_all(entries), degraded_bytes(&client)));
+        let (mut processes, (healths, degraded)) =
+            client.runtime.block_on(join(join_all(entries), ask_servers(&client)));
+        for (id, health) in healths.iter().filter(|(_, it)| it.is_hung(&client.site.cluster)) {
+            let entry = processes.iter_mut().find(|it| it.process == Role::Server.number(id.0));
+            entry.into_iter().for_each(|entry| entry.mark_hung(health.disk_stall));
+        }
         ensure!(!is_key_refused(&processes, &degraded), key_refused(&client.site));
         let degraded_bytes = *degraded.as_ref().unwrap_or(&UNKNOWN_BYTES);
         let degraded_unknown = degraded.err().map(|failure| failure.message);
@@ -86,10 +94,16 @@ pub fn key_refused(site: &Site) -> String {
     format!("the cluster refuses the key in {}: copy that folder from a server", secret.display())
 }
 
-async fn degraded_bytes(client: &Client) -> Result<u64, Failure> {
-    let limit = client.site.cluster.suspicion() + COUNTING_LIMIT;
-    let count = client.runtime.host().timeout(limit, client.keeper.degraded_bytes()).await;
-    count.unwrap_or_else(|| Err(Unavailable.because(format!("no answer within {limit:?}"))))
+/// How each server is, and the degraded bytes. Those on a disk that is found hung count too.
+async fn ask_servers(client: &Client) -> (BTreeMap<ServerId, Health>, Result<u64, Failure>) {
+    let (limit, mut healths) = (client.site.cluster.suspicion() + COUNTING_LIMIT, BTreeMap::new());
+    let count = async {
+        healths = client.keeper.server_health().await;
+        client.keeper.degraded_bytes().await
+    };
+    let count = client.runtime.host().timeout(limit, count).await;
+    let too_late = || Err(Unavailable.because(format!("no answer within {limit:?}")));
+    (healths, count.unwrap_or_else(too_late))
 }
 
 impl Entry {
@@ -104,6 +118,7 @@ impl Entry {
             pid: said.or_else(|| cluster.life(process).map(Life::pid)),
             dir: process.dir(site),
             up: identity.is_some(),
+            disk_hung: false,
             refuses_key: error == Some(LinkError::Denied),
             why_not: error.map(|error| error.to_string()),
             address: process.address(&site.cluster).map(str::to_owned),
@@ -111,8 +126,14 @@ impl Entry {
         }
     }
 
+    fn mark_hung(&mut self, stall: Duration) {
+        (self.up, self.disk_hung) = (false, true);
+        self.why_not = Some(format!("its disk has hung for {} s", stall.as_secs()));
+    }
+
     fn row(&self) -> [String; 7] {
         let state = match (self.up, self.pid) {
+            _ if self.disk_hung => "hung",
             (true, _) => "up",
             (false, Some(_)) => "silent",
             (false, None) => "down",

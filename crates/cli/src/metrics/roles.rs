@@ -48,9 +48,16 @@ impl Subject {
         page.seconds("process_cpu_seconds", "Processor time", identity.processor);
         page.gauge("process_peak_memory_bytes", "Peak resident size", identity.peak_memory);
         let events: &[&str] = match self.role {
-            Role::Server => {
-                &["damage", "degraded", "duty", "loss", "reclaim", "repair", "unmendable"]
-            }
+            Role::Server => &[
+                "damage",
+                "degraded",
+                "disk_hung",
+                "duty",
+                "loss",
+                "reclaim",
+                "repair",
+                "unmendable",
+            ],
             Role::Aggregator => &["stripe_refusal", "task_failure"],
             Role::Catalog => return page.text(),
         };
@@ -115,6 +122,8 @@ fn server(page: &mut Page, health: &Health) {
         ("server_damaged_objects", "Objects found damaged or gone", health.damage_found),
     ];
     counters.into_iter().for_each(|(name, help, value)| page.counter(name, help, value));
+    let stall = health.disk_stall.as_secs();
+    page.gauge("server_disk_stall_seconds", "How long its oldest disk job has been stuck", stall);
     page.gauge("server_witnessed_commits", "How far it knows the catalog to be", health.commits.0);
 }
 

@@ -49,6 +49,9 @@ impl View {
         let servers = roll(self.servers.iter().map(|one| (one.id.0, one.up)));
         writeln!(out, "Aggregators  {aggregators}: saving {save}, loading {load}")?;
         writeln!(out, "Servers      {servers}: writing {write}, reading {read}")?;
+        for Server { id, .. } in self.servers.iter().filter(|one| one.disk_hung).take(FEW) {
+            writeln!(out, "             the disk of server {id} has hung")?;
+        }
         match self.degraded_bytes {
             Some(0) => {
                 writeln!(out, "Repair       nothing was degraded at the keeper's last count")

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::Serialize;
+use sheaf_core::message::server::Health;
 use sheaf_core::message::watch::{Activity, Effort, Labour};
 use sheaf_core::records::{Kept, OpenAttempt, Purpose};
 use sheaf_core::{AggregatorId, Checkpoint, Cluster, FileName, Phases, ServerId};
@@ -62,6 +63,7 @@ pub struct Throughput {
 pub struct Server {
     pub id: ServerId,
     pub up: bool,
+    pub disk_hung: bool,
     pub write_rate: u64,
     pub read_rate: u64,
 }
@@ -167,9 +169,12 @@ impl Domain {
 impl Server {
     fn all(cluster: &Cluster, before: &Sample, now: &Sample) -> Vec<Self> {
         let readings = before.servers.iter().zip(&now.servers);
+        let is_hung =
+            |now: &Reading<Health>| now.as_ref().is_some_and(|now| now.0.is_hung(cluster));
         let each = cluster.servers.iter().zip(readings).map(|(server, (before, now))| Self {
             id: server.id,
-            up: now.is_some(),
+            up: now.is_some() && !is_hung(now),
+            disk_hung: is_hung(now),
             write_rate: rate(before, now, |health| health.counters.bytes_written),
             read_rate: rate(before, now, |health| health.counters.bytes_read),
         });

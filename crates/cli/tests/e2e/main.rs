@@ -14,6 +14,7 @@ mod copies;
 mod damage;
 mod descriptors;
 mod etcd;
+mod hung_disks;
 mod image;
 mod launcher;
 mod operating;

@@ -3,10 +3,11 @@
 //! A repair is an attempt like any other, that declares nothing: it secures the manifests of a
 //! file's checkpoints, and commits by pointing each checkpoint at its mended manifest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 
 use sheaf_core::image::Part;
+use sheaf_core::message::server::Health;
 use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{Failure, FileName, ServerId, Status};
 
@@ -29,6 +30,11 @@ impl Damage {
 }
 
 impl Keeper {
+    /// How each server is, of those that answer.
+    pub async fn server_health(&self) -> BTreeMap<ServerId, Health> {
+        self.context.servers.health().await
+    }
+
     /// How many stored bytes of kept checkpoints no server in service can vouch for just now.
     pub async fn degraded_bytes(&self) -> Result<u64, Failure> {
         // The catalog may move on, and the reclaiming with it, while the servers are asked.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
 use crate::image::Part;
-use crate::{AttemptId, Boot, Commits, Epoch, ObjectId, requests};
+use crate::{AttemptId, Boot, Cluster, Commits, Epoch, ObjectId, requests};
 
 /// The most objects or parts that one message names.
 pub const MAX_BATCH: usize = 16_384;
@@ -104,6 +104,13 @@ pub struct Health {
     pub degraded_bytes: Option<u64>,
     /// What it has done since it started.
     pub counters: Counters,
+}
+
+impl Health {
+    /// Whether its disk has been stalled for as long as a server may be silent.
+    pub fn is_hung(&self, cluster: &Cluster) -> bool {
+        self.disk_stall >= cluster.suspicion()
+    }
 }
 
 /// What a server has done since it started.
