@@ -2,9 +2,7 @@
 //!
 //! Both work on a full disk. A removal is answered only once it is durable.
 
-use std::collections::BTreeSet;
 use std::io;
-use std::ops::Bound;
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
@@ -12,8 +10,8 @@ use sheaf_core::ObjectId;
 use sheaf_core::message::server::{MAX_BATCH, Refusal};
 
 use crate::damage::refusal;
-use crate::folder;
 use crate::format::Kind;
+use crate::lookup::Page;
 use crate::model::Charge;
 use crate::objects::{Object, State};
 use crate::server::Server;
@@ -26,12 +24,12 @@ impl Server {
     ) -> Result<Vec<ObjectId>, Refusal> {
         self.costs.pay(Charge::default()).await;
         let listed = self.on_disk(move |server| {
+            let mut page = Page::new(MAX_BATCH);
             let unsealed = server.objects.lock().names(|object| !object.is_sealed());
-            let files = folder::objects(&*server.disk).map_err(|error| refusal(&error))?;
-            let stored = files.into_iter().filter(|(_, kind)| *kind != Kind::Damaged);
-            let all: BTreeSet<_> = stored.map(|(id, _)| id).chain(unsealed).collect();
-            let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-            Ok(all.range((start, Bound::Unbounded)).take(MAX_BATCH).copied().collect())
+            unsealed.into_iter().filter(|id| Some(*id) > after).for_each(|id| page.add(id));
+            let stored = |id, kind| Some(id) > after && kind != Kind::Damaged;
+            server.list_disk(&mut page, stored).map_err(|error| refusal(&error))?;
+            Ok(page.names.into_iter().collect())
         });
         listed.await
     }

@@ -4,15 +4,17 @@
 //! - A restart keeps sealed objects, and removes open ones.
 //! - A change of names counts as durable only if no sync of the folder failed while it was made.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use sheaf_core::ObjectId;
+use sheaf_core::message::server::Refusal;
 
+use crate::damage::refusal;
 use crate::disk::{Disk, if_present};
 use crate::format::{Kind, Stamp, Unreadable};
+use crate::objects::Objects;
 
 pub const STAMP: &str = "stamp";
 /// No stamp is longer.
@@ -33,7 +35,7 @@ pub enum Unusable {
 pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
     let encoded = ours.to_file();
     let Some(stat) = if_present(disk.stat(STAMP))? else {
-        if !objects(disk)?.is_empty() {
+        if has_objects(disk)? {
             return Err(Unusable::Foreign("it holds objects, but has no stamp".into()));
         }
         return Ok(stamp(disk, &encoded)?);
@@ -50,9 +52,25 @@ pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
         }
         Ok(Stamp { geometry, .. }) if geometry != ours.geometry => format!("it has {geometry:?}"),
         // If one copy has rotted, the other gets the same bytes again, so tearing cannot harm it.
-        Ok(_) => return Ok(mend_stamp(disk, ours)?),
+        Ok(_) => {
+            mend_stamp(disk, ours)?;
+            return Ok(restamp_if_unused(disk, &encoded)?);
+        }
     };
     Err(Unusable::Foreign(flaw))
+}
+
+/// The start that made the stamp may have failed to sync the folder, and syncing again would not
+/// make the name durable. A folder that has objects has had a start that succeeded.
+fn restamp_if_unused(disk: &dyn Disk, contents: &[u8]) -> io::Result<()> {
+    if has_objects(disk)? {
+        return Ok(());
+    }
+    match stamp(disk, contents) {
+        // A server must be able to start on a full disk.
+        Err(error) if refusal(&error) == Refusal::NoSpace => Ok(()),
+        stamped => stamped,
+    }
 }
 
 /// Writes the stamp afresh if it has rotted. Only a server that has claimed the folder may: once
@@ -75,24 +93,40 @@ fn stamp(disk: &dyn Disk, contents: &[u8]) -> io::Result<()> {
     disk.rename(&draft, STAMP)
 }
 
-/// The files of objects that the folder has.
-pub fn objects(disk: &dyn Disk) -> io::Result<BTreeSet<(ObjectId, Kind)>> {
-    Ok(disk.list()?.iter().filter_map(|name| Kind::parse(name)).collect())
+/// Shows `visit` every file of an object that the folder has.
+pub fn scan(disk: &dyn Disk, mut visit: impl FnMut(ObjectId, Kind)) -> io::Result<()> {
+    disk.list(&mut |name| _ = Kind::parse(name).map(|(object, kind)| visit(object, kind)))
 }
 
-/// Discards what an earlier life left open. Gives the sealed objects, and whether each is damaged.
-pub fn recover(disk: &dyn Disk) -> io::Result<BTreeMap<ObjectId, bool>> {
-    let mut sealed = BTreeMap::new();
-    for (object, kind) in objects(disk)? {
-        match (kind, sealed.get_mut(&object)) {
-            (Kind::Sealed, _) => _ = sealed.insert(object, false),
-            (Kind::Damaged, Some(damaged)) => *damaged = true,
-            _ => disk.remove(&kind.name(object))?,
+fn has_objects(disk: &dyn Disk) -> io::Result<bool> {
+    let mut found = false;
+    scan(disk, |_, _| found = true)?;
+    Ok(found)
+}
+
+/// Whether the object is damaged, if the folder has it sealed.
+pub fn find_sealed(disk: &dyn Disk, object: ObjectId) -> io::Result<Option<bool>> {
+    let has = |kind: Kind| Ok(if_present(disk.stat(&kind.name(object)))?.is_some());
+    has(Kind::Sealed)?.then(|| has(Kind::Damaged)).transpose()
+}
+
+/// Discards what an earlier life left open, and adds the sealed objects to `objects`.
+pub fn recover(disk: &dyn Disk, mut objects: Objects) -> io::Result<Objects> {
+    let mut others = Vec::new();
+    scan(disk, |object, kind| match kind {
+        Kind::Sealed => objects.add_sealed(object, false),
+        Kind::Open | Kind::Damaged => others.push((object, kind)),
+    })?;
+    for (object, kind) in others {
+        if kind == Kind::Damaged && find_sealed(disk, object)?.is_some() {
+            objects.add_damaged(object);
+        } else {
+            disk.remove(&kind.name(object))?;
         }
     }
     // That life may have been killed between renaming a file and syncing the folder.
     disk.sync_folder()?;
-    Ok(sealed)
+    Ok(objects)
 }
 
 /// Syncs of the folder, shared by all who need one at the same time.
@@ -151,6 +185,20 @@ mod tests {
             memory.crash(seed);
             assert!(claim(&*memory.mount(), &ours).is_ok(), "seed {seed}");
         }
+    }
+
+    #[test]
+    fn a_stamp_whose_name_was_lost_by_a_failed_sync_is_made_again() {
+        let geometry = Geometry { stripe: 64, block: 4, alignment: 1 };
+        let ours = Stamp { cluster: "c".into(), server: ServerId(0), geometry };
+        let memory = MemoryDisk::default();
+        for failures in [1, 0] {
+            claim(&*memory.mount(), &ours).unwrap();
+            memory.fail_syncs(failures);
+            assert_eq!(memory.mount().sync_folder().is_ok(), failures == 0);
+        }
+        memory.crash(0);
+        assert_eq!(memory.names(), [STAMP]);
     }
 
     #[test]

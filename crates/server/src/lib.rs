@@ -17,6 +17,7 @@ mod delete;
 mod disk;
 mod fences;
 mod folder;
+mod lookup;
 mod model;
 mod objects;
 mod read;

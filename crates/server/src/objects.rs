@@ -6,8 +6,10 @@
 //! - Things are waited for in one order: gates by name, stripe locks by slot, memory, the disk.
 //! - A name that was dropped or deleted is not created again, for its writer would take the new
 //!   object for the old one.
+//! - Memory is bounded however much is stored. Open objects are sealed early when they take too
+//!   much, and sealed ones are evicted, to be [looked up](crate::lookup) on the disk when needed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
@@ -20,13 +22,21 @@ use tokio::sync::{
 };
 
 use crate::disk::Stat;
-use crate::format::Trailer;
+use crate::format::{Geometry, Trailer};
 use crate::recent::Recent;
 
 /// Bytes for what is known of open objects, and what an object and a stripe take of that.
-const OPEN_MEMORY: usize = 96 << 20;
+const OPEN_MEMORY: usize = 64 << 20;
 pub const OBJECT_MEMORY: usize = 1024;
 pub const STRIPE_MEMORY: usize = 256;
+/// Objects are sealed early when less than this is left of it. Writes under way take the rest.
+const OPEN_RESERVE: usize = 16 << 20;
+/// One in this many open objects is then sealed, but not so many that writes wait long for it.
+const EARLY_SHARE: usize = 16;
+const MAX_EARLY: usize = 512;
+/// Sealed objects are evicted once there is one for every so many bytes in a stripe: 131,072 of
+/// about 300 bytes each. Simulations have tiny stripes, and so they reach eviction too.
+const STRIPE_BYTES_A_SEALED_OBJECT: u64 = 8;
 /// Beyond this many, a deleted name is guarded only by its fence and by [`Trailer::taken`].
 const MAX_DELETED: usize = 1 << 16;
 
@@ -48,6 +58,8 @@ pub struct Open {
     pub trailer: Trailer,
     locks: BTreeMap<u32, Arc<tokio::sync::Mutex<Option<u64>>>>,
     memory: OwnedSemaphorePermit,
+    /// The number of its latest write, among all of the server's.
+    last_write: u64,
 }
 
 /// The use of one stripe for one request, and the client that its lock stays with afterwards.
@@ -136,34 +148,114 @@ pub struct Objects {
     present: BTreeMap<ObjectId, Arc<Object>>,
     deleted: Recent<ObjectId, ()>,
     open_memory: Arc<Semaphore>,
+    writes: u64,
+    /// How many objects may be added between two evictions.
+    capacity: usize,
+    /// The size of `present` at which the next is due.
+    evict_at: usize,
+    evictions: u64,
 }
 
 impl Objects {
-    /// From the sealed objects on the disk, and whether each is damaged.
-    pub fn new(sealed: BTreeMap<ObjectId, bool>) -> Self {
-        let found = |(id, damaged)| (id, Object::new(id, State::Sealed { damaged, seen: None }));
+    pub fn new(geometry: Geometry) -> Self {
+        let capacity = (geometry.stripe / STRIPE_BYTES_A_SEALED_OBJECT) as usize;
         Self {
-            present: sealed.into_iter().map(found).collect(),
+            present: BTreeMap::new(),
             deleted: Recent::new(MAX_DELETED),
             open_memory: Arc::new(Semaphore::new(OPEN_MEMORY)),
+            writes: 0,
+            capacity,
+            evict_at: capacity,
+            evictions: 0,
         }
     }
 
+    /// Whether every object is in memory. Once some have been evicted, only the disk can list them.
+    pub fn is_complete(&self) -> bool {
+        self.evictions == 0
+    }
+
+    /// How many times objects have been evicted.
+    pub fn evictions(&self) -> u64 {
+        self.evictions
+    }
+
+    /// Whether the object is in memory, or is known to have been deleted.
+    pub fn knows(&self, id: ObjectId) -> bool {
+        self.present.contains_key(&id) || self.deleted.get(id).is_some()
+    }
+
+    /// The object, if it is in memory.
     pub fn get(&self, id: ObjectId) -> Result<Arc<Object>, Refusal> {
         self.present.get(&id).cloned().ok_or(Refusal::Missing)
     }
 
-    /// The object, which starts out open and empty if its name is new.
+    /// The object for a write. It starts out open and empty if its name is new, which the caller
+    /// must have looked up.
     pub fn get_or_open(&mut self, id: ObjectId, boot: Boot) -> Result<Arc<Object>, Refusal> {
-        if self.present.contains_key(&id) || self.deleted.get(id).is_some() {
-            return self.get(id);
+        self.writes += 1;
+        if self.knows(id) {
+            let object = self.get(id)?;
+            object.if_open(|open| open.last_write = self.writes).ok();
+            return Ok(object);
         }
         let open = Open {
             trailer: Trailer { object: id, boot, taken: 0, stripes: BTreeMap::new() },
             locks: BTreeMap::new(),
             memory: reserve(&self.open_memory, OBJECT_MEMORY)?,
+            last_write: self.writes,
         };
-        Ok(self.present.entry(id).or_insert(Object::new(id, State::Open(Box::new(open)))).clone())
+        Ok(self.insert(id, State::Open(Box::new(open))))
+    }
+
+    /// Adds an object that is sealed on the disk, unless more is already known of it.
+    pub fn add_sealed(&mut self, id: ObjectId, damaged: bool) {
+        if !self.knows(id) {
+            self.insert(id, State::Sealed { damaged, seen: None });
+        }
+    }
+
+    /// Adds an object whose mark of damage was found at the start.
+    pub fn add_damaged(&mut self, id: ObjectId) {
+        self.insert(id, State::Sealed { damaged: true, seen: None });
+    }
+
+    fn insert(&mut self, id: ObjectId, state: State) -> Arc<Object> {
+        if self.present.len() >= self.evict_at {
+            self.evict();
+        }
+        let object = Object::new(id, state);
+        self.present.insert(id, object.clone());
+        object
+    }
+
+    /// Forgets the sealed objects that no request is using. Damaged ones stay until they are
+    /// repaired, since a disk may have failed to take their marks.
+    fn evict(&mut self) {
+        let before = self.present.len();
+        self.present.retain(|_, object| {
+            Arc::strong_count(object) > 1
+                || !matches!(*object.state.lock(), State::Sealed { damaged: false, .. })
+        });
+        self.evictions += u64::from(self.present.len() < before);
+        self.evict_at = self.present.len() + self.capacity;
+    }
+
+    pub fn is_short_of_memory(&self) -> bool {
+        self.open_memory.available_permits() < OPEN_RESERVE
+    }
+
+    /// The open objects that have gone longest without a write, if memory is short.
+    pub fn to_seal_early(&self) -> BTreeSet<ObjectId> {
+        if !self.is_short_of_memory() {
+            return BTreeSet::new();
+        }
+        let age = |object: &Arc<Object>| object.if_open(|open| (open.last_write, object.id)).ok();
+        let mut open: Vec<_> =
+            self.present.values().filter(|it| it.is_open()).filter_map(age).collect();
+        open.sort_unstable();
+        let count = open.len().div_ceil(EARLY_SHARE).min(MAX_EARLY);
+        open.into_iter().take(count).map(|(_, id)| id).collect()
     }
 
     /// Keeps the name from being created, whether or not it is present.
@@ -176,8 +268,31 @@ impl Objects {
         self.present.remove(&id);
     }
 
-    /// The names of the objects that `pick` picks, in order.
+    /// The names of the objects in memory that `pick` picks, in order.
     pub fn names(&self, pick: impl Fn(&Object) -> bool) -> Vec<ObjectId> {
         self.present.values().filter(|object| pick(object)).map(|object| object.id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sheaf_core::{AttemptId, Call, Epoch, RunId};
+
+    use super::*;
+
+    #[test]
+    fn of_a_million_sealed_objects_only_some_stay_in_memory() {
+        let attempt = AttemptId { run: RunId(1), call: Call(1) };
+        let id = |serial| ObjectId { attempt, epoch: Epoch(1), serial };
+        let mut objects = Objects::new(Geometry::new(1 << 20, 4096).unwrap());
+        objects.get_or_open(id(0), Boot(1)).unwrap();
+        objects.add_sealed(id(1), true);
+        objects.add_sealed(id(2), false);
+        let _in_use = objects.get(id(2)).unwrap();
+        for serial in 3..1_000_000 {
+            objects.add_sealed(id(serial), false);
+            assert!(objects.present.len() <= (1 << 17) + 3);
+        }
+        assert!((0..3).all(|serial| objects.get(id(serial)).is_ok()));
     }
 }

@@ -50,8 +50,7 @@ impl Server {
         wanted: Wanted,
         budget: &Budget,
     ) -> Result<(Bytes, Permit), Refusal> {
-        let object = self.objects.lock().get(id)?;
-        let object = object.shared().await;
+        let object = self.find(id).await?.shared().await;
         let lock = match object.if_open(|open| open.trailer.stripes.contains_key(&wanted.slot)) {
             Ok(true) => Some(object.lock(wanted.slot).await?),
             Ok(false) => return Err(Refusal::Missing),

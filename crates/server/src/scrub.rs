@@ -3,6 +3,7 @@
 //! A scrub reads from the disk and trusts no cache. It holds an object for one stripe at a time,
 //! and takes its memory from the server's own share, not from that of reads.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +13,15 @@ use sheaf_core::message::server::{Refusal, Refused};
 
 use crate::folder::mend_stamp;
 use crate::format::{Kind, Stamp};
+use crate::lookup::Page;
 use crate::objects::{Object, State};
 use crate::read::Wanted;
 use crate::server::Server;
 
 /// The patrol rests no longer than this between stripes: about 4 MB/s.
 const LONGEST_REST: Duration = Duration::from_millis(250);
+/// The patrol lists this many objects at a time.
+const PATROL_PAGE: usize = 1 << 16;
 
 impl Server {
     pub(crate) async fn scrub(self: Arc<Self>, objects: Vec<ObjectId>) -> Refused {
@@ -32,18 +36,47 @@ impl Server {
     /// each period.
     pub(crate) async fn patrol(self: &Arc<Self>) -> Infallible {
         let period = Duration::from_secs_f64(self.cluster.scrub_every);
-        let mut sealed = self.objects.lock().names(Object::is_sealed);
+        let mut sealed = self.sealed_after(None).await;
         self.host.sleep(period.min(self.cluster.suspicion())).await;
         loop {
             let next = self.host.now() + period;
-            self.patrol_once(sealed, period).await;
+            self.scrub_stamp().await;
+            while let Some(&last) = sealed.names.last() {
+                let Page { names, beyond, .. } = sealed;
+                let share = names.len() as f64 / (names.len() + beyond) as f64;
+                self.patrol_over(names, next.saturating_sub(self.host.now()).mul_f64(share)).await;
+                sealed =
+                    if beyond > 0 { self.sealed_after(Some(last)).await } else { Page::new(0) };
+            }
             self.host.sleep(next.saturating_sub(self.host.now())).await;
-            sealed = self.objects.lock().names(Object::is_sealed);
+            sealed = self.sealed_after(None).await;
         }
     }
 
-    async fn patrol_once(self: &Arc<Self>, sealed: Vec<ObjectId>, period: Duration) {
-        self.scrub_stamp().await;
+    /// Memory also has the objects whose files have vanished, which the patrol must notice.
+    async fn sealed_after(self: &Arc<Self>, after: Option<ObjectId>) -> Page {
+        let mut page = Page::new(PATROL_PAGE);
+        let (in_memory, is_complete) = {
+            let objects = self.objects.lock();
+            let pick = |object: &Object| Some(object.id) > after && object.is_sealed();
+            (objects.names(pick), objects.is_complete())
+        };
+        in_memory.iter().for_each(|id| page.add(*id));
+        if is_complete {
+            return page;
+        }
+        self.on_disk(move |server| {
+            let is_new = |id| Some(id) > after && in_memory.binary_search(&id).is_err();
+            let listed = server.list_disk(&mut page, |id, kind| kind == Kind::Sealed && is_new(id));
+            if let Err(error) = listed {
+                tracing::warn!(server = %server.id, "cannot list the objects to scrub: {error}");
+            }
+            page
+        })
+        .await
+    }
+
+    async fn patrol_over(self: &Arc<Self>, sealed: BTreeSet<ObjectId>, period: Duration) {
         let mut stripes = 1;
         for &id in &sealed {
             let stat = self.on_disk(move |server| server.disk.stat(&Kind::Sealed.name(id))).await;

@@ -4,6 +4,8 @@
 //!   after that name is. It is held exclusively throughout, so nobody sees a state between.
 //! - No step is tried twice. A seal that has begun runs to its end even if it is withdrawn, and
 //!   an object that fails a step is dropped.
+//! - A seal succeeds only in the life that took the writes. An earlier life may have died just
+//!   after a sync of the folder failed, and this life's sync at its start was then a second try.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -11,7 +13,7 @@ use std::sync::Arc;
 
 use sheaf_core::ObjectId;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::Refused;
+use sheaf_core::message::server::{Refusal, Refused};
 use sheaf_net::{DiskAccess, Flaw, Step};
 use tokio::sync::oneshot;
 
@@ -24,8 +26,30 @@ use crate::server::Server;
 impl Server {
     pub(crate) async fn seal(self: Arc<Self>, parts: Vec<Part>) -> Refused {
         self.host.step(Step::ServerSealing).await;
-        let ours = parts.iter().filter(|part| part.boot == self.boot);
-        let batch = self.hold_open_ones(ours.map(|part| part.object).collect()).await;
+        let (ours, earlier): (Vec<_>, Vec<_>) =
+            parts.into_iter().partition(|part| part.boot == self.boot);
+        self.seal_open_ones(ours.iter().map(|part| part.object).collect()).await;
+        let Refused(mut refused) = self.confirm(ours).await;
+        refused.extend(earlier.iter().map(|part| (part.object, Refusal::Missing)));
+        Refused(refused)
+    }
+
+    /// Waits until there is memory to keep track of more stripes. It is freed by sealing the
+    /// objects that have gone longest without a write, whose writers have almost surely moved on.
+    /// One that has not is refused, and writes the rest to other servers.
+    pub(crate) async fn seal_early(self: &Arc<Self>) {
+        while self.objects.lock().is_short_of_memory() {
+            let _alone = self.sealing_early.lock().await;
+            let idle = self.objects.lock().to_seal_early();
+            if idle.is_empty() {
+                return;
+            }
+            self.seal_open_ones(idle).await;
+        }
+    }
+
+    async fn seal_open_ones(self: &Arc<Self>, ids: BTreeSet<ObjectId>) {
+        let batch = self.hold_open_ones(ids).await;
         if !batch.is_empty() {
             let (server, (done, finished)) = (self.clone(), oneshot::channel());
             let sealing = async move {
@@ -35,7 +59,6 @@ impl Server {
             self.host.task(sealing).detach();
             finished.await.ok();
         }
-        self.confirm(parts).await
     }
 
     /// Those of the objects that are open, held exclusively, once the writes in progress have

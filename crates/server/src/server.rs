@@ -53,6 +53,8 @@ pub struct Server {
     pub(crate) objects: Mutex<Objects>,
     pub(crate) trailers: Mutex<Recent<ObjectId, Arc<Trailer>>>,
     pub(crate) folder_syncs: FolderSyncs,
+    /// Held while objects are sealed to free memory.
+    pub(crate) sealing_early: tokio::sync::Mutex<()>,
     pub(crate) fences: Fences,
     pub(crate) costs: Costs,
     pub(crate) outgoing: Budget,
@@ -82,9 +84,9 @@ impl Server {
         let mounted = disk.clone();
         let recovered = host.blocking(move || {
             folder::claim(&*mounted, &stamp)?;
-            Ok((Witness::load(&*mounted)?, folder::recover(&*mounted)?))
+            Ok((Witness::load(&*mounted)?, folder::recover(&*mounted, Objects::new(geometry))?))
         });
-        let (witness, sealed) = recovered.await.map_err(|error| unusable(id, error))?;
+        let (witness, objects) = recovered.await.map_err(|error| unusable(id, error))?;
         let stripes = |count| Budget::new(count * geometry.stripe as usize);
         Ok(Arc::new(Self {
             host: host.clone(),
@@ -92,9 +94,10 @@ impl Server {
             boot: Boot(host.random()),
             disk,
             geometry,
-            objects: Mutex::new(Objects::new(sealed)),
+            objects: Mutex::new(objects),
             trailers: Mutex::new(Recent::new(TRAILER_MEMORY)),
             folder_syncs: FolderSyncs::default(),
+            sealing_early: Default::default(),
             fences: Fences::new(host, &cluster, ledger),
             costs: Costs::new(host, cluster.model),
             outgoing: stripes(OUTGOING_STRIPES),
@@ -223,8 +226,7 @@ impl Server {
         id: ObjectId,
         work: impl FnOnce(&Self, &Object) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let object = self.objects.lock().get(id)?;
-        let object = object.shared().await;
+        let object = self.find(id).await?.shared().await;
         self.on_disk(move |server| work(server, &object)).await
     }
 

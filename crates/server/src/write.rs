@@ -14,7 +14,7 @@ use sheaf_net::{Buffer, Permit, Step};
 
 use crate::format::{Checksums, Geometry, Kind};
 use crate::model::Charge;
-use crate::objects::{Shared, StripeLock};
+use crate::objects::{Objects, Shared, StripeLock};
 use crate::server::Server;
 
 /// The part of a write that falls within one stripe.
@@ -69,6 +69,7 @@ impl Server {
         let cuts = split(self.geometry, write.offset, bulk)
             .ok_or_else(|| Refusal::Failed("the write is too long, or too far out".into()))?;
         self.fences.admit(write.object).await?;
+        self.seal_early().await;
         let ready = Arc::new(self.prepare(&write, cuts).await?);
         self.host.step(Step::ServerWriting).await;
         loop {
@@ -86,9 +87,9 @@ impl Server {
     }
 
     /// Takes the locks, and pays what the model asks.
-    async fn prepare(&self, write: &Write, cuts: Vec<Cut>) -> Result<Ready, Refusal> {
-        let object = self.objects.lock().get_or_open(write.object, self.boot)?;
-        let object = object.shared().await;
+    async fn prepare(self: &Arc<Self>, write: &Write, cuts: Vec<Cut>) -> Result<Ready, Refusal> {
+        let open = |objects: &mut Objects, id| objects.get_or_open(id, self.boot);
+        let object = self.look_up(write.object, open).await?.shared().await;
         let (mut patches, mut charge) = (Vec::new(), Charge::default());
         for Cut { slot, start, bytes } in cuts {
             let mut lock = object.lock(slot).await?;

@@ -180,12 +180,16 @@ impl Servers {
     ) -> Lacking {
         let mut held = BTreeMap::<ServerId, Vec<Part>>::new();
         parts.for_each(|part| held.entry(part.server).or_default().push(part));
-        let mut asked = Vec::new();
-        for (&server, parts) in &held {
+        // One batch at a time, so that neither a server's memory nor a deadline limits the parts.
+        let request = &request;
+        let ask = |(server, parts): (ServerId, Vec<Part>)| async move {
+            let mut lacking = Lacking::new();
             for batch in parts.chunks(MAX_BATCH) {
-                asked.push(self.vouch_for_batch(server, batch, request(batch.to_vec())));
+                lacking.extend(self.vouch_for_batch(server, batch, request(batch.to_vec())).await);
             }
-        }
+            lacking
+        };
+        let asked: Vec<_> = held.into_iter().map(ask).collect();
         join_all(asked).await.into_iter().flatten().collect()
     }
 

@@ -1,7 +1,8 @@
 //! What a storage server is asked.
 //!
 //! An object is *open* from its first write, and *sealed* by a sync. Only a sealed object is
-//! durable, never changes again, and outlives the server's process.
+//! durable, never changes again, and outlives the server's process. A server that is short of
+//! memory seals objects unasked, beginning with those that were written longest ago.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -41,8 +42,8 @@ pub struct Read {
     pub checksum: Option<u32>,
 }
 
-/// Seals the objects that are open and have had no other boot, and names those that are not then
-/// sealed. Asking twice is harmless.
+/// Seals the objects that are open, and names those that are not then sealed. Parts that were
+/// written in another boot are missing. Asking twice is harmless.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Seal(#[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<Part>);
 

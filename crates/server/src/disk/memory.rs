@@ -280,8 +280,10 @@ impl Disk for Mount {
         1
     }
 
-    fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.device()?.folder.names.keys().cloned().collect())
+    fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        let names: Vec<_> = self.device()?.folder.names.keys().cloned().collect();
+        names.iter().for_each(|name| visit(name));
+        Ok(())
     }
 
     fn create(&self, name: &str) -> io::Result<()> {

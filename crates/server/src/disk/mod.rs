@@ -20,8 +20,8 @@ pub trait Disk: Send + Sync + 'static {
     /// The unit of reading and writing, in bytes.
     fn alignment(&self) -> u64;
 
-    /// The names of all files.
-    fn list(&self) -> io::Result<Vec<String>>;
+    /// Shows `visit` the name of every file, without holding them all in memory.
+    fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()>;
 
     /// Makes an empty file, in place of any that has the name.
     fn create(&self, name: &str) -> io::Result<()>;

@@ -107,9 +107,11 @@ impl Disk for OsDisk {
         PAGE as u64
     }
 
-    fn list(&self) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(self.folder()?)?;
-        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        for entry in fs::read_dir(self.folder()?)? {
+            visit(&entry?.file_name().to_string_lossy());
+        }
+        Ok(())
     }
 
     fn create(&self, name: &str) -> io::Result<()> {

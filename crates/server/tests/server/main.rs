@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod capacity;
 mod crashes;
 mod damage;
 mod fences;

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use sheaf_core::Commits;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::{Confirm, Delete, Inventory, Refusal, Seal, Witness};
+use sheaf_server::format::Kind;
 
 use crate::rig::{Rig, STRIPE, Site, object, seconds};
 
@@ -22,7 +23,8 @@ async fn sealing_twice_is_harmless_and_a_late_write_is_refused() {
 
     let rig = rig.restart().await;
     assert!(rig.put(0, 1, 9).await.is_err());
-    assert_eq!(rig.ask(Seal(vec![part])).await.0, []);
+    assert_eq!(rig.ask(Seal(vec![part])).await.0, [(object(0), Refusal::Missing)]);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.0, []);
 }
 
 #[tokio::test(start_paused = true)]
@@ -183,4 +185,23 @@ async fn the_inventory_is_in_order_and_can_be_continued() {
     rig.store(100, &[1]).await;
     assert_eq!(rig.inventory().await, [9, 10, 100].map(object));
     assert_eq!(rig.ask(Inventory { after: Some(object(10)) }).await, Ok(vec![object(100)]));
+}
+
+/// The folder's sync has failed, and the server has died before it could remove the file. The next
+/// life's sync succeeds, but does not make the name durable.
+#[tokio::test(start_paused = true)]
+async fn a_later_life_does_not_finish_a_seal_whose_sync_may_have_failed() {
+    let rig = Rig::new().await;
+    let part = rig.store(0, &[STRIPE]).await;
+    let [open, sealed] = [Kind::Open, Kind::Sealed].map(|kind| kind.name(part.object));
+    rig.files.rename(&sealed, &open).unwrap();
+    rig.files.sync_folder().unwrap();
+    rig.files.rename(&open, &sealed).unwrap();
+    rig.site.disk.fail_syncs(1);
+    rig.files.sync_folder().unwrap_err();
+
+    let rig = rig.restart().await;
+    assert_eq!(rig.ask(Seal(vec![part])).await.0, [(part.object, Refusal::Missing)]);
+    rig.site.disk.crash(0);
+    assert!(!rig.site.disk.names().contains(&sealed), "the name was durable after all");
 }

@@ -111,7 +111,7 @@ impl Disk for WatchedDisk {
 
     forward! {
         alignment() -> u64;
-        list() -> io::Result<Vec<String>>;
+        list(visit: &mut dyn FnMut(&str)) -> io::Result<()>;
         create(name: &str) -> io::Result<()>;
         read(name: &str, offset: u64, length: u64) -> io::Result<Bytes>;
         stat(name: &str) -> io::Result<Stat>;

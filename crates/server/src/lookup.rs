@@ -1,0 +1,85 @@
+//! Finding and listing objects, although only some of the sealed ones are in memory.
+//!
+//! An object that is not in memory is sealed, or does not exist. The disk says which, just as it
+//! would after a restart. A server that has never evicted an object need not ask it.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use sheaf_core::ObjectId;
+use sheaf_core::message::server::Refusal;
+
+use crate::damage::refusal;
+use crate::folder;
+use crate::format::Kind;
+use crate::objects::{Object, Objects};
+use crate::server::Server;
+
+/// The first names of a list that may be too long for memory.
+pub struct Page {
+    pub names: BTreeSet<ObjectId>,
+    /// How many were left out.
+    pub beyond: usize,
+    limit: usize,
+}
+
+impl Page {
+    pub fn new(limit: usize) -> Self {
+        Self { names: BTreeSet::new(), beyond: 0, limit }
+    }
+
+    pub fn add(&mut self, id: ObjectId) {
+        self.names.insert(id);
+        if self.names.len() > self.limit {
+            self.names.pop_last();
+            self.beyond += 1;
+        }
+    }
+}
+
+impl Server {
+    /// The object with this name.
+    pub(crate) async fn find(self: &Arc<Self>, id: ObjectId) -> Result<Arc<Object>, Refusal> {
+        self.look_up(id, |objects, id| objects.get(id)).await
+    }
+
+    /// Brings the object into memory if it is only on the disk, and then calls `take`.
+    pub(crate) async fn look_up(
+        self: &Arc<Self>,
+        id: ObjectId,
+        take: impl FnOnce(&mut Objects, ObjectId) -> Result<Arc<Object>, Refusal>,
+    ) -> Result<Arc<Object>, Refusal> {
+        loop {
+            let evictions = {
+                let mut objects = self.objects.lock();
+                if objects.is_complete() || objects.knows(id) {
+                    return take(&mut objects, id);
+                }
+                objects.evictions()
+            };
+            let found = self.on_disk(move |server| folder::find_sealed(&*server.disk, id)).await;
+            let found = found.map_err(|error| refusal(&error))?;
+            let mut objects = self.objects.lock();
+            // Otherwise the object may have come and gone from memory, and the answer be stale.
+            if objects.evictions() == evictions {
+                found.inspect(|damaged| objects.add_sealed(id, *damaged));
+                return take(&mut objects, id);
+            }
+        }
+    }
+
+    /// Adds to `page` the objects on the disk that have a file that `pick` picks. This blocks.
+    pub(crate) fn list_disk(
+        &self,
+        page: &mut Page,
+        pick: impl Fn(ObjectId, Kind) -> bool,
+    ) -> io::Result<()> {
+        folder::scan(&*self.disk, |id, kind| {
+            self.stall_timer.note_progress();
+            if pick(id, kind) {
+                page.add(id);
+            }
+        })
+    }
+}
