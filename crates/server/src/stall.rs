@@ -99,3 +99,22 @@ impl Drop for Job {
         state.running.remove(&self.number);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sheaf_net::testing::Bench;
+
+    use super::*;
+
+    /// At 5 MiB/s, the last of 32 stripes waits for longer than `suspect_after`.
+    #[tokio::test(start_paused = true)]
+    async fn a_long_queue_that_moves_is_no_stall() {
+        let (host, each) = (Host::new(Bench::new(0)), Duration::from_millis(200));
+        let timer = StallTimer::new(&host, &Cluster::default());
+        for job in Vec::from_iter((0..32).map(|_| timer.begin())) {
+            host.sleep(each).await;
+            assert_eq!(timer.stall(), each);
+            drop(job);
+        }
+    }
+}
