@@ -87,11 +87,33 @@ promise. Without the data sync 1,325 of 1,992 did, and without the folder sync 2
 were put in by hand, such as no folder sync at a start and a lease counted from the answer, and each failed
 a test.
 
+## Any amount, in bounded memory
+
+The checksums of open objects stay in memory until they are sealed, in a budget that was 96 MiB. A test with
+objects of 64 stripes was refused at the 5,783rd, which is 361 GiB with real stripes. Every sealed object also
+kept about 300 bytes for good.
+
+- **Open objects are sealed early**, those written longest ago first, once they take 48 MiB: about 180 GiB of
+  writes. A writer that is still at work on one is refused, and sends the rest elsewhere. The test now writes
+  512,000 stripes in one save. Spilling checksums to a second file was the other option. It was not built: it
+  needs a new format, and would still keep something in memory for each object.
+- **Sealed objects are evicted** once 131,072 have been added, and looked up on the disk as after a restart.
+  Listings go by pages. A server that started on a million (empty) files peaked at 66 MB. In the simulator the
+  limit is 8 to 128 objects, so its seeds run with eviction.
+
+## A sync that was in effect retried
+
+If the folder's sync failed and the process died before it had removed the files, the next life synced the folder
+successfully, and vouched for names that were not durable. That life cannot know. So it now refuses to *seal* any
+part that an earlier life wrote, and the coordinator rebuilds those. It still *confirms* them, since a part is
+confirmed only after a seal has succeeded. The price is a needless rebuild if a server restarts between a seal and
+its repetition. For the same reason, a folder without objects is stamped anew at each start.
+
 ## Known limits
 
-- Each sealed object takes about 300 bytes of memory (estimated), without a bound: a million would be too many.
-- If the folder's sync fails, *and* the process dies before it has removed the objects concerned, the next
-  life's sync is in effect a retry.
+- Damaged objects, and those that were dropped, stay in memory until they are deleted.
+- Once a server has evicted objects, each page of a listing reads its whole folder. An evicted object whose file
+  vanishes is noticed when it is next read or confirmed, and not by the patrol.
 - The stamp is there twice. If both copies rot between two starts, the folder is refused.
 - The zeros that pad a short stripe to 4 KiB are not checked. Nobody is ever given them.
 - The way round a file system without direct I/O was run once by hand, on ramfs. The tests reach it only on
