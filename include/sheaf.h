@@ -5,7 +5,8 @@
  * all. A rank that cannot learn the outcome waits until it can, and says why on standard error.
  *
  * A job is used by one thread at a time, and not across fork(). The library never exits or aborts,
- * installs no signal handler, and prints nothing on standard output.
+ * installs no signal handler, and prints nothing on standard output. Its functions may be called
+ * from exit handlers and from destructors, those of thread-local objects included.
  */
 #ifndef SHEAF_H
 #define SHEAF_H

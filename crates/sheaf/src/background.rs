@@ -13,6 +13,7 @@ use memmap2::{MmapMut, MmapOptions};
 use sheaf_core::{Checkpoint, Outcome, Piece, Status};
 
 use crate::arrays::{self, Holdings};
+use crate::exiting::block_on;
 use crate::job::{call_with_buffer, internal_error};
 use crate::log::log_failure;
 use crate::memory::Region;
@@ -177,7 +178,7 @@ impl Job {
         let (member, runtime, outcome) =
             (self.member.clone(), self.runtime.clone(), saving.0.clone());
         let work = Arc::new(move || {
-            let work = AssertUnwindSafe(|| runtime.block_on(call(&mut member.lock())));
+            let work = AssertUnwindSafe(|| block_on(&runtime, call(&mut member.lock())));
             let ended = catch_unwind(work).unwrap_or_else(|_| Err(internal_error()));
             // The caller may never ask.
             log_failure(rank, &ended);

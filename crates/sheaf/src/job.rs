@@ -15,6 +15,7 @@ use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Status};
 use sheaf_net::os::{Runtime, Site, start_lean};
 
 use crate::background::Background;
+use crate::exiting::block_on;
 use crate::memory::{Borrowed, Region};
 use crate::{Member, Request, Settings};
 
@@ -51,7 +52,7 @@ impl Job {
     /// Joins the job that `settings` describe, and waits for all its other ranks.
     pub fn join_with(settings: &Settings) -> Result<Self, Failure> {
         let (site, runtime, context) = connect(&settings.cluster)?;
-        let member = runtime.block_on(Member::join(context, settings, site.keys.authority()))?;
+        let member = block_on(&runtime, Member::join(context, settings, site.keys.authority()))?;
         let (member, runtime) = (Arc::new(Mutex::new(member)), Arc::new(runtime));
         Ok(Self { background: Background::default(), member, runtime, settings: settings.clone() })
     }
@@ -130,7 +131,7 @@ impl Job {
     /// Has this rank do `work`, once any save in the background has ended.
     pub(crate) fn run<T>(&mut self, work: impl AsyncFnOnce(&mut Member) -> T) -> T {
         self.background.finish();
-        self.runtime.block_on(work(&mut self.member.lock()))
+        block_on(&self.runtime, work(&mut self.member.lock()))
     }
 
     /// Takes this rank's part in a collective call by making it fail, on all ranks, as invalid.
@@ -143,7 +144,7 @@ impl Job {
     pub fn leave(mut self) {
         self.background.finish();
         if let Some(member) = Arc::into_inner(self.member) {
-            self.runtime.block_on(member.into_inner().leave());
+            block_on(&self.runtime, member.into_inner().leave());
         }
     }
 }

@@ -23,6 +23,7 @@
 mod arrays;
 mod background;
 pub mod drafts;
+mod exiting;
 mod ffi;
 mod job;
 mod leader;

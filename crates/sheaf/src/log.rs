@@ -9,9 +9,13 @@ use tracing::level_filters::LevelFilter;
 /// Logs on standard error at the level in `SHEAF_LOG`, unless there is a subscriber already. A
 /// program in another language has none, and must still be told why a rank is waiting.
 pub fn log_to_stderr() {
+    let writer = || {
+        crate::exiting::note_logging();
+        GuestStderr
+    };
     let level = std::env::var("SHEAF_LOG").ok().and_then(|level| level.parse().ok());
     let subscriber = tracing_subscriber::fmt().with_ansi(io::stderr().is_terminal());
-    let subscriber = subscriber.with_writer(|| GuestStderr).log_internal_errors(false);
+    let subscriber = subscriber.with_writer(writer).log_internal_errors(false);
     subscriber.with_max_level(level.unwrap_or(LevelFilter::WARN)).try_init().ok();
 }
 

@@ -47,6 +47,15 @@ fn the_interface_keeps_its_contract() {
 }
 
 #[test]
+fn the_interface_works_in_exit_handlers_and_destructors() {
+    let rig = rig_with("crates/cli/tests/e2e/exiting.c");
+    for when in ["atexit", "destructor", "thread-local", "last-thread-local", "thread-key"] {
+        let printed = succeeds(&mut rig.sheaf(&format!("run -n 3 --nodes 2 -- ./program {when}")));
+        assert_eq!(printed, "saved\n".repeat(3), "{when}");
+    }
+}
+
+#[test]
 fn logging_leaves_no_colours_in_a_file_and_survives_a_broken_pipe() {
     let rig = rig_with("crates/cli/tests/e2e/contract.c");
     let output = rig.sheaf("run -n 6 --nodes 3 -- ./program").output().unwrap();

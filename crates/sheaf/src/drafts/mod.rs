@@ -23,6 +23,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 pub use self::places::Place;
 use self::places::Places;
+use crate::exiting::{block_on, on_a_live_thread};
 use crate::{Checkpoint, Failure, Member, Memory, Outcome, Piece, Rank, Request, Settings};
 
 /// A piece, and its position in a [`Memory`].
@@ -64,9 +65,9 @@ impl Session {
         Ok(Self { keeper, context, places, site, settings, runtime })
     }
 
-    /// Waits for one of the library's own futures, such as [`Draft::commit`].
-    pub fn wait<T>(&self, future: impl Future<Output = T>) -> T {
-        self.runtime.block_on(future)
+    /// Waits for one of the library's own futures, such as [`Draft::commit`]. An exit handler may.
+    pub fn wait<T: Send>(&self, future: impl Future<Output = T> + Send) -> T {
+        on_a_live_thread(|| block_on(&self.runtime, future))
     }
 
     /// What begins drafts, and removes files.

@@ -9,10 +9,12 @@ mod arrays;
 
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Status};
 
+use crate::exiting::on_a_live_thread;
 use crate::job::internal_error;
 use crate::log::{log_failure, log_to_stderr};
 use crate::{Job, Request};
@@ -31,15 +33,31 @@ const DESCRIPTIONS: [&CStr; 10] = [
 ];
 
 thread_local! {
-    static LAST_ERROR: RefCell<CString> = RefCell::default();
+    /// It has no destructor, so that exit handlers can use it. A thread whose last call failed
+    /// therefore leaks that one message.
+    static LAST_ERROR: RefCell<ManuallyDrop<Option<CString>>> =
+        const { RefCell::new(ManuallyDrop::new(None)) };
+}
+
+/// The body of a call, with the caller's pointers in it.
+struct Body<F>(F);
+
+// SAFETY: the pointers are valid on any thread, and the caller waits while another runs the body.
+unsafe impl<F> Send for Body<F> {}
+
+impl<F: FnOnce() -> Result<(), Failure>> Body<F> {
+    fn run(self) -> Result<(), Failure> {
+        self.0()
+    }
 }
 
 /// Runs `body`, keeps its message for `sheaf_last_error`, and gives its status.
 fn guarded(body: impl FnOnce() -> Result<(), Failure>) -> c_int {
-    let result = catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| Err(internal_error()));
-    let message =
-        result.as_ref().err().map_or(String::new(), |failure| failure.message.replace('\0', ""));
-    LAST_ERROR.try_with(|last| last.replace(CString::new(message).unwrap_or_default())).ok();
+    let body = Body(body);
+    let result = catch_unwind(AssertUnwindSafe(|| on_a_live_thread(move || body.run())))
+        .unwrap_or_else(|_| Err(internal_error()));
+    let message = result.as_ref().err().map(|failure| failure.message.replace('\0', ""));
+    LAST_ERROR.with_borrow_mut(|last| **last = message.and_then(|text| CString::new(text).ok()));
     result.map_or_else(|failure| failure.status as c_int, |()| 0)
 }
 
@@ -179,5 +197,5 @@ extern "C" fn sheaf_strerror(status: c_int) -> *const c_char {
 
 #[unsafe(no_mangle)]
 extern "C" fn sheaf_last_error() -> *const c_char {
-    LAST_ERROR.try_with(|last| last.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+    LAST_ERROR.with_borrow(|last| Option::as_deref(last).unwrap_or(c"").as_ptr())
 }

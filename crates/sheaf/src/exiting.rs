@@ -1,0 +1,67 @@
+//! Calls from exit handlers and destructors, when the caller's thread-local state may be gone.
+//!
+//! `exit` destroys the thread's thread-local variables before it runs the handlers, and tokio and
+//! the logger panic without theirs. Such a call is therefore moved to a fresh thread.
+//!
+//! Variables are destroyed in the reverse order of their first use. So a marker that is first used
+//! just after the variables of tokio, or of the logger, tells that those are about to be destroyed.
+
+use std::cell::Cell;
+use std::panic::resume_unwind;
+use std::thread;
+
+use parking_lot::Mutex;
+use sheaf_net::os::{Runtime, block_signals};
+use tokio::runtime::Handle;
+
+thread_local! {
+    // It has no destructor, so it can always be read.
+    static IS_EXITING: Cell<bool> = const { Cell::new(false) };
+    static AFTER_RUNTIME: Marker = const { Marker };
+    static AFTER_LOGGER: Marker = const { Marker };
+}
+
+struct Marker;
+
+impl Drop for Marker {
+    fn drop(&mut self) {
+        IS_EXITING.set(true);
+    }
+}
+
+/// Runs `future` on an application's thread. The library does so only through this function.
+pub fn block_on<T>(runtime: &Runtime, future: impl Future<Output = T>) -> T {
+    let output = runtime.block_on(future);
+    AFTER_RUNTIME.try_with(|_| ()).ok();
+    output
+}
+
+/// Notes that the logger has used its thread-local variables on this thread.
+pub fn note_logging() {
+    AFTER_LOGGER.try_with(|_| ()).ok();
+}
+
+fn is_exiting() -> bool {
+    // Starting a runtime, or waking a task, uses tokio's context and leaves no marker.
+    IS_EXITING.get() || Handle::try_current().is_err_and(|error| error.is_thread_local_destroyed())
+}
+
+/// Runs `work` on this thread or, if this thread is exiting, waits for another to run it.
+pub fn on_a_live_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    if !is_exiting() {
+        return work();
+    }
+    let work = Mutex::new(Some(work));
+    let run = || work.lock().take().expect("only one thread runs the work")();
+    thread::scope(|scope| {
+        let spawned = thread::Builder::new().name("sheaf-exit".into()).spawn_scoped(scope, || {
+            block_signals();
+            run()
+        });
+        match spawned {
+            Ok(thread) => thread.join().unwrap_or_else(|panic| resume_unwind(panic)),
+            // The work may panic here, which the caller turns into an error.
+            Err(_) => run(),
+        }
+    })
+}
