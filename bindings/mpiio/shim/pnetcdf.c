@@ -18,13 +18,17 @@ static void *in_pnetcdf(const char *name, void *caller) {
     return function;
 }
 
-/* Whether the file exists, and emptying it, are left to the opening of its draft. */
+/* Whether the file exists, and emptying it, are left to the opening of its draft. PnetCDF is always
+ * told to clobber, so that a local file is no obstacle, and local_files.c protects that file. */
 int ncmpi_create(MPI_Comm comm, const char *path, int mode, MPI_Info info, int *id) {
     __typeof__(ncmpi_create) *create = in_pnetcdf(__func__, __builtin_return_address(0));
     if (!create) return NC_EFILE;
+    if (!sheaf_name(path)) return create(comm, path, mode, info, id);
     next_creation = mode & NC_NOCLOBBER ? NEW : EMPTIED;
-    int status = create(comm, path, mode, info, id);
+    being_created = sheaf_name(path);
+    int status = create(comm, path, mode & ~NC_NOCLOBBER, info, id);
     next_creation = AS_THE_MODE_SAYS;
+    being_created = NULL;
     return status;
 }
 

@@ -14,7 +14,9 @@
 
 struct file {
     MPI_File handle;
+    /* Null once MPI_Finalize has closed the file, with `final_class` as the result. */
     struct core_file *core;
+    int final_class;
     MPI_Comm comm;
     int mode;
     /* Whether a barrier of its ranks can be trusted not to race with another call on the file. */
@@ -29,10 +31,15 @@ struct file {
     struct file *next;
 };
 
+#define SHEAF_PREFIX "sheaf:"
+enum { PREFIX_LENGTH = sizeof SHEAF_PREFIX - 1 };
+
 /* The name within Sheaf, or null if the path is not Sheaf's. */
 const char *sheaf_name(const char *path);
-/* Null if the handle is not Sheaf's. */
+/* Null unless the handle is that of an open file in Sheaf. */
 struct file *find_file(MPI_File handle);
+/* Closes the files that are still open, and commits those whose writes were all synced. */
+void finalize_files(void);
 /* MPI's class for what a function of core.h returned. */
 int mpi_class(int outcome);
 /* Has the error handler called, if `class` is an error, and gives it back. */
@@ -48,13 +55,19 @@ void drop_type(MPI_Datatype datatype);
 enum creation { AS_THE_MODE_SAYS, EMPTIED, NEW };
 extern _Thread_local enum creation next_creation;
 
-/* MPI's own function. */
-#define NATIVE(name)                                                                              \
+/* The name in Sheaf of the file that this thread is having PnetCDF create, or null. */
+extern _Thread_local const char *being_created;
+
+/* The function of this name that the program would have called without this library. */
+#define NEXT(function)                                                                            \
     ({                                                                                            \
-        static __typeof__(PMPI_##name) *_Atomic native;                                           \
-        if (!native) native = dlsym(RTLD_NEXT, "PMPI_" #name);                                    \
-        native;                                                                                   \
+        static __typeof__(function) *_Atomic next;                                                \
+        if (!next) next = dlsym(RTLD_NEXT, #function);                                            \
+        next;                                                                                     \
     })
+
+/* MPI's own function. */
+#define NATIVE(name) NEXT(PMPI_##name)
 
 /* Begins a function that has both its names. Open MPI's Fortran calls only the second. */
 #define EXPORT(name, parameters)                                                                  \

@@ -1,0 +1,80 @@
+/* Keeps PnetCDF from clobbering the local file NAME when it creates sheaf:NAME.
+ *
+ * PnetCDF steps over the prefix, and calls truncate or unlink on the rest of the same string.
+ * Every other call of those functions is passed on. */
+#include "shim.h"
+
+#include <errno.h>
+#include <link.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+_Thread_local const char *being_created;
+
+/* Whether the prefix lies just before `path` in memory. The kernel says if that can be read. */
+static bool follows_prefix(const char *path) {
+    const char *start = (const char *)((uintptr_t)path - PREFIX_LENGTH);
+    bool crosses_a_page = (uintptr_t)path % 4096 < PREFIX_LENGTH;
+    if (crosses_a_page && access(start, F_OK) != 0 && errno == EFAULT) return false;
+    return memcmp(start, SHEAF_PREFIX, PREFIX_LENGTH) == 0;
+}
+
+static bool is_constant(const ElfW(Phdr) *segment) {
+    return segment->p_type == PT_LOAD && (segment->p_flags & (PF_R | PF_W)) == PF_R;
+}
+
+/* Even a stripped program has the names of PnetCDF's settings. */
+static bool contains_pnetcdf(const struct dl_phdr_info *object) {
+    static const char setting[] = "PNETCDF_SAFE_MODE";
+    for (int index = 0; index < object->dlpi_phnum; index++) {
+        const ElfW(Phdr) *segment = &object->dlpi_phdr[index];
+        void *start = (void *)(object->dlpi_addr + segment->p_vaddr);
+        if (is_constant(segment) && memmem(start, segment->p_filesz, setting, strlen(setting)))
+            return true;
+    }
+    return false;
+}
+
+/* Nonzero if this program or library holds the code at `caller`, and has PnetCDF in it. */
+static int is_pnetcdf(struct dl_phdr_info *object, size_t size __attribute__((unused)),
+                      void *caller) {
+    for (int index = 0; index < object->dlpi_phnum; index++) {
+        const ElfW(Phdr) *segment = &object->dlpi_phdr[index];
+        uintptr_t offset = (uintptr_t)caller - (object->dlpi_addr + segment->p_vaddr);
+        if (is_constant(segment) && offset < segment->p_filesz) return contains_pnetcdf(object);
+    }
+    return false;
+}
+
+/* Whether a call that would destroy `path` must not be made. If so, `result` is its result. */
+static bool is_spared(const char *path, void *caller, int *result) {
+    if (!path) return false;
+    if (being_created && strcmp(path, being_created) == 0) {
+        *result = 0;
+        return true;
+    }
+    /* A statically linked PnetCDF bypasses pnetcdf.c, and the prefix is the only sign. A linker
+     * may also store one string constant as the end of another, so the call fails and says why. */
+    if (!follows_prefix(path) || !dl_iterate_phdr(is_pnetcdf, caller)) return false;
+    *result = -1;
+    if (access(path, F_OK) != 0) return true;
+    fprintf(stderr,
+            "sheaf: refusing to let PnetCDF clobber the local file %s in place of " SHEAF_PREFIX
+            "%s; move that file, or link PnetCDF dynamically\n",
+            path, path);
+    errno = EPERM;
+    return true;
+}
+
+#define GUARD(function, parameters, arguments)                                                    \
+    int guarded_##function parameters __asm__(#function);                                         \
+    int guarded_##function parameters {                                                           \
+        int result;                                                                               \
+        if (is_spared(path, __builtin_return_address(0), &result)) return result;                 \
+        return NEXT(function) arguments;                                                          \
+    }
+
+GUARD(unlink, (const char *path), (path))
+GUARD(truncate, (const char *path, off_t length), (path, length))
+GUARD(truncate64, (const char *path, off64_t length), (path, length))

@@ -1,0 +1,21 @@
+/* pnetcdf_create PATH STEP...: creates or deletes a file, and prints the status of each step. */
+#include "check.h"
+#include <pnetcdf.h>
+
+static int take_step(const char *path, const char *step) {
+    if (!strcmp(step, "delete")) return rank == 0 ? ncmpi_delete(path, MPI_INFO_NULL) : NC_NOERR;
+    int file, mode = strcmp(step, "noclobber") ? NC_CLOBBER : NC_NOCLOBBER;
+    int status = ncmpi_create(MPI_COMM_WORLD, path, mode, MPI_INFO_NULL, &file);
+    if (status != NC_NOERR || !strcmp(step, "leave-open")) return status;
+    return strcmp(step, "abort") ? ncmpi_close(file) : ncmpi_abort(file);
+}
+
+int main(int count, char **arguments) {
+    begin();
+    for (int step = 2; step < count; step++) {
+        int status = take_step(arguments[1], arguments[step]);
+        if (rank == 0) puts(ncmpi_strerrno(status));
+        MPI_Barrier(MPI_COMM_WORLD);
+    }
+    return MPI_Finalize();
+}
