@@ -52,6 +52,8 @@ struct description {
 /* Those that return an int give zero, or what mpi_class() makes an error class of. */
 int core_open(struct comm comm, const char *name, struct mode mode, struct core_file **file);
 int core_close(struct core_file *file);
+int core_finalize(struct core_file *file);
+uint64_t core_draft(struct core_file *file);
 int core_delete(const char *name);
 int core_transfer(struct core_file *file, struct transfer transfer, const int64_t *offset,
                   const void *buffer, int64_t count, int datatype, uint64_t *moved);

@@ -14,8 +14,7 @@ static struct file *files;
 static pthread_rwlock_t files_lock = PTHREAD_RWLOCK_INITIALIZER;
 
 const char *sheaf_name(const char *path) {
-    static const char prefix[] = "sheaf:";
-    return path && strncmp(path, prefix, strlen(prefix)) == 0 ? path + strlen(prefix) : NULL;
+    return path && strncmp(path, SHEAF_PREFIX, PREFIX_LENGTH) == 0 ? path + PREFIX_LENGTH : NULL;
 }
 
 /* The link to a handle's file, or else the one at the end. The caller holds the lock. */
@@ -25,11 +24,16 @@ static struct file **link_to(MPI_File handle) {
     return link;
 }
 
-struct file *find_file(MPI_File handle) {
+static struct file *find_open_or_finalized(MPI_File handle) {
     pthread_rwlock_rdlock(&files_lock);
     struct file *file = *link_to(handle);
     pthread_rwlock_unlock(&files_lock);
     return file;
+}
+
+struct file *find_file(MPI_File handle) {
+    struct file *file = find_open_or_finalized(handle);
+    return file && file->core ? file : NULL;
 }
 
 static void set_link(MPI_File handle, struct file *const *to) {
@@ -145,17 +149,47 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     return MPI_SUCCESS;
 }
 
-EXPORT(File_close, (MPI_File *handle)) {
-    struct file *file = handle ? find_file(*handle) : NULL;
-    if (!file) return NATIVE(File_close)(handle);
-    set_link(file->handle, &file->next);
-    int class = conclude_and_close(file->handle, mpi_class(core_close(file->core)));
+static void free_handles(struct file *file) {
     PMPI_Comm_free(&file->comm);
     drop_type(file->elementary);
     drop_type(file->tile);
+}
+
+static int close_open_file(struct file *file) {
+    int class = conclude_and_close(file->handle, mpi_class(core_close(file->core)));
+    free_handles(file);
+    return class;
+}
+
+EXPORT(File_close, (MPI_File *handle)) {
+    struct file *file = handle ? find_open_or_finalized(*handle) : NULL;
+    if (!file) return NATIVE(File_close)(handle);
+    set_link(file->handle, &file->next);
+    /* An exit handler may come after MPI_Finalize, when any call to MPI would abort. */
+    int class = file->core ? close_open_file(file) : file->final_class;
     free(file);
     *handle = MPI_FILE_NULL;
     return class;
+}
+
+/* The open file with the lowest draft. Closing is collective, and all ranks agree on this order
+ * even if their threads opened the files in different ones. */
+static struct file *next_to_finalize(void) {
+    struct file *lowest = NULL;
+    for (struct file *file = files; file; file = file->next)
+        if (file->core && (!lowest || core_draft(file->core) < core_draft(lowest->core)))
+            lowest = file;
+    return lowest;
+}
+
+/* No other thread may be using MPI by now. The stand-ins are left to MPI, whose own I/O layer may
+ * already have shut down. */
+void finalize_files(void) {
+    for (struct file *file; (file = next_to_finalize());) {
+        file->final_class = mpi_class(core_finalize(file->core));
+        file->core = NULL;
+        free_handles(file);
+    }
 }
 
 EXPORT(File_delete, (const char *path, MPI_Info info)) {
@@ -169,7 +203,7 @@ EXPORT(File_delete, (const char *path, MPI_Info info)) {
 EXPORT(Barrier, (MPI_Comm comm)) {
     pthread_rwlock_rdlock(&files_lock);
     for (struct file *file = files; file && comm != MPI_COMM_NULL; file = file->next) {
-        if (file->mode & MPI_MODE_RDONLY) continue;
+        if (!file->core || file->mode & MPI_MODE_RDONLY) continue;
         int likeness;
         PMPI_Comm_compare(comm, file->comm, &likeness);
         core_settle(file->core, file->is_orderly && likeness != MPI_UNEQUAL);

@@ -69,6 +69,16 @@ extern "C" fn core_close(file: Box<Handle>) -> c_int {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn core_finalize(file: Box<Handle>) -> c_int {
+    guarded(|| file.into_inner().finalize())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn core_draft(file: &Handle) -> u64 {
+    file.lock().draft().0
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "C" fn core_delete(name: *const c_char) -> c_int {
     // SAFETY: MPI requires a terminated string.
     guarded(|| file::delete(&unsafe { file_name(name) }?))

@@ -100,6 +100,7 @@ impl File {
         let declared = comm.sum(self.common.state.lock().0.declared);
         let (is_kept, owned) = (!self.mode.delete_on_close, self.owned.take());
         self.withdraw();
+        self.common.state.lock().0.is_unsynced = false;
         let ended = comm.lead(|| {
             match owned {
                 Some(draft) if synced.is_ok() && is_kept => session.wait(draft.commit(declared))?,
@@ -112,6 +113,38 @@ impl File {
             }
         });
         synced.and(ended)
+    }
+
+    /// Closes a file that is still open at `MPI_Finalize`. Only a sync shows that the program meant
+    /// the file to be complete, so the file is committed only if every rank's changes were synced.
+    pub fn finalize(mut self) -> Result<()> {
+        let name = self.common.name.clone();
+        if !self.is_first {
+            // The first handle has ended the draft already, so any later write is lost.
+            let is_lost = self.with(false, |share, _| std::mem::take(&mut share.is_unsynced));
+            let why = format!("writes to {name} after its first handle was closed are lost");
+            return Class::IO.unless(!is_lost, &why);
+        }
+        if !self.mode.delete_on_close {
+            self.with(false, |share, _| {
+                let synced = Class::IO.unless(!share.is_unsynced, "some writes were not synced");
+                share.or_lose(synced).ok()
+            });
+        }
+        self.close().map_err(|Error { class, message }| Error {
+            class,
+            message: message.map(|why| {
+                format!(
+                    "{name} was still open at MPI_Finalize, and is not committed: {why}. \
+                     Its previous checkpoint, if it has one, is kept"
+                )
+            }),
+        })
+    }
+
+    /// A number that the file has on all its ranks, and that no other draft has.
+    pub fn draft(&self) -> RunId {
+        self.common.draft
     }
 
     /// Lets no further handle share a draft that this one began.
@@ -127,7 +160,7 @@ impl File {
     pub fn sync(&mut self) -> Result<()> {
         self.with(true, |share, team| {
             team.comm.agree(share.check())?;
-            share.flush(team)
+            share.flush(team).inspect(|()| share.is_unsynced = false)
         })
     }
 
@@ -207,7 +240,7 @@ impl Drop for File {
 
 impl Common {
     fn new(name: FileName, draft: RunId, mode: Mode) -> Arc<Self> {
-        let state = Mutex::new((Share::new(mode.writes), Team::new(Comm::ALONE, draft)));
+        let state = Mutex::new((Share::new(mode), Team::new(Comm::ALONE, draft)));
         let common = Arc::new(Self { name, draft, state });
         WRITING.lock().extend(mode.writes.then(|| common.clone()));
         common

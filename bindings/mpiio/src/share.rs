@@ -9,6 +9,7 @@ use sheaf::Memory;
 
 use crate::ahead::{Ahead, BLOCK};
 use crate::error::{Error, Result};
+use crate::file::Mode;
 use crate::pending::Pending;
 use crate::team::Team;
 use crate::view::Access;
@@ -21,13 +22,21 @@ pub struct Share {
     pub capacity: u64,
     /// How many bytes this process has written.
     pub declared: u64,
+    /// Whether this process has changed the draft since it last synced.
+    pub is_unsynced: bool,
     loss: Option<Error>,
 }
 
 impl Share {
-    pub fn new(is_writable: bool) -> Self {
-        let ahead = (!is_writable).then(Ahead::default);
-        Self { pending: Pending::default(), ahead, capacity: 2 << 20, declared: 0, loss: None }
+    pub fn new(mode: Mode) -> Self {
+        Self {
+            pending: Pending::default(),
+            ahead: (!mode.writes).then(Ahead::default),
+            capacity: 2 << 20,
+            declared: 0,
+            is_unsynced: mode.truncate,
+            loss: None,
+        }
     }
 
     /// Fails if any write has.
@@ -47,6 +56,7 @@ impl Share {
     }
 
     pub fn resize(&mut self, team: &mut Team, resize: impl Fn(u64) -> u64) -> Result<()> {
+        self.is_unsynced = true;
         self.flush(team)?;
         self.or_lose(team.resize(resize))
     }
@@ -73,6 +83,7 @@ impl Share {
         memory: Arc<dyn Memory>,
     ) -> Result<u64> {
         self.declared += access.length;
+        self.is_unsynced |= access.length > 0;
         if team.comm.size == 1 && access.length <= self.capacity {
             self.keep(team, access, &*memory)?;
         } else {
@@ -92,7 +103,8 @@ impl Share {
         Ok(())
     }
 
-    fn or_lose(&mut self, result: Result<()>) -> Result<()> {
+    /// If `result` is an error, the draft can no longer be committed.
+    pub fn or_lose(&mut self, result: Result<()>) -> Result<()> {
         result.inspect_err(|error| _ = self.loss.get_or_insert_with(|| error.clone()))
     }
 }

@@ -176,7 +176,9 @@ fn length(batch: &[Span]) -> u64 {
 
 impl Drop for Team {
     fn drop(&mut self) {
-        if let (Some(member), Ok(session)) = (self.member.take(), session()) {
+        // A second panic would abort the program.
+        let member = self.member.take().filter(|_| !std::thread::panicking());
+        if let (Some(member), Ok(session)) = (member, session()) {
             session.wait(member.leave());
         }
     }

@@ -1,0 +1,32 @@
+/* Learning of MPI_Finalize, in any language, after the libraries that close their files in it.
+ *
+ * MPI_Finalize first deletes the attributes of MPI_COMM_SELF, the last set first, and HDF5 closes
+ * its files when its own is deleted. So this library sets its attribute as soon as MPI starts. */
+#include "shim.h"
+
+static int at_finalize(MPI_Comm comm __attribute__((unused)), int key __attribute__((unused)),
+                       void *value __attribute__((unused)), void *state __attribute__((unused))) {
+    finalize_files();
+    return MPI_SUCCESS;
+}
+
+static int after_init(int class) {
+    static int key = MPI_KEYVAL_INVALID;
+    if (class == MPI_SUCCESS && key == MPI_KEYVAL_INVALID) {
+        PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, at_finalize, &key, NULL);
+        PMPI_Comm_set_attr(MPI_COMM_SELF, key, NULL);
+    }
+    return class;
+}
+
+/* Each name is passed on as itself, so that a profiler that comes later still sees MPI start. */
+#define INITIALIZERS(prefix)                                                                      \
+    int prefix##_Init(int *count, char ***arguments) {                                            \
+        return after_init(NEXT(prefix##_Init)(count, arguments));                                 \
+    }                                                                                             \
+    int prefix##_Init_thread(int *count, char ***arguments, int wanted, int *given) {             \
+        return after_init(NEXT(prefix##_Init_thread)(count, arguments, wanted, given));           \
+    }
+
+INITIALIZERS(MPI)
+INITIALIZERS(PMPI)
