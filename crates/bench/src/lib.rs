@@ -23,7 +23,7 @@ mod series;
 mod table;
 mod yardstick;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use sheaf_local::options::cluster_file;
 use sheaf_local::{LocalCluster, Throwaway};
 use sheaf_net::os::Site;
@@ -31,9 +31,10 @@ use sheaf_net::os::Site;
 pub use self::args::Args;
 use self::load::Load;
 pub use self::load::{Pattern, Placement, Tile, shuffle};
+use self::results::Usage;
 use self::series::Driver;
 
-/// Runs the benchmark. An error in any call, or one wrong byte, is an error.
+/// Runs the benchmark. An error in any call, one wrong byte, or memory past a limit is an error.
 ///
 /// The running program must be `sheaf`, which is started again for each rank and each role.
 pub fn run(args: Args) -> Result<()> {
@@ -55,12 +56,20 @@ pub fn run(args: Args) -> Result<()> {
 
 fn measure(args: &Args, load: &Load, cluster: &LocalCluster) -> Result<()> {
     let mut driver = Driver::join(args, load, cluster)?;
+    let mut excesses = Vec::new();
     for method in &args.method {
-        match driver.run(*method)? {
-            Some(series) if args.json => println!("{}", serde_json::to_string(&series)?),
-            Some(series) => println!("{series}"),
-            None => {}
-        }
+        let Some(series) = driver.run(*method)? else { continue };
+        println!(
+            "{}",
+            if args.json { serde_json::to_string(&series)? } else { series.to_string() }
+        );
+        let exceeded = series.memory.usages().filter(|(_, usage)| !usage.holds);
+        excesses.extend(exceeded.map(|(role, Usage { peak, limit, .. })| {
+            format!("with {method}, {role} took {peak} of {limit} bytes")
+        }));
     }
-    driver.leave()
+    // The other machines are waiting for this one, so it fails only once they have all left.
+    driver.leave()?;
+    ensure!(excesses.is_empty(), "MEMORY LIMIT EXCEEDED: {}", excesses.join("; "));
+    Ok(())
 }

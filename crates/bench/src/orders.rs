@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::{Checkpoint, Rank, Report, RunId};
+use sheaf_local::footprint::RankFootprint;
 
 use crate::load::Load;
 
@@ -94,10 +95,8 @@ pub struct Visit {
     pub processor: Duration,
     pub bytes: u64,
     pub pieces: u64,
-    /// The peak resident size without the application's buffer and list, if that can be told.
-    pub overhead: Option<u64>,
-    /// How much of that is the program's code, which a node's ranks share.
-    pub code: u64,
+    /// Without the application's buffer and list, if that can be told.
+    pub footprint: Option<RankFootprint>,
     /// Yardsticks have none.
     pub report: Option<Report>,
 }

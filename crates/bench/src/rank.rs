@@ -11,7 +11,8 @@ use bytes::Bytes;
 use memmap2::MmapMut;
 use sheaf::Job;
 use sheaf_core::{ByteRange, Checkpoint, Piece, Report};
-use sheaf_net::os::{memory_figure, processor_time};
+use sheaf_local::footprint::{RankFootprint, Sizes};
+use sheaf_net::os::processor_time;
 
 use crate::load::{Reading, content};
 use crate::orders::{Call, Channel, Method, Order, Plan, Reply, Visit};
@@ -58,16 +59,22 @@ struct Application {
     /// How many of the pieces, at the end, must read as zeros.
     holes: usize,
     buffer: Memory,
+    /// This process's memory just before the call.
+    prepared: Sizes,
+    /// What the next call is also charged with. That is the peak of joining, at first. Later it is
+    /// the last call's pieces, whose table the library still has when the next call begins.
+    carried: RankFootprint,
 }
 
 impl Application {
     fn join(plan: Plan) -> Result<Self> {
         let route = match plan.method {
-            // As `sheaf_join` does for the shared library. This program too is mostly Sheaf.
-            Method::TwoPhase => Route::Library(Box::new(Job::join_lean()?)),
+            Method::TwoPhase => Route::Library(Box::new(Job::join()?)),
             _ => Route::Yardstick(Box::new(Yardstick::new(&plan)?)),
         };
-        Ok(Self { plan, route, pieces: Vec::new(), holes: 0, buffer: Memory::new(0, None)? })
+        let (prepared, buffer) = (Sizes::now()?, Memory::new(0, None)?);
+        let carried = RankFootprint::of_joining(&prepared);
+        Ok(Self { plan, route, pieces: Vec::new(), holes: 0, buffer, prepared, carried })
     }
 
     fn prepare(&mut self, call: Call) -> Result<()> {
@@ -81,6 +88,8 @@ impl Application {
         };
         let piece = |range: ByteRange| Piece { offset: range.start, length: range.len() };
         (self.pieces, self.holes) = (pieces.into_iter().map(piece).collect(), holes);
+        // Spare room in the list would be charged to the library.
+        self.pieces.shrink_to_fit();
         let length = self.pieces.iter().map(|piece| piece.length as usize).sum();
         if length != self.buffer.0.len() {
             self.buffer = Memory::new(length, self.plan.buffers.as_deref())?;
@@ -96,6 +105,7 @@ impl Application {
         buffer.flush()?;
         // Forgets the peak that preparing made. Without this the figure is only too high.
         fs::write("/proc/self/clear_refs", "5").ok();
+        self.prepared = Sizes::now()?;
         Ok(())
     }
 
@@ -105,12 +115,18 @@ impl Application {
         let (elapsed, processor) = (started.elapsed(), processor_time() - used);
         let bytes = self.buffer.0.len() as u64;
         let own = bytes + mem::size_of_val(&self.pieces[..]) as u64;
+        let pieces = self.pieces.len() as u64;
         // Nothing says how much of a mapped file was resident at the peak.
-        let peak =
-            memory_figure("VmHWM:").filter(|_| report.is_some() && self.plan.buffers.is_none());
-        let overhead = peak.map(|peak| peak.saturating_sub(own));
-        let (pieces, code) = (self.pieces.len() as u64, memory_figure("RssFile:").unwrap_or(0));
-        Ok(Visit { entered, elapsed, processor, bytes, pieces, overhead, code, report })
+        let is_measured = report.is_some() && self.plan.buffers.is_none();
+        let footprint = is_measured.then(|| self.footprint(own, pieces)).transpose()?;
+        Ok(Visit { entered, elapsed, processor, bytes, pieces, footprint, report })
+    }
+
+    fn footprint(&mut self, own: u64, pieces: u64) -> Result<RankFootprint> {
+        let mut footprint = RankFootprint::between(&self.prepared, &Sizes::now()?, own, pieces);
+        let next = RankFootprint { pieces, ..RankFootprint::default() };
+        footprint.include(&mem::replace(&mut self.carried, next));
+        Ok(footprint)
     }
 
     fn call(&mut self, call: Call) -> Result<Option<Report>> {

@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::cluster::Model;
 use sheaf_core::message::server::Counters;
 use sheaf_core::{Checkpoint, Report};
-use sheaf_local::limits;
+use sheaf_local::footprint::NodeFootprint;
 
 use crate::orders::{Call, Visit};
 
-/// A peak resident size, and the contract's limit on it.
+/// A peak of memory, and the contract's limit on it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Usage {
     pub peak: u64,
@@ -43,19 +43,16 @@ pub struct Tally {
     pieces: u64,
     /// Of the library, on the worst node.
     memory: Option<Usage>,
-    unshared: Option<Usage>,
+    resident: Option<u64>,
     report: Option<Report>,
 }
 
 impl Tally {
     pub fn of_node<'a>(visits: impl Iterator<Item = &'a Visit> + Clone) -> Option<Self> {
-        let peak: Option<u64> = visits.clone().map(|visit| visit.overhead).sum();
-        let allowed: u64 = visits.clone().map(|visit| limits::of_rank(visit.pieces)).sum();
-        let code = visits.clone().map(|visit| visit.code);
-        let repeated = code.clone().sum::<u64>() - code.max()?;
-        let [memory, unshared] = [repeated, 0].map(|spared| {
-            peak.map(|peak| Usage::new(peak.saturating_sub(spared), limits::NODE + allowed))
-        });
+        let ranks: Option<Vec<_>> = visits.clone().map(|visit| visit.footprint.as_ref()).collect();
+        let node = ranks.map(|ranks| NodeFootprint::of(ranks.into_iter()));
+        let memory = node.map(|node| Usage::new(node.proportional, node.limit));
+        let resident = node.map(|node| node.resident);
         let of_rank = |visit: &Visit| Self {
             first_entry: visit.entered,
             last_entry: visit.entered,
@@ -66,7 +63,7 @@ impl Tally {
             bytes: visit.bytes,
             pieces: visit.pieces,
             memory,
-            unshared,
+            resident,
             report: visit.report.clone(),
         };
         visits.map(of_rank).reduce(Self::merge)
@@ -83,7 +80,7 @@ impl Tally {
             bytes: self.bytes + other.bytes,
             pieces: self.pieces + other.pieces,
             memory: Usage::worst([self.memory, other.memory]),
-            unshared: Usage::worst([self.unshared, other.unshared]),
+            resident: self.resident.max(other.resident),
             report: self.report,
         }
     }
@@ -136,7 +133,7 @@ pub struct Timing {
     pub counters: Counters,
     pub processor: Processor,
     pub node_memory: Option<Usage>,
-    pub node_memory_unshared: Option<Usage>,
+    pub node_resident: Option<u64>,
     /// The fault that struck in this save, or that this restart had to work around.
     pub fault: Option<String>,
     /// What the servers' folders then held, if they are on this machine. Only after a restart.
@@ -166,7 +163,7 @@ impl Timing {
             counters,
             processor: Processor { ranks: tally.processor.as_secs_f64(), ..processor },
             node_memory: tally.memory,
-            node_memory_unshared: tally.unshared,
+            node_resident: tally.resident,
             fault: None,
             stored: None,
         }
@@ -196,12 +193,21 @@ impl Spread {
 /// The worst of each role.
 #[derive(Debug, Clone, Copy, Default, Serialize)]
 pub struct Memory {
-    /// The library on a node, with the program's code counted once.
+    /// The library on a node, as an upper bound on the sum of proportional set sizes.
     pub node: Option<Usage>,
-    /// The same as if every rank had a copy of the code to itself.
-    pub node_unshared: Option<Usage>,
+    /// The sum of resident sizes, which counts shared code for every rank, and has no limit.
+    pub node_resident: Option<u64>,
     pub aggregator: Option<Usage>,
     pub server: Option<Usage>,
+}
+
+impl Memory {
+    /// What has a limit, and how much of it that used.
+    pub fn usages(&self) -> impl Iterator<Item = (&'static str, Usage)> {
+        let roles = ["the library on a node", "an aggregator", "a server"];
+        let usages = roles.into_iter().zip([self.node, self.aggregator, self.server]);
+        usages.filter_map(|(role, usage)| Some((role, usage?)))
+    }
 }
 
 /// One method on one load.
@@ -229,6 +235,8 @@ pub struct Series {
 
 #[cfg(test)]
 mod tests {
+    use sheaf_local::footprint::RankFootprint;
+
     use super::*;
 
     fn visit(entered: u64, elapsed: u64, overhead: u64) -> Visit {
@@ -238,8 +246,12 @@ mod tests {
             processor: Duration::ZERO,
             bytes: 1,
             pieces: 1000,
-            overhead: Some(overhead),
-            code: 1_000_000,
+            footprint: Some(RankFootprint {
+                private: overhead - 1_000_000,
+                resident: overhead,
+                mappings: [("code".into(), 1_000_000)].into(),
+                pieces: 1000,
+            }),
             report: None,
         }
     }
@@ -253,7 +265,7 @@ mod tests {
         assert_eq!((timing.seconds, timing.from_first_entry, timing.bounds), (7., 11., [5., 10.]));
         let Usage { peak, limit, holds } = timing.node_memory.unwrap();
         assert_eq!((peak, limit, holds), (139_000_000, 136_064_000, false));
-        assert_eq!(timing.node_memory_unshared.unwrap().peak, 140_000_000);
+        assert_eq!(timing.node_resident, Some(140_000_000));
     }
 
     #[test]

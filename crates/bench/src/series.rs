@@ -175,7 +175,7 @@ impl<'a> Driver<'a> {
         let saves = calls.iter().filter(|call| call.is_healthy_save());
         let saves = saves.skip(update.is_some().into());
         let node = Usage::worst(calls.iter().map(|call| call.node_memory));
-        let node_unshared = Usage::worst(calls.iter().map(|call| call.node_memory_unshared));
+        let node_resident = calls.iter().filter_map(|call| call.node_resident).max();
         Series {
             method: method.to_string(),
             note: yardstick::note(method),
@@ -191,7 +191,7 @@ impl<'a> Driver<'a> {
             mapped_buffers: self.args.buffers.is_some(),
             join_seconds: joining.as_secs_f64(),
             saves: Spread::of(saves.map(|call| call.seconds)),
-            memory: Memory { node, node_unshared, ..observer.memory },
+            memory: Memory { node, node_resident, ..observer.memory },
             calls,
         }
     }

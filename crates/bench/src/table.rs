@@ -25,15 +25,15 @@ impl Display for Series {
         let caveats = [
             self.note,
             (self.model == Model::Pfs).then_some("The servers' costs are MODELLED (--model pfs)."),
-            self.mapped_buffers.then_some("The ranks' buffers were mapped from files."),
+            self.mapped_buffers.then_some("The ranks' buffers were mapped from files, so the library's memory is NOT CHECKED."),
         ];
         caveats.iter().flatten().try_for_each(|caveat| writeln!(out, "{caveat}"))?;
         writeln!(out, "\n{}\n", self.table().trim_fmt())?;
         self.times(out)?;
-        memory(out, "the library on a node", self.memory.node)?;
-        memory(out, "the same, counting shared code for every rank", self.memory.node_unshared)?;
-        memory(out, "an aggregator", self.memory.aggregator)?;
-        memory(out, "a server", self.memory.server)
+        self.memory.usages().try_for_each(|(role, usage)| memory(out, role, usage))?;
+        self.memory.node_resident.map_or(Ok(()), |bytes| {
+            writeln!(out, "Sum of resident sizes on a node, with code in every rank: {}", si(bytes))
+        })
     }
 }
 
@@ -89,8 +89,8 @@ fn row(timing: &Timing) -> Vec<String> {
     row
 }
 
-fn memory(out: &mut Formatter<'_>, role: &str, usage: Option<Usage>) -> fmt::Result {
-    let Some(Usage { peak, limit, holds }) = usage else { return Ok(()) };
+fn memory(out: &mut Formatter<'_>, role: &str, usage: Usage) -> fmt::Result {
+    let Usage { peak, limit, holds } = usage;
     let verdict = if holds { "holds" } else { "IS EXCEEDED" };
     writeln!(out, "Peak memory of {role}: {}; the limit of {} {verdict}", si(peak), si(limit))
 }

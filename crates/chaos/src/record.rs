@@ -12,6 +12,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use sheaf_core::{Checkpoint, Failure, Rank};
+use sheaf_local::footprint::RankFootprint;
 
 use crate::layout::Layout;
 
@@ -36,10 +37,7 @@ pub enum Event {
     Entered(Ask),
     Returned(Result<Answer, Failure>),
     /// What the library has taken at most, and the most pieces that it has been given.
-    Library {
-        bytes: u64,
-        pieces: u64,
-    },
+    Library(RankFootprint),
     /// A rank's last line.
     Left,
     /// Written when the fault is over.

@@ -6,18 +6,18 @@
 //! even if all the ranks that saved that one died before they knew.
 
 use std::path::PathBuf;
+use std::thread;
 use std::time::Duration;
-use std::{process, thread};
 
 use anyhow::Result;
 use fastrand::Rng;
 use sheaf::{Checkpoint, Failure, Job, Piece, Rank, Report, Settings, Status};
 use sheaf_core::codec::scramble;
+use sheaf_local::footprint::{RankFootprint, Sizes};
 use sheaf_net::os::Site;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{Layout, Pattern};
-use crate::proc::peak_memory;
 use crate::record::{Answer, Ask, Event, Promise, Recorder, Who};
 
 /// Checkpoints are numbered in steps of this, so that some numbers are never committed.
@@ -61,14 +61,14 @@ impl Args {
         let recorder = Recorder::create(&self.records, &format!("run-{}-rank-{rank}", self.run))?;
         recorder.note(Event::Started(Who { run: self.run, rank, size, node, keep }))?;
 
-        let baseline = peak_memory(process::id());
         recorder.note(Event::Entered(Ask::Join))?;
         let joined = Job::join_with(&settings);
         let answer = joined.as_ref().map(|_| Answer::default()).map_err(Failure::clone);
         recorder.note(Event::Returned(answer))?;
         if let Ok(job) = joined {
-            let buffers = Default::default();
-            let mut worker = Worker { job, recorder: &recorder, buffers, baseline, pieces: 0 };
+            let (buffers, sizes) = (Default::default(), Sizes::now()?);
+            recorder.note(Event::Library(RankFootprint::of_joining(&sizes)))?;
+            let mut worker = Worker { job, recorder: &recorder, buffers, sizes, pieces: 0 };
             worker.follow(Script::new(&self, size))?;
             worker.job.leave();
         }
@@ -154,8 +154,8 @@ struct Worker<'a> {
     /// Used in turn, and full of poison otherwise. So each lies idle through the next call, and
     /// a late write shows here, and a late read in some checkpoint.
     buffers: [Vec<u8>; 2],
-    /// The resident size before joining.
-    baseline: u64,
+    /// This process's memory before the call.
+    sizes: Sizes,
     /// The most that a call has had.
     pieces: u64,
 }
@@ -198,15 +198,16 @@ impl Worker<'_> {
         answer
     }
 
-    fn inspect_memory(&self) -> Result<()> {
+    fn inspect_memory(&mut self) -> Result<()> {
         let spoiled = |buffer: &Vec<u8>| buffer.iter().fold(0, |sum, byte| sum | byte ^ POISON);
         if self.buffers.iter().any(|buffer| spoiled(buffer) != 0) {
             let how = format!("rank {}'s buffer changed after its call", self.job.rank());
             self.recorder.note(Event::Found(Promise::NoCollateralDamage.broken(how)))?;
         }
         let own = self.buffers.iter().map(|buffer| buffer.len() as u64).sum::<u64>();
-        let bytes = peak_memory(process::id()).saturating_sub(self.baseline + own);
-        self.recorder.note(Event::Library { bytes, pieces: self.pieces })
+        let before = std::mem::replace(&mut self.sizes, Sizes::now()?);
+        let footprint = RankFootprint::between(&before, &self.sizes, own, self.pieces);
+        self.recorder.note(Event::Library(footprint))
     }
 }
 

@@ -11,10 +11,11 @@
 //! | `run/server-0.pid` | its latest life |
 //!
 //! The command, the benchmark and the fault runs also share from here a [`Client`] of any cluster,
-//! some [`options`], and the [`limits`] on memory.
+//! some [`options`], the [`limits`] on memory, and how the library's [`footprint`] is counted.
 
 mod client;
 mod cluster;
+pub mod footprint;
 mod life;
 pub mod limits;
 pub mod options;

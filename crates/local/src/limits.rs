@@ -5,12 +5,10 @@ use sheaf_core::{AggregatorId, Cluster};
 use crate::{Process, Role};
 
 const SERVER: u64 = 512_000_000;
-/// What the library may take on each node, besides what [`of_rank`] gives its ranks.
-pub const NODE: u64 = 128_000_000;
 
-/// What the library may take in a rank that has this many pieces.
-pub fn of_rank(pieces: u64) -> u64 {
-    4_000_000 + 32 * pieces
+/// What the library may take on a node, given how many pieces each of its ranks has.
+pub fn of_node(pieces: impl Iterator<Item = u64>) -> u64 {
+    128_000_000 + pieces.map(|pieces| 4_000_000 + 32 * pieces).sum::<u64>()
 }
 
 /// The peak resident size that a process may have. The catalog has no limit.

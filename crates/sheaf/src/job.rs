@@ -12,7 +12,7 @@ use sheaf_catalog::Ledger;
 use sheaf_coordinator::Context;
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Status};
-use sheaf_net::os::{Runtime, Site, start_lean};
+use sheaf_net::os::{Runtime, Site};
 
 use crate::background::Background;
 use crate::exiting::block_on;
@@ -32,21 +32,6 @@ impl Job {
     /// Joins the job that the environment describes, and waits for all its other ranks.
     pub fn join() -> Result<Self, Failure> {
         Self::join_with(&Settings::from_env()?)
-    }
-
-    /// As [`Self::join`], and leaves as little code mapped as can be: see [`start_lean`].
-    ///
-    /// That costs every rank of a machine a turn at one lock. So it is left out where one machine
-    /// plays the many nodes of a large job.
-    pub fn join_lean() -> Result<Self, Failure> {
-        const MANY_RANKS: u32 = 1024;
-        const MANY_THREADS: u32 = 4096;
-        let settings = Settings::from_env()?;
-        let is_crowded = settings.size > MANY_RANKS
-            && std::env::var_os("SHEAF_NODE").is_some()
-            && threads_on_this_machine().is_some_and(|threads| threads > MANY_THREADS);
-        let join = || Self::join_with(&settings);
-        if is_crowded { join() } else { start_lean(join) }
     }
 
     /// Joins the job that `settings` describe, and waits for all its other ranks.
@@ -181,10 +166,4 @@ pub(crate) fn connect(cluster: &Path) -> Result<(Site, Runtime, Context), Failur
 /// What a panic becomes.
 pub(crate) fn internal_error() -> Failure {
     Status::PeerLost.because("an internal error in Sheaf; see standard error")
-}
-
-/// See proc_loadavg(5).
-fn threads_on_this_machine() -> Option<u32> {
-    let load = std::fs::read_to_string("/proc/loadavg").ok()?;
-    load.split_once('/')?.1.split(' ').next()?.parse().ok()
 }

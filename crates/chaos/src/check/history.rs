@@ -5,6 +5,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, ensure};
 use sheaf_core::{Failure, Rank};
+use sheaf_local::footprint::RankFootprint;
 
 use crate::record::{Answer, Ask, Event, Fault, Line, Time, Who};
 
@@ -22,8 +23,7 @@ pub struct History {
 pub struct Member {
     pub who: Who,
     pub has_left: bool,
-    pub library_bytes: u64,
-    pub pieces: u64,
+    pub footprint: RankFootprint,
 }
 
 pub struct Call {
@@ -56,7 +56,8 @@ impl History {
         for Line { at, event } in lines {
             match (event, &mut member) {
                 (Event::Started(who), _) => {
-                    member = Some(Member { who, has_left: false, library_bytes: 0, pieces: 0 });
+                    member =
+                        Some(Member { who, has_left: false, footprint: RankFootprint::default() });
                 }
                 (Event::Entered(ask), Some(Member { who, .. })) => {
                     let (who, place) = (who.clone(), entries.len());
@@ -71,10 +72,7 @@ impl History {
                     let new = Return { rank: who.rank, entered, at, answer };
                     self.calls.entry(key).and_modify(|call| call.returns.push(new));
                 }
-                (Event::Library { bytes, pieces }, Some(member)) => {
-                    (member.library_bytes, member.pieces) =
-                        (member.library_bytes.max(bytes), pieces);
-                }
+                (Event::Library(footprint), Some(member)) => member.footprint.include(&footprint),
                 (Event::Left, Some(member)) => member.has_left = true,
                 (Event::Fault(fault), _) => self.faults.push((fault, at)),
                 (remark, _) => self.remarks.push(remark),

@@ -14,7 +14,7 @@ use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use sheaf_local::limits;
+use sheaf_local::footprint::NodeFootprint;
 
 use self::history::History;
 use crate::record::{self, Event, Promise, Time, Violation};
@@ -110,14 +110,14 @@ impl Summary {
     }
 
     fn check_library_memory(&mut self, history: &History) {
-        let mut nodes = BTreeMap::new();
+        let mut nodes = BTreeMap::<_, Vec<_>>::new();
         for member in history.runs.values().flat_map(BTreeMap::values) {
-            let node = nodes.entry((member.who.run, &member.who.node));
-            let (bytes, limit) = node.or_insert((0, limits::NODE));
-            *bytes += member.library_bytes;
-            *limit += limits::of_rank(member.pieces);
+            nodes.entry((member.who.run, &member.who.node)).or_default().push(&member.footprint);
         }
-        nodes.into_values().for_each(|(bytes, limit)| self.weigh("node's library", bytes, limit));
+        for node in nodes.into_values().map(|ranks| NodeFootprint::of(ranks.into_iter())) {
+            self.weigh("node's library", node.proportional, node.limit);
+            self.peak("MB in one node's sum of resident sizes", node.resident as f64 / MB);
+        }
     }
 
     fn weigh(&mut self, what: &str, bytes: u64, limit: u64) {

@@ -1,6 +1,7 @@
 //! An honest history passes, and each way of doctoring it is caught as the right promise.
 
 use sheaf_core::{Checkpoint, Failure, Rank, Status};
+use sheaf_local::footprint::RankFootprint;
 
 use super::files::expected;
 use super::*;
@@ -200,7 +201,8 @@ fn memory_must_be_within_its_limits() {
     Story::honest().remark(peak(256)).breaks(&[]);
     Story::honest().remark(peak(257)).breaks(&[Promise::BoundedMemory]);
     for (bytes, broken) in [(68_000_320, &[][..]), (68_000_321, &[Promise::BoundedMemory])] {
-        let (mut story, event) = (Story::honest(), Event::Library { bytes, pieces: 10 });
+        let footprint = RankFootprint { private: bytes, pieces: 10, ..Default::default() };
+        let (mut story, event) = (Story::honest(), Event::Library(footprint));
         story.files.iter_mut().for_each(|file| file.push(Line { at: 9.0, event: event.clone() }));
         story.breaks(broken);
     }

@@ -4,6 +4,7 @@ use std::thread;
 
 use serde_json::Value;
 
+use crate::c_program::compile;
 use crate::rig::{Rig, SCRATCH, fails, mentions, sheaf, succeeds};
 
 const SMALL: &str = "--ranks 6 --nodes 3 --saves 2";
@@ -34,6 +35,30 @@ fn a_wrong_byte_fails_the_command() {
     let load = format!("bench --bytes 3MB {SMALL} --update 10");
     succeeds(&mut rig.sheaf(&load));
     mentions(&fails(&mut rig.sheaf(&format!("{load} --read-only --seed 2"))), &["WRONG BYTE"]);
+}
+
+#[test]
+fn a_short_peak_past_any_limit_on_memory_fails_the_command() {
+    let rig = Rig::new();
+    let flags = ["-shared".as_ref(), "-fPIC".as_ref()];
+    compile(&rig, "crates/cli/tests/e2e/spike.c", &flags, "spike.so");
+    let bench = |argument: &str, megabytes: u32| {
+        let load = "--servers 3 --aggregators 1 --bytes 8MB --ranks 4 --nodes 2 --saves 1";
+        let mut command = sheaf(rig.dir(), &format!("bench --dir . {load}"));
+        command.env("LD_PRELOAD", rig.dir().join("spike.so")).env("SPIKE_IN", argument);
+        command.env("SPIKE_MB", megabytes.to_string());
+        command
+    };
+    // All four ranks' peaks would be too much for one node, but each node has only two of them.
+    mentions(&succeeds(&mut bench("--as-rank", 35)), &["Sum of resident sizes"]);
+    for (argument, megabytes, role) in [
+        ("--as-rank", 70, "the library on a node"),
+        ("aggregator", 260, "an aggregator"),
+        ("server", 520, "a server"),
+    ] {
+        let message = fails(&mut bench(argument, megabytes));
+        mentions(&message, &[&format!("MEMORY LIMIT EXCEEDED: with two-phase, {role} took")]);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use nix::unistd::Pid;
+use sheaf_local::footprint::{NodeFootprint, RankFootprint, Sizes};
 use sheaf_local::{Role, Signal};
 
 use crate::rig::*;
@@ -14,14 +15,14 @@ pub fn rig_with(source: &str) -> Rig {
     // Cargo builds the library for this test, and leaves it beside the test's program.
     let library = std::env::current_exe().unwrap().with_file_name("libsheaf.so");
     let rig = Rig::new();
-    compile(&rig, source, library.as_ref(), "program");
+    compile(&rig, source, &[library.as_ref()], "program");
     rig
 }
 
-fn compile(rig: &Rig, source: &str, argument: &OsStr, program: &str) {
+pub fn compile(rig: &Rig, source: &str, arguments: &[&OsStr], program: &str) {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let mut compiler = Command::new("cc");
-    compiler.args(["-std=c11", "-Wall", "-Wextra", "-Werror", "-Iinclude", source]).arg(argument);
+    compiler.args(["-std=c11", "-Wall", "-Wextra", "-Werror", "-Iinclude", source]).args(arguments);
     succeeds(compiler.arg("-o").arg(rig.dir().join(program)).current_dir(root));
 }
 
@@ -124,18 +125,27 @@ fn other_launchers_variables_are_understood() {
 }
 
 #[test]
-fn a_crowded_node_stays_within_its_memory_with_the_code_counted_for_every_rank() {
+fn a_crowded_node_stays_within_its_memory() {
     const SOURCE: &str = "crates/cli/tests/e2e/footprint.c";
     const RANKS: u64 = 96;
+    const PIECES: u64 = 50;
     let rig = rig_with(SOURCE);
-    compile(&rig, SOURCE, "-DWITHOUT_SHEAF".as_ref(), "bare");
-    let total_peak = |program| -> u64 {
-        let peaks = succeeds(&mut rig.sheaf(&format!("run -n {RANKS} --nodes 1 -- ./{program}")));
-        assert_eq!(peaks.lines().count() as u64, RANKS);
-        peaks.lines().map(|peak| peak.parse::<u64>().unwrap()).sum()
+    compile(&rig, SOURCE, &["-DWITHOUT_SHEAF".as_ref()], "bare");
+    for program in ["program", "bare"] {
+        succeeds(&mut rig.sheaf(&format!("run -n {RANKS} --nodes 1 -- ./{program}")));
+    }
+    let footprint = |rank| {
+        let [bare, joined, left] = ["bare", "joined", "left"].map(|moment| {
+            let path = |file| rig.dir().join(format!("{rank}.{moment}.{file}"));
+            let read = |file| std::fs::read_to_string(path(file)).unwrap();
+            Sizes::parse(&read("status"), &read("maps")).unwrap()
+        });
+        RankFootprint::between(&joined, &left, RankFootprint::of_joining(&bare).private, PIECES)
     };
-    let taken = total_peak("program") - total_peak("bare");
-    assert!(taken <= 128_000_000 + RANKS * 4_000_000, "{RANKS} ranks took {taken} bytes");
+    let ranks: Vec<_> = (0..RANKS).map(footprint).collect();
+    let node = NodeFootprint::of(ranks.iter());
+    println!("{RANKS} ranks: {node:?}");
+    assert!(node.proportional <= node.limit, "{node:?}");
 }
 
 #[test]

@@ -1,4 +1,5 @@
-/* Saves and restarts 2 MB a rank, and prints the process's peak resident size in bytes.
+/* Saves and restarts 2 MB a rank. After joining and at the end it copies what the kernel says of its
+ * memory into the files RANK.MOMENT.status and RANK.MOMENT.maps.
  * With -DWITHOUT_SHEAF it has the same data, and no library. */
 
 #include <assert.h>
@@ -13,12 +14,19 @@ enum { PIECES = 50, LENGTH = 40000 };
 static sheaf_piece pieces[PIECES];
 static char buffer[PIECES * LENGTH];
 
-static long peak(void) {
-    char line[256];
-    long kibibytes = 0;
-    FILE *status = fopen("/proc/self/status", "r");
-    while (fgets(line, sizeof line, status) && sscanf(line, "VmHWM: %ld", &kibibytes) != 1) continue;
-    return kibibytes * 1024;
+static void copy(const char *moment, const char *file) {
+    char path[64];
+    snprintf(path, sizeof path, "/proc/self/%s", file);
+    FILE *from = fopen(path, "r");
+    snprintf(path, sizeof path, "%s.%s.%s", getenv("SHEAF_RANK"), moment, file);
+    FILE *to = fopen(path, "w");
+    for (int byte; (byte = getc(from)) != EOF;) putc(byte, to);
+    assert(fclose(from) == 0 && fclose(to) == 0);
+}
+
+static void record(const char *moment) {
+    copy(moment, "status");
+    copy(moment, "maps");
 }
 
 int main(void) {
@@ -26,13 +34,16 @@ int main(void) {
     for (uint64_t index = 0; index < PIECES; index++)
         pieces[index] = (sheaf_piece){(rank * PIECES + index) * LENGTH, LENGTH};
     memset(buffer, 1, sizeof buffer);
-#ifndef WITHOUT_SHEAF
+#ifdef WITHOUT_SHEAF
+    record("bare");
+#else
     sheaf_job *job;
     uint64_t size = atoi(getenv("SHEAF_SIZE")), newest = 0;
     assert(sheaf_join(&job) == SHEAF_OK);
+    record("joined");
     assert(sheaf_write_all(job, "f", 1, size * sizeof buffer, pieces, PIECES, buffer) == SHEAF_OK);
     assert(sheaf_read_all(job, "f", &newest, pieces, PIECES, buffer) == SHEAF_OK);
     sheaf_leave(job);
+    record("left");
 #endif
-    printf("%ld\n", peak());
 }

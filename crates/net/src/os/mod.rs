@@ -5,7 +5,6 @@
 
 mod address;
 mod cluster_file;
-mod code;
 mod descriptors;
 mod frame;
 mod handshake;
@@ -24,7 +23,6 @@ mod usage;
 mod writer;
 
 pub use address::listening_place;
-pub use code::start_lean;
 pub use descriptors::{explain_shortage, raise_descriptor_limit};
 pub use frame::Protection;
 pub use keys::Keys;
@@ -33,4 +31,4 @@ pub use runtime::Runtime;
 pub use signals::{GuestStderr, block_signals};
 pub use site::Site;
 pub use socket::traffic;
-pub use usage::{memory_figure, processor_time};
+pub use usage::processor_time;

@@ -20,7 +20,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::cluster_file::ClusterFile;
 use super::listener::OsListener;
 use super::socket::Priority;
-use super::{Site, block_signals, handshake, memory_figure, processor_time};
+use super::usage::memory_figure;
+use super::{Site, block_signals, handshake, processor_time};
 use crate::{Address, Host, Listener, Machine, Pipe};
 
 const MAX_BLOCKING_THREADS: usize = 64;

@@ -114,8 +114,7 @@ unsafe extern "C" fn sheaf_join(job: *mut *mut Job) -> c_int {
         let place = unsafe { job.as_mut() }
             .ok_or_else(|| Status::Invalid.because("no place for the job"))?;
         *place = std::ptr::null_mut();
-        let job =
-            Job::join_lean().inspect_err(|failure| tracing::error!("cannot join: {failure}"))?;
+        let job = Job::join().inspect_err(|failure| tracing::error!("cannot join: {failure}"))?;
         *place = Box::into_raw(Box::new(job));
         Ok(())
     })

@@ -1,0 +1,170 @@
+//! The library's memory on a node, as promise 6 counts it: the sum of proportional set sizes.
+//!
+//! The kernel keeps no peak of that sum, and divides shared pages among all of a machine's
+//! processes, whichever node they play. So this is an upper bound, from figures that have neither
+//! fault: each rank's peak resident size less its shared pages, and then each file or shared segment
+//! that any of the node's ranks maps, once and in full.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::limits;
+
+/// Mapped bytes, by device and inode.
+type Mappings = BTreeMap<String, u64>;
+
+/// What the kernel says of a process's memory at one moment.
+#[derive(Debug, Clone, Default)]
+pub struct Sizes {
+    /// The peak resident size.
+    peak: u64,
+    /// How much of the resident size is now in files or in shared memory.
+    shared: u64,
+    mappings: Mappings,
+}
+
+impl Sizes {
+    /// Of this process.
+    pub fn now() -> Result<Self> {
+        let read = |file| fs::read_to_string(file).with_context(|| format!("cannot read {file}"));
+        Self::parse(&read("/proc/self/status")?, &read("/proc/self/maps")?)
+    }
+
+    /// From the text of proc_pid_status(5) and of proc_pid_maps(5).
+    pub fn parse(status: &str, maps: &str) -> Result<Self> {
+        let size = |name| size(status, name).with_context(|| format!("the kernel gave no {name}"));
+        let mut mappings = Mappings::new();
+        for (file, bytes) in maps.lines().filter_map(mapping) {
+            *mappings.entry(file).or_default() += bytes;
+        }
+        Ok(Self { peak: size("VmHWM:")?, shared: size("RssFile:")? + size("RssShmem:")?, mappings })
+    }
+}
+
+fn size(status: &str, name: &str) -> Option<u64> {
+    let kibibytes = status.split_once(name)?.1.split_whitespace().next()?;
+    Some(kibibytes.parse::<u64>().ok()? << 10)
+}
+
+/// The file and the length of a mapping, unless it is private memory or cannot be touched.
+fn mapping(line: &str) -> Option<(String, u64)> {
+    let fields: Vec<_> = line.split(' ').collect();
+    let [addresses, access, _, device, inode, ..] = fields[..] else { return None };
+    let (start, end) = addresses.split_once('-')?;
+    let address = |hex| u64::from_str_radix(hex, 16).ok();
+    let length = address(end)? - address(start)?;
+    (inode != "0" && access != "---p").then(|| (format!("{device} {inode}"), length))
+}
+
+/// The most that the library took in one rank.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct RankFootprint {
+    /// What no other rank shares.
+    pub private: u64,
+    /// The same, with the pages that are shared.
+    pub resident: u64,
+    /// The bytes that it maps of each file or shared segment.
+    pub mappings: Mappings,
+    /// The most pieces that the rank gave the library.
+    pub pieces: u64,
+}
+
+impl RankFootprint {
+    /// Over the time from `start` to `end`, in which the application held `own` bytes.
+    ///
+    /// Code that was first run in that time counts as private. It may have been mapped after the
+    /// peak, and subtracting it would then hide that much of the peak.
+    pub fn between(start: &Sizes, end: &Sizes, own: u64, pieces: u64) -> Self {
+        let resident = end.peak.saturating_sub(own);
+        let private = resident.saturating_sub(start.shared.min(end.shared));
+        Self { private, resident, mappings: end.mappings.clone(), pieces }
+    }
+
+    /// Over this process's life up to `sizes`, which was taken just after joining.
+    pub fn of_joining(sizes: &Sizes) -> Self {
+        Self::between(sizes, sizes, 0, 0)
+    }
+
+    /// Widens this to cover another time in the same rank.
+    pub fn include(&mut self, other: &Self) {
+        self.private = self.private.max(other.private);
+        self.resident = self.resident.max(other.resident);
+        self.pieces = self.pieces.max(other.pieces);
+        unite(&mut self.mappings, &other.mappings);
+    }
+}
+
+fn unite(all: &mut Mappings, more: &Mappings) {
+    for (file, bytes) in more {
+        let most = all.entry(file.clone()).or_default();
+        *most = (*most).max(*bytes);
+    }
+}
+
+/// The most that the library took on one node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct NodeFootprint {
+    /// At least the peak of the sum of proportional set sizes. The limit applies to this.
+    pub proportional: u64,
+    /// The sum of peak resident sizes, which counts shared code for every rank.
+    pub resident: u64,
+    /// What promise 6 allows this node.
+    pub limit: u64,
+}
+
+impl NodeFootprint {
+    /// Of the node that has these `ranks`.
+    pub fn of<'a>(ranks: impl Iterator<Item = &'a RankFootprint> + Clone) -> Self {
+        let mut mappings = Mappings::new();
+        ranks.clone().for_each(|rank| unite(&mut mappings, &rank.mappings));
+        let private: u64 = ranks.clone().map(|rank| rank.private).sum();
+        Self {
+            proportional: private + mappings.values().sum::<u64>(),
+            resident: ranks.clone().map(|rank| rank.resident).sum(),
+            limit: limits::of_node(ranks.map(|rank| rank.pieces)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KIB: u64 = 1 << 10;
+
+    fn sizes(peak: u64, code: u64, segment_inode: u32) -> Sizes {
+        let status = format!("VmHWM:\t {peak} kB\nRssFile:\t {code} kB\nRssShmem:\t 4 kB\n");
+        let maps = format!(
+            "10000-20000 r-xp 00000000 fe:00 7    /libsheaf.so\n\
+             20000-90000 ---p 00010000 fe:00 7    /libsheaf.so\n\
+             90000-91000 rw-s 00000000 00:01 {segment_inode}    /memfd:parcels\n\
+             a0000-f0000 rw-p 00000000 00:00 0 \n"
+        );
+        Sizes::parse(&status, &maps).unwrap()
+    }
+
+    #[test]
+    fn a_node_is_charged_once_and_in_full_for_whatever_its_ranks_map() {
+        let ranks = [1, 1, 2].map(|segment| RankFootprint::of_joining(&sizes(100, 16, segment)));
+        let NodeFootprint { proportional, resident, limit } = NodeFootprint::of(ranks.iter());
+        assert_eq!(proportional, (3 * 80 + 64 + 2 * 4) * KIB);
+        assert_eq!((resident, limit), (300 * KIB, 140_000_000));
+    }
+
+    #[test]
+    fn code_that_is_mapped_after_a_peak_does_not_hide_it() {
+        let rank = RankFootprint::between(&sizes(30, 16, 1), &sizes(100, 60, 1), 10 * KIB, 0);
+        assert_eq!(rank.private, 70 * KIB);
+    }
+
+    #[test]
+    fn a_peak_that_is_over_still_counts() {
+        let start = Sizes::now().unwrap();
+        drop(std::hint::black_box(vec![1u8; 100_000_000]));
+        let rank = RankFootprint::between(&start, &Sizes::now().unwrap(), 0, 0);
+        assert!(rank.private > 90_000_000, "{rank:?}");
+    }
+}
