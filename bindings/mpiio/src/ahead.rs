@@ -9,23 +9,35 @@ use parking_lot::Mutex;
 use sheaf::drafts::Span;
 use sheaf::{Memory, Piece};
 
+use crate::budget;
 use crate::error::Result;
+use crate::mapped::Mapped;
 use crate::team::Team;
 
-/// How many bytes are read at a time, and how many such blocks are kept.
+/// How many bytes are read at a time. With many files open it is less, so that each keeps a block.
 pub const BLOCK: u64 = 1 << 18;
-const KEPT: usize = 8;
+const LEAST_BLOCK: u64 = 1 << 12;
 
-/// Blocks by their offsets, the last used last. One at the end of the file is short.
 #[derive(Default)]
-pub struct Ahead(VecDeque<(u64, Vec<u8>)>);
+pub struct Ahead {
+    /// Blocks by their offsets, the last used last. One at the end of the file is short.
+    blocks: VecDeque<(u64, Mapped)>,
+    block_size: u64,
+}
 
 impl Ahead {
     /// Reads as much of a span as lies within the file, and says how many bytes that was.
-    pub fn read(&mut self, alone: &mut Team, span: Span, memory: &dyn Memory) -> Result<u64> {
+    pub fn read(&mut self, alone: &mut Team, span: Span, memory: Arc<dyn Memory>) -> Result<u64> {
         let ((Piece { offset, length }, address), mut moved) = (span, 0);
+        let block_size = 1 << budget::equal_part().clamp(LEAST_BLOCK, BLOCK).ilog2();
+        if block_size != self.block_size {
+            *self = Self { blocks: VecDeque::new(), block_size };
+        }
+        if length > block_size {
+            return alone.read([span].into_iter(), memory);
+        }
         while moved < length {
-            let within = (offset + moved) % BLOCK;
+            let within = (offset + moved) % block_size;
             let block = self.block(alone, offset + moved - within)?;
             let rest = block.get(within as usize..).unwrap_or_default();
             let bytes = &rest[..rest.len().min((length - moved) as usize)];
@@ -39,29 +51,36 @@ impl Ahead {
     }
 
     fn block(&mut self, alone: &mut Team, offset: u64) -> Result<&[u8]> {
-        let kept = self.0.iter().position(|(start, _)| *start == offset);
-        let block = match kept.and_then(|index| self.0.remove(index)) {
+        let kept = self.blocks.iter().position(|(start, _)| *start == offset);
+        let block = match kept.and_then(|index| self.blocks.remove(index)) {
             Some(block) => block,
-            None => (offset, fetch(alone, offset)?),
+            None => {
+                // A read needs one block, whether or not the budget has room.
+                while !self.reserve_another(alone) && self.blocks.pop_front().is_some() {}
+                (offset, fetch(alone, Piece { offset, length: self.block_size })?)
+            }
         };
-        if self.0.len() == KEPT {
-            self.0.pop_front();
-        }
-        self.0.push_back(block);
-        Ok(&self.0[self.0.len() - 1].1)
+        self.blocks.push_back(block);
+        Ok(&self.blocks[self.blocks.len() - 1].1)
+    }
+
+    fn reserve_another(&self, alone: &Team) -> bool {
+        let bytes = (self.blocks.len() as u64 + 1) * self.block_size;
+        bytes <= budget::equal_part().max(self.block_size) && budget::reserve(alone.draft, bytes)
     }
 }
 
-fn fetch(alone: &mut Team, offset: u64) -> Result<Vec<u8>> {
-    let landing = Arc::new(Landing(Mutex::new(vec![0; BLOCK as usize])));
-    let length = alone.read([(Piece { offset, length: BLOCK }, 0)].into_iter(), landing.clone())?;
+fn fetch(alone: &mut Team, piece: Piece) -> Result<Mapped> {
+    let landing = Arc::new(Landing(Mutex::default()));
+    landing.0.lock().resize(piece.length as usize);
+    let length = alone.read([(piece, 0)].into_iter(), landing.clone())?;
     let mut bytes = std::mem::take(&mut *landing.0.lock());
-    bytes.truncate(length as usize);
+    bytes.resize(length as usize);
     Ok(bytes)
 }
 
 /// A block while it arrives.
-struct Landing(Mutex<Vec<u8>>);
+struct Landing(Mutex<Mapped>);
 
 impl Memory for Landing {
     fn read(&self, _: u64, _: &mut [u8]) {

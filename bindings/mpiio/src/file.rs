@@ -10,12 +10,13 @@ use parking_lot::Mutex;
 use sheaf::Memory;
 use sheaf::drafts::{Draft, FileName, MAX_FILE_SIZE, Opening, RunId};
 
+use crate::budget::{self, State};
 use crate::error::{Class, Error, Result};
 use crate::layout::Layout;
 use crate::mpi::Comm;
 use crate::session;
 use crate::share::Share;
-use crate::team::Team;
+use crate::team::{Team, leave_idle_jobs};
 use crate::view::View;
 
 /// The drafts that this process is writing, the oldest first.
@@ -47,8 +48,7 @@ pub struct Transfer {
 struct Common {
     name: FileName,
     draft: RunId,
-    /// The team is this process alone.
-    state: Mutex<(Share, Team)>,
+    state: Arc<State>,
 }
 
 pub struct File {
@@ -228,7 +228,10 @@ impl File {
 
     fn with<T>(&mut self, together: bool, work: impl FnOnce(&mut Share, &mut Team) -> T) -> T {
         let (share, alone) = &mut *self.common.state.lock();
-        work(share, if together && self.team.comm.size > 1 { &mut self.team } else { alone })
+        let team = if together && self.team.comm.size > 1 { &mut self.team } else { &mut *alone };
+        let result = work(share, team);
+        alone.return_member();
+        result
     }
 }
 
@@ -240,10 +243,19 @@ impl Drop for File {
 
 impl Common {
     fn new(name: FileName, draft: RunId, mode: Mode) -> Arc<Self> {
-        let state = Mutex::new((Share::new(mode), Team::new(Comm::ALONE, draft)));
+        let state = Arc::new(Mutex::new((Share::new(mode), Team::new(Comm::ALONE, draft))));
+        budget::open(draft, Arc::downgrade(&state));
         let common = Arc::new(Self { name, draft, state });
         WRITING.lock().extend(mode.writes.then(|| common.clone()));
         common
+    }
+}
+
+impl Drop for Common {
+    fn drop(&mut self) {
+        if budget::close(self.draft) {
+            leave_idle_jobs();
+        }
     }
 }
 

@@ -7,13 +7,16 @@
 //! into spans. A small independent write waits in [`pending`], within the process's [`share`] of
 //! the draft. Everything else is saved at once by a [`team`]. [`file`](mod@file) ties those together.
 //! A read takes the same path, but a small one may be answered from [`ahead`].
+//! All files share one [`budget`] for those two buffers.
 
 mod ahead;
+mod budget;
 mod datatype;
 mod error;
 mod ffi;
 mod file;
 mod layout;
+mod mapped;
 mod mpi;
 mod pending;
 mod share;

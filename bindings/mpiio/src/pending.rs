@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 use sheaf::drafts::Span;
 use sheaf::{Memory, Piece};
 
+use crate::mapped::Mapped;
+
 /// The most runs that are kept, which bounds the map as the capacity bounds the bytes.
 const MOST_RUNS: usize = 1 << 15;
 
 #[derive(Default)]
 pub struct Pending {
     /// Everything that was written, in the order in which it was.
-    bytes: Vec<u8>,
+    bytes: Mapped,
     /// What still counts of that, by offset in the file. Disjoint.
     runs: BTreeMap<u64, Run>,
 }
@@ -27,9 +29,15 @@ impl Pending {
         self.bytes.len() as u64 + length <= capacity && self.runs.len() < MOST_RUNS
     }
 
+    /// The memory that it takes, beyond the 32 bytes that promise 6 allows for each piece.
+    pub fn footprint(&self) -> u64 {
+        (self.bytes.len() + 16 * self.runs.len()) as u64
+    }
+
     /// Takes a write of a piece that is not empty, and gives the place for its bytes.
     pub fn add(&mut self, Piece { offset, length }: Piece) -> &mut [u8] {
         let (end, position) = (offset + length, self.bytes.len() as u64);
+        self.bytes.resize((position + length) as usize);
         self.cut_at(offset);
         self.cut_at(end);
         while let Some((&covered, _)) = self.runs.range(offset..end).next() {
@@ -43,7 +51,6 @@ impl Pending {
             }
             _ => _ = self.runs.insert(offset, Run { end, position }),
         }
-        self.bytes.resize((position + length) as usize, 0);
         &mut self.bytes[position as usize..]
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use sheaf::Memory;
 
 use crate::ahead::{Ahead, BLOCK};
+use crate::budget::{self, BUDGET};
 use crate::error::{Error, Result};
 use crate::file::Mode;
 use crate::pending::Pending;
@@ -18,7 +19,7 @@ pub struct Share {
     pending: Pending,
     /// If the file is open for reading only.
     ahead: Option<Ahead>,
-    /// How many bytes may be pending.
+    /// How many bytes may be pending. If that is more than the budget, it is outside the budget.
     pub capacity: u64,
     /// How many bytes this process has written.
     pub declared: u64,
@@ -32,7 +33,7 @@ impl Share {
         Self {
             pending: Pending::default(),
             ahead: (!mode.writes).then(Ahead::default),
-            capacity: 2 << 20,
+            capacity: BUDGET,
             declared: 0,
             is_unsynced: mode.truncate,
             loss: None,
@@ -52,7 +53,18 @@ impl Share {
     /// Saves what is pending on all of the `team`.
     pub fn flush(&mut self, team: &mut Team) -> Result<()> {
         let pending = Arc::new(std::mem::take(&mut self.pending));
-        self.or_lose(team.write(pending.spans(), pending.clone()))
+        let saved = team.write(pending.spans(), pending.clone());
+        if self.ahead.is_none() {
+            budget::release(team.draft);
+        }
+        self.or_lose(saved)
+    }
+
+    /// Gives up all its memory. A failure to save is kept for the next call on the file.
+    pub fn empty(&mut self, alone: &mut Team) {
+        self.ahead = self.ahead.take().map(|_| Ahead::default());
+        self.flush(alone).ok();
+        budget::release(alone.draft);
     }
 
     pub fn resize(&mut self, team: &mut Team, resize: impl Fn(u64) -> u64) -> Result<()> {
@@ -70,7 +82,7 @@ impl Share {
         let is_small = team.comm.size == 1 && access.length < BLOCK;
         let whole = access.spans().next().filter(|(piece, _)| piece.length == access.length);
         if let Some((ahead, span)) = self.ahead.as_mut().zip(whole).filter(|_| is_small) {
-            return ahead.read(team, span, &*memory);
+            return ahead.read(team, span, memory);
         }
         self.flush(team)?;
         team.read(access.spans(), memory)
@@ -84,7 +96,7 @@ impl Share {
     ) -> Result<u64> {
         self.declared += access.length;
         self.is_unsynced |= access.length > 0;
-        if team.comm.size == 1 && access.length <= self.capacity {
+        if team.comm.size == 1 && access.length <= self.capacity && self.make_room(team, access)? {
             self.keep(team, access, &*memory)?;
         } else {
             self.flush(team)?;
@@ -93,10 +105,25 @@ impl Share {
         Ok(access.length)
     }
 
+    /// Whether the budget has room for a write, if need be after saving what is pending.
+    fn make_room(&mut self, alone: &mut Team, access: &Access) -> Result<bool> {
+        if self.reserve(alone, access) {
+            return Ok(true);
+        }
+        self.flush(alone)?;
+        Ok(self.reserve(alone, access))
+    }
+
+    fn reserve(&self, alone: &Team, access: &Access) -> bool {
+        self.capacity > BUDGET
+            || budget::reserve(alone.draft, self.pending.footprint() + access.length)
+    }
+
     fn keep(&mut self, team: &mut Team, access: &Access, memory: &dyn Memory) -> Result<()> {
         for (piece, address) in access.spans() {
             if !self.pending.has_room(piece.length, self.capacity) {
                 self.flush(team)?;
+                self.reserve(team, access);
             }
             memory.read(address, self.pending.add(piece));
         }

@@ -2,10 +2,12 @@
 //!
 //! Every method is collective, and has the same result on all of them.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
-use sheaf::drafts::{Place, Revision, RunId, Span};
-use sheaf::{Failure, Member, Memory, Piece, Rank};
+use parking_lot::Mutex;
+use sheaf::drafts::{Holder, Place, Revision, RunId, Span};
+use sheaf::{Failure, Member, Memory, Piece, Rank, Status};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{Class, Error, Result};
@@ -16,19 +18,30 @@ use crate::session;
 /// The most spans that a rank brings to one save or load. An access with more takes several.
 const BATCH: usize = 1 << 17;
 
-/// The most bytes that a process moves alone without a [`Place`]. Its own share covers so few.
+/// The most bytes that a rank moves without a [`Place`]. Its own share covers so few.
 const MODEST: u64 = 1 << 18;
+
+/// Jobs of this process alone that no call is using. Each has a leader and its connections, so all
+/// files share them.
+static IDLE: Mutex<Vec<Member>> = Mutex::new(Vec::new());
 
 pub struct Team {
     pub comm: Comm,
-    draft: RunId,
+    pub draft: RunId,
     /// Its job, once it has had something to move.
     member: Option<Member>,
+    /// Whether this is the team's lowest rank on its node, once that has mattered.
+    is_first_on_node: Option<bool>,
 }
 
 impl Team {
     pub fn new(comm: Comm, draft: RunId) -> Self {
-        Self { comm, draft, member: None }
+        Self { comm, draft, member: None, is_first_on_node: None }
+    }
+
+    /// Lets other files use the job of a team that is this process alone.
+    pub fn return_member(&mut self) {
+        IDLE.lock().extend(self.member.take());
     }
 
     /// The size of the draft.
@@ -86,10 +99,33 @@ impl Team {
         (self.comm.max(batch.len() as u64) > 0).then_some(batch)
     }
 
-    /// Waits for room on the node, if this process is about to lead a large batch by itself.
-    fn place_for(&self, batch: &[Span]) -> Result<Option<Place>> {
-        let session = session()?;
-        Ok((self.comm.size == 1 && length(batch) > MODEST).then(|| session.take_place()))
+    /// Waits for room on all the team's nodes, if the batch is large. One rank of each holds it.
+    ///
+    /// A team waits for one node at a time, and meanwhile holds places only on nodes with higher
+    /// numbers. So no two teams wait for each other.
+    fn place_for(&mut self, batch: &[Span]) -> Result<Option<Place>> {
+        let (session, comm, mut place) = (session()?, self.comm, None);
+        if comm.max(length(batch)) <= MODEST {
+            return Ok(None);
+        }
+        let (node, holder) =
+            (session.node(), if comm.size == 1 { Holder::Alone } else { Holder::Team });
+        let is_first = || !comm.gather(node)[..comm.rank as usize].contains(&node);
+        let is_holder = *self.is_first_on_node.get_or_insert_with(is_first);
+        loop {
+            if is_holder && place.as_ref().is_none_or(Place::has_expired) {
+                place = session.try_take_place(holder);
+            }
+            let awaited = comm.max(if is_holder && place.is_none() { node } else { 0 });
+            match node.cmp(&awaited) {
+                _ if awaited == 0 => return Ok(place),
+                Ordering::Less => place = None,
+                Ordering::Equal if is_holder => place = Some(session.take_place(holder)),
+                _ => {}
+            }
+            // The other nodes try again only once that wait is over.
+            comm.max(0);
+        }
     }
 
     /// The usual overlap is that many ranks write the very same bytes, and one is enough.
@@ -153,7 +189,8 @@ impl Team {
 
     fn member(&mut self) -> Result<&mut Member> {
         let (session, Comm { rank, size, .. }) = (session()?, self.comm);
-        let member = match self.member.take() {
+        let idle = || (size == 1).then(|| IDLE.lock().pop()).flatten();
+        let member = match self.member.take().or_else(idle) {
             Some(member) => member,
             None => {
                 let job = self.comm.lead(|| Ok(session.fresh_job()))?;
@@ -164,7 +201,10 @@ impl Team {
     }
 
     /// All ranks have the same failure, so only the first keeps its message.
-    fn told_once<T>(&self, outcome: Result<T, Failure>) -> Result<T> {
+    fn told_once<T>(&mut self, outcome: Result<T, Failure>) -> Result<T> {
+        // A lost job fails every call, so it must not be passed on to another file.
+        let is_lost = outcome.as_ref().is_err_and(|failure| failure.status == Status::PeerLost);
+        leave(self.member.take_if(|_| is_lost && self.comm.size == 1));
         let tell = |error: Error| if self.comm.rank == 0 { error } else { error.class.quietly() };
         outcome.map_err(|failure| tell(failure.into()))
     }
@@ -174,12 +214,21 @@ fn length(batch: &[Span]) -> u64 {
     batch.iter().map(|(piece, _)| piece.length).sum()
 }
 
+/// Leaves the jobs that this process has by itself, once it has no file open.
+pub fn leave_idle_jobs() {
+    let idle = std::mem::take(&mut *IDLE.lock());
+    idle.into_iter().map(Some).for_each(leave);
+}
+
+fn leave(member: Option<Member>) {
+    // A second panic would abort the program.
+    if let (Some(member), Ok(session), false) = (member, session(), std::thread::panicking()) {
+        session.wait(member.leave());
+    }
+}
+
 impl Drop for Team {
     fn drop(&mut self) {
-        // A second panic would abort the program.
-        let member = self.member.take().filter(|_| !std::thread::panicking());
-        if let (Some(member), Ok(session)) = (member, session()) {
-            session.wait(member.leave());
-        }
+        leave(self.member.take());
     }
 }

@@ -1,26 +1,71 @@
-"""Ranks that move bytes by themselves share their node's memory, and never wait for it in vain."""
+"""Ranks that move bytes in separate calls share their node's memory, and never wait for it in vain."""
 
 import os
 import re
+import select
 import signal
+import sys
 import time
-from contextlib import suppress
+from contextlib import contextmanager
 from pathlib import Path
 
-from rig import PATIENCE, Rig
+from rig import PATIENCE, Rig, library
 
 MB = 10**6
 PLACES = 4
 
 
-def private_memory(ids):
-    """Of some processes together. Their code is left out, since a node has one copy of it."""
-    total = 0
-    for process in ids:
-        with suppress(OSError):
-            status = Path(f"/proc/{process}/status").read_text()
-            total += sum(int(kib) << 10 for kib in re.findall(r"RssAnon:\s*(\d+)", status))
-    return total
+def sizes(process, file):
+    """The sizes in /proc/PROCESS/FILE, in bytes, by name."""
+    text = Path(f"/proc/{process}/{file}").read_text()
+    return {name: int(kib) << 10 for name, kib in re.findall(r"(\w+):\s*(\d+) kB", text)}
+
+
+def layer_size(process):
+    """All the bytes that a process maps of the library, whether or not they are resident."""
+    maps = Path(f"/proc/{process}/maps").read_text()
+    mappings = re.findall(rf"^(\w+)-(\w+) r.*{library('openmpi').name}$", maps, re.MULTILINE)
+    assert mappings, maps
+    return sum(int(end, 16) - int(start, 16) for start, end in mappings)
+
+
+def is_stopped(process):
+    try:
+        threads = Path(f"/proc/{process}/task").glob("*/stat")
+        return all(") T " in thread.read_text() for thread in threads)
+    except OSError:
+        return False
+
+
+@contextmanager
+def stopped(ids):
+    try:
+        for process in ids:
+            os.kill(process, signal.SIGSTOP)
+        for process in ids:
+            while Path(f"/proc/{process}/exe").exists() and not is_stopped(process):
+                time.sleep(0.001)
+        yield
+    finally:
+        for process in ids:
+            os.kill(process, signal.SIGCONT)
+
+
+def measure(ids):
+    """Three figures for the ranks of one node.
+
+    The first is their sum of proportional set sizes now. The kernel keeps no peak of that, so the
+    second is the sum of their private peaks since the last call. The third is of resident peaks.
+    """
+    proportional = sum(sizes(process, "smaps_rollup")["Pss"] for process in ids)
+    # A peak between the reading and the reset would be lost.
+    with stopped(ids):
+        each = [sizes(process, "status") for process in ids]
+        for process in ids:
+            Path(f"/proc/{process}/clear_refs").write_text("5")
+    resident = sum(status["VmHWM"] for status in each)
+    shared = sum(status["RssFile"] + status["RssShmem"] for status in each)
+    return proportional, resident - shared, resident
 
 
 def holds_a_place(process):
@@ -34,9 +79,9 @@ class Memory(Rig):
         super().setUp()
         self.client = self.compile("mpicc.openmpi", "crowd.c")
 
-    def gather(self, ranks, mebibytes):
-        """A job on one node that is ready to start, and its processes."""
-        job = self.launch("openmpi", ranks, self.client, mebibytes, nodes=1)
+    def gather(self, ranks, mebibytes, how="alone", nodes=1):
+        """A job that is ready to start, and its processes."""
+        job = self.launch("openmpi", ranks, self.client, how, mebibytes, nodes=nodes)
         ids = [int(word) for word in job.stdout.readline().split()]
         self.assertEqual(len(ids), ranks)
         return job, ids
@@ -45,17 +90,48 @@ class Memory(Rig):
         job.stdin.write("\n")
         job.stdin.flush()
 
-    def test_a_node_of_independent_ranks_stays_within_the_limit(self):
-        ranks = 32
-        job, ids = self.gather(ranks, 12)
-        before = peak = private_memory(ids)
+    def footprint(self, ranks, mebibytes, how):
+        """The most that the library takes on a node, and the limit on that."""
+        job, ids = self.gather(ranks, mebibytes, how)
+        # The first measurement only forgets the peaks of starting MPI.
+        measure(ids)
+        before = peak = measure(ids)
         self.release(job)
-        deadline = time.monotonic() + PATIENCE
-        while job.poll() is None and time.monotonic() < deadline:
-            peak = max(peak, private_memory(ids))
-            time.sleep(0.02)
+        deadline, is_done = time.monotonic() + PATIENCE, False
+        while not is_done:
+            self.assertLess(time.monotonic(), deadline)
+            is_done = select.select([job.stdout], [], [], 0.05)[0]
+            peak = list(map(max, peak, measure(ids)))
+        self.assertEqual(job.stdout.readline(), "done\n")
+        sampled, private, resident = (most - least for most, least in zip(peak, before))
+        bound, limit = private + layer_size(ids[0]), (128 + 4 * ranks) * MB
         self.finish(job)
-        self.assertLess(peak - before, (128 + 4 * ranks) * MB)
+        print(
+            f"proportional: {sampled // MB} MB sampled, {bound // MB} MB from peaks, of "
+            f"{limit // MB} MB; sum of resident sizes: {resident // MB} MB",
+            file=sys.stderr,
+        )
+        return max(sampled, bound), limit
+
+    def stays_within_the_limit(self, ranks, mebibytes, how):
+        self.assertLessEqual(*self.footprint(ranks, mebibytes, how))
+
+    def test_a_short_peak_is_seen(self):
+        self.assertGreater(*self.footprint(1, 150, "spike"))
+
+    def test_a_node_of_independent_ranks_stays_within_the_limit(self):
+        self.stays_within_the_limit(32, 12, "alone")
+
+    def test_a_node_with_many_files_open_at_once_stays_within_the_limit(self):
+        self.stays_within_the_limit(32, 2, "files")
+
+    def test_a_node_with_many_collective_calls_at_once_stays_within_the_limit(self):
+        self.stays_within_the_limit(32, 64, "pairs")
+
+    def test_collective_calls_that_need_places_on_the_same_nodes_all_end(self):
+        job, _ = self.gather(24, 4, "pairs", nodes=3)
+        self.finish(job)
+        self.assertEqual(self.checkpoints(), {f"pair-{pair}": [1] for pair in range(12)})
 
     def test_paused_holders_of_all_the_places_hold_nobody_up_for_good(self):
         # These jobs share their places, as the ranks of one do, but none needs another.

@@ -1,10 +1,14 @@
-/* crowd MIB: each rank moves MIB at a time, mostly by itself, in every way that takes buffers.
- * Rank 0 prints all the ranks' process ids, and starts when its standard input says so. */
+/* crowd HOW MIB: each rank moves MIB at a time, in ways that take buffers: mostly "alone", in many
+ * "files" at once, or in "pairs". A "spike" only takes MIB for a moment.
+ * Rank 0 prints all the ranks' process ids before the work and "done" after it, and each time
+ * waits for a line on its standard input, or for its end. */
 #include "check.h"
 #include <stdlib.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
-enum { CRUMB = 1 << 12, CRUMBS = 700, MOST_RANKS = 256 };
+enum { CRUMB = 1 << 12, CRUMBS = 700, FILES = 8, MOST_RANKS = 256 };
+enum { SPIKE = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE };
 static int size, length;
 static char *bytes;
 
@@ -47,22 +51,71 @@ static void use_common_file(void) {
     OK(MPI_File_close(&file));
 }
 
-int main(int count, char **arguments) {
-    int id = getpid(), ids[MOST_RANKS];
-    begin();
-    MPI_Comm_size(MPI_COMM_WORLD, &size);
-    CHECK(count == 2 && size <= MOST_RANKS);
-    length = atoi(arguments[1]) << 20;
-    bytes = memset(malloc(length), 1, length);
-    MPI_Gather(&id, 1, MPI_INT, ids, 1, MPI_INT, 0, MPI_COMM_WORLD);
+/* Writes crumbs to all of FILES files in turn, and then reads them likewise. */
+static void use_many_files(MPI_Comm comm, int group) {
+    MPI_File files[FILES];
+    MPI_Offset mine = (MPI_Offset)rank * length;
+    char name[32];
+    for (int writes = 1; writes >= 0; writes--) {
+        for (int index = 0; index < FILES; index++) {
+            snprintf(name, sizeof name, "sheaf:many-%d-%d", group, index);
+            int mode = writes ? MPI_MODE_CREATE | MPI_MODE_RDWR : MPI_MODE_RDONLY;
+            files[index] = open_file(comm, name, mode);
+        }
+        memset(bytes, rank, length);
+        for (int turn = 0; turn < length / CRUMB * FILES; turn++) {
+            MPI_File file = files[turn % FILES];
+            MPI_Offset at = mine + turn / FILES * CRUMB;
+            if (writes) OK(MPI_File_write_at(file, at, bytes, CRUMB, MPI_BYTE, MPI_STATUS_IGNORE));
+            if (!writes) expect(file, at, CRUMB, rank);
+        }
+        for (int index = 0; index < FILES; index++) OK(MPI_File_sync(files[index]));
+        for (int index = 0; index < FILES; index++) OK(MPI_File_close(&files[index]));
+    }
+}
+
+/* Every pair makes collective calls on a file of its own, all at the same time. */
+static void use_pairs_file(MPI_Comm pair) {
+    char name[32];
+    snprintf(name, sizeof name, "sheaf:pair-%d", rank / 2);
+    MPI_File file = open_file(pair, name, MPI_MODE_CREATE | MPI_MODE_RDWR);
+    MPI_Offset mine = (MPI_Offset)(rank % 2) * length;
+    memset(bytes, rank, length);
+    MPI_Barrier(MPI_COMM_WORLD);
+    OK(MPI_File_write_at_all(file, mine, bytes, length, MPI_BYTE, MPI_STATUS_IGNORE));
+    memset(bytes, -1, length);
+    MPI_Barrier(MPI_COMM_WORLD);
+    OK(MPI_File_read_at_all(file, mine, bytes, length, MPI_BYTE, MPI_STATUS_IGNORE));
+    CHECK(bytes[0] == rank && !memcmp(bytes, bytes + 1, length - 1));
+    OK(MPI_File_close(&file));
+}
+
+static void wait_for_a_line(const char *last_word) {
     if (rank == 0) {
-        for (int other = 0; other < size; other++) printf("%d ", ids[other]);
-        puts("");
+        puts(last_word);
         fflush(stdout);
         getchar();
     }
     MPI_Barrier(MPI_COMM_WORLD);
-    use_own_file();
-    use_common_file();
+}
+
+int main(int count, char **arguments) {
+    int id = getpid(), ids[MOST_RANKS];
+    MPI_Comm pair;
+    begin();
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    CHECK(count == 3 && size <= MOST_RANKS);
+    length = atoi(arguments[2]) << 20;
+    bytes = memset(malloc(length), 1, length);
+    MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &pair);
+    MPI_Gather(&id, 1, MPI_INT, ids, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    for (int other = 0; other < size && rank == 0; other++) printf("%d ", ids[other]);
+    wait_for_a_line("");
+    if (!strcmp(arguments[1], "alone")) use_own_file(), use_common_file();
+    if (!strcmp(arguments[1], "files")) use_many_files(pair, rank / 2);
+    if (!strcmp(arguments[1], "spike")) munmap(mmap(NULL, length, PROT_WRITE, SPIKE, -1, 0), length);
+    if (!strcmp(arguments[1], "pairs")) use_pairs_file(pair);
+    MPI_Barrier(MPI_COMM_WORLD);
+    wait_for_a_line("done");
     return MPI_Finalize();
 }

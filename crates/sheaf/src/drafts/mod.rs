@@ -21,8 +21,8 @@ use sheaf_net::Backoff;
 use sheaf_net::os::{Runtime, Site};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
-pub use self::places::Place;
 use self::places::Places;
+pub use self::places::{Holder, Place};
 use crate::exiting::{block_on, on_a_live_thread};
 use crate::{Checkpoint, Failure, Member, Memory, Outcome, Piece, Rank, Request, Settings};
 
@@ -61,7 +61,7 @@ impl Session {
         let run = Settings::from_env().ok().map(|launched| launched.job);
         let name = xxh3_128(&encode(&(site.keys.authority(), run, &settings.node)));
         let (host, patience) = (context.host.clone(), site.cluster.suspicion());
-        let places = Places { host, name, patience };
+        let places = Places { host, name, patience, calls: Arc::default() };
         Ok(Self { keeper, context, places, site, settings, runtime })
     }
 
@@ -89,10 +89,20 @@ impl Session {
         self.wait(Member::join(context, &settings, self.site.keys.authority()))
     }
 
-    /// Waits until the node has room for this process to move bulk data as a job of one. Whoever
-    /// holds a place must not wait for another rank.
-    pub fn take_place(&self) -> Place {
-        self.wait(self.places.take())
+    /// Waits until the node has room for a call that moves bulk data. Whoever holds a place must not
+    /// wait for a rank to enter a call, nor for a place on a [`Self::node`] with a higher number.
+    pub fn take_place(&self, holder: Holder) -> Place {
+        self.wait(self.places.take(holder))
+    }
+
+    /// As [`Self::take_place`], if there is room now.
+    pub fn try_take_place(&self, holder: Holder) -> Option<Place> {
+        self.wait(async { self.places.try_take(holder) })
+    }
+
+    /// A number above zero for this node, the same in all the processes that share its places.
+    pub fn node(&self) -> u64 {
+        (self.places.name as u64).max(1)
     }
 
     /// The newest revision of a draft.
@@ -153,7 +163,9 @@ impl Session {
         }
         let build = |size, overlaps| Table::new(spans.iter().copied(), spans.len(), size, overlaps);
         let call = member.call_with(Request::Draft(intent), digest.digest128(), build, memory);
+        self.places.calls.update(|calls| *calls += 1);
         let outcome = self.wait(call);
+        self.places.calls.update(|calls| *calls -= 1);
         sheaf_net::release_buffers();
         outcome
     }

@@ -1,17 +1,19 @@
-//! Bounds how many processes of a node move bulk data by themselves at once.
+//! Bounds how many calls move bulk data on a node at once.
 //!
-//! Each that does is a job of one, with a leader's buffers. So it first takes a place, by listening
-//! under one of a few local names. A place is held only within a call that needs no other rank,
-//! and is free as soon as its holder dies. If no holder answers, as when all are paused, whoever
-//! waits allows itself one more place. Only memory depends on any of this, and never an answer.
+//! Each call has a leader on the node, with its buffers. So one of its ranks there first takes a
+//! place, by listening under one of a few local names. A place is held only within a call that all
+//! its ranks have entered, and is free as soon as its holder dies. If no holder answers, as when all
+//! are paused, whoever waits allows itself one more place. Only memory depends on any of this, and
+//! never an answer.
 
 use std::io::ErrorKind;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::select_ok;
-use sheaf_net::{Address, Backoff, Host, Listener, Task};
+use sheaf_net::{Address, Backoff, Host, Listener, Task, Watched};
 
-/// How many places a node has. With a collective call's leader, they fit in its 128 MB.
+/// How many places a node has. That many leaders fit in its 128 MB.
 const PLACES: usize = 4;
 
 /// A node's places.
@@ -21,41 +23,89 @@ pub struct Places {
     pub name: u128,
     /// How long a holder may take to answer.
     pub patience: Duration,
+    /// How many saves and loads this process is in.
+    pub calls: Arc<Watched<usize>>,
 }
 
-/// Leave to move bulk data alone, until this is dropped.
+/// Whose call a place is for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Holder {
+    /// This process's alone.
+    Alone,
+    /// That of several ranks. If another of them is paused, this one may wait for it without end.
+    /// So the place expires when this process has been in no save or load for a while.
+    Team,
+}
+
+/// Permission to move bulk data, until this is dropped.
 #[must_use = "a place is given up when it is dropped"]
 pub struct Place {
-    _answering: Option<Task<()>>,
+    /// The task that answers for the place, and what tells whether it still does.
+    answering: Option<(Task<()>, Weak<()>)>,
+}
+
+impl Place {
+    /// Whether it has been given up because its [`Holder::Team`] stalled.
+    pub fn has_expired(&self) -> bool {
+        self.answering.as_ref().is_some_and(|(_, held)| held.strong_count() == 0)
+    }
 }
 
 impl Places {
     /// Waits for a place.
-    pub async fn take(&self) -> Place {
+    pub async fn take(&self, holder: Holder) -> Place {
         let mut count = PLACES;
         loop {
             tokio::select! {
                 biased;
-                place = self.first_free(count) => return place,
+                place = self.first_free(count, holder) => return place,
                 () = self.all_silent(count) => count += 1,
             }
         }
     }
 
-    async fn first_free(&self, count: usize) -> Place {
+    /// Takes a place if one is free now.
+    pub fn try_take(&self, holder: Holder) -> Option<Place> {
+        (0..PLACES).find_map(|index| self.occupy(index, holder))
+    }
+
+    async fn first_free(&self, count: usize, holder: Holder) -> Place {
         let mut backoff = Backoff::up_to(Duration::from_millis(50));
         loop {
-            for index in 0..count {
-                match self.host.listen(&self.address(index)) {
-                    Err(error) if error.kind() == ErrorKind::AddrInUse => {}
-                    // Any other trouble, such as a lack of descriptors, is the call's to report.
-                    taken => {
-                        let _answering = taken.ok().map(|place| self.host.task(answer(place)));
-                        return Place { _answering };
-                    }
-                }
+            if let Some(place) = (0..count).find_map(|index| self.occupy(index, holder)) {
+                return place;
             }
             backoff.wait(&self.host).await;
+        }
+    }
+
+    fn occupy(&self, index: usize, holder: Holder) -> Option<Place> {
+        match self.host.listen(&self.address(index)) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => None,
+            // Any other trouble, such as a lack of descriptors, is the call's to report.
+            taken => Some(Place { answering: taken.ok().map(|place| self.hold(place, holder)) }),
+        }
+    }
+
+    fn hold(&self, listener: Box<dyn Listener>, holder: Holder) -> (Task<()>, Weak<()>) {
+        let (held, stall) = (Arc::new(()), self.stall());
+        let witness = Arc::downgrade(&held);
+        let task = self.host.task(async move {
+            tokio::select! {
+                () = answer(listener) => {}
+                () = stall, if holder == Holder::Team => drop(held),
+            }
+        });
+        (task, witness)
+    }
+
+    /// Completes once this process has been in no save or load for a while.
+    fn stall(&self) -> impl Future<Output = ()> + use<> {
+        let (host, calls, patience) = (self.host.clone(), self.calls.clone(), self.patience);
+        async move {
+            while host.timeout(patience, calls.wait_until(|calls| *calls > 0)).await.is_some() {
+                calls.wait_until(|calls| *calls == 0).await;
+            }
         }
     }
 

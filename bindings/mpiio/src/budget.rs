@@ -1,0 +1,79 @@
+//! The memory that all of a process's open files share, for pending writes and for reading ahead.
+//!
+//! A file that needs room takes it from the file that has most, by saving that file's pending
+//! writes or dropping its blocks. It never waits for a file that another thread is using.
+
+use std::collections::BTreeMap;
+use std::sync::Weak;
+
+use parking_lot::Mutex;
+use sheaf::drafts::RunId;
+
+use crate::share::Share;
+use crate::team::Team;
+
+/// Promise 6 allows a rank 4 MB, of which parcels, threads and connections take about 2.5.
+pub const BUDGET: u64 = 1 << 20;
+
+/// A process's share of a draft, and the team that is this process alone.
+pub type State = Mutex<(Share, Team)>;
+
+struct Account {
+    state: Weak<State>,
+    bytes: u64,
+}
+
+static ACCOUNTS: Mutex<BTreeMap<RunId, Account>> = Mutex::new(BTreeMap::new());
+
+pub fn open(draft: RunId, state: Weak<State>) {
+    ACCOUNTS.lock().insert(draft, Account { state, bytes: 0 });
+}
+
+/// Says whether that was the process's last draft.
+pub fn close(draft: RunId) -> bool {
+    let mut accounts = ACCOUNTS.lock();
+    accounts.remove(&draft);
+    accounts.is_empty()
+}
+
+/// What each draft would have if all had the same.
+pub fn equal_part() -> u64 {
+    BUDGET / ACCOUNTS.lock().len().max(1) as u64
+}
+
+/// Notes that `draft` holds nothing.
+pub fn release(draft: RunId) {
+    ACCOUNTS.lock().entry(draft).and_modify(|account| account.bytes = 0);
+}
+
+/// Lets `draft` hold `bytes` in all, if room can be made for them.
+pub fn reserve(draft: RunId, bytes: u64) -> bool {
+    if bytes > BUDGET {
+        return false;
+    }
+    let mut asked = Vec::new();
+    loop {
+        let mut accounts = ACCOUNTS.lock();
+        let others = accounts.iter().filter(|(id, account)| **id != draft && account.bytes > 0);
+        if others.clone().map(|(_, account)| account.bytes).sum::<u64>() + bytes <= BUDGET {
+            accounts.entry(draft).and_modify(|account| account.bytes = bytes);
+            return true;
+        }
+        let unasked = others.filter(|(id, _)| !asked.contains(*id));
+        let Some((id, fullest)) = unasked.max_by_key(|(_, account)| account.bytes) else {
+            return false;
+        };
+        asked.push(*id);
+        let state = fullest.state.upgrade();
+        drop(accounts);
+        state.inspect(|state| empty(state));
+    }
+}
+
+fn empty(state: &State) {
+    if let Some(mut state) = state.try_lock() {
+        let (share, alone) = &mut *state;
+        share.empty(alone);
+        alone.return_member();
+    }
+}

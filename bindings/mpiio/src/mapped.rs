@@ -1,0 +1,39 @@
+//! Buffers that go back to the kernel when they are dropped. The allocator would keep them, and
+//! the process would then hold more than its [`budget`](crate::budget).
+
+use memmap2::{Advice, MmapMut};
+
+/// Like a `Vec<u8>`. Only the pages that have been written to take memory.
+#[derive(Default)]
+pub struct Mapped {
+    pages: Option<MmapMut>,
+    length: usize,
+}
+
+impl Mapped {
+    /// Makes it `length` bytes long. The caller fills in those that are new.
+    pub fn resize(&mut self, length: usize) {
+        if length > self.pages.as_ref().map_or(0, |pages| pages.len()) {
+            let room = length.next_power_of_two().max(crate::budget::BUDGET as usize);
+            let mut pages = MmapMut::map_anon(room).expect("there is memory for a buffer");
+            pages.advise(Advice::NoHugePage).ok();
+            pages[..self.length].copy_from_slice(self);
+            self.pages = Some(pages);
+        }
+        self.length = length;
+    }
+}
+
+impl std::ops::Deref for Mapped {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        self.pages.as_ref().map_or(&[], |pages| &pages[..self.length])
+    }
+}
+
+impl std::ops::DerefMut for Mapped {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        self.pages.as_mut().map_or(&mut [], |pages| &mut pages[..self.length])
+    }
+}
