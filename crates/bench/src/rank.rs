@@ -103,6 +103,7 @@ impl Application {
         }
         // A mapped file must not be written back while the call is timed.
         buffer.flush()?;
+        return_freed_memory();
         // Forgets the peak that preparing made. Without this the figure is only too high.
         fs::write("/proc/self/clear_refs", "5").ok();
         self.prepared = Sizes::now()?;
@@ -162,6 +163,16 @@ impl Application {
                 Route::Library(_) => self.plan.load.check(checkpoint, piece, found),
             }
         })
+    }
+}
+
+/// The allocator keeps the lists that preparing has freed, and the library would be charged for them.
+fn return_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    #[allow(unsafe_code)]
+    // SAFETY: The call takes no pointer, and frees nothing that is in use.
+    unsafe {
+        libc::malloc_trim(0);
     }
 }
 
