@@ -1,13 +1,56 @@
 # What a rank is charged for
 
-The library may take 128 MB a node, 4 MB a rank and 32 bytes a piece. The plainest way to check is
-to read `VmHWM` in every rank of a C program, take off what the same program has without Sheaf, and
-add up. That counts the library's code once for every rank, although the node has one copy. Batch
-systems that add up resident sizes do the same, so it is the figure that matters.
+The library may take 128 MB a node, 4 MB a rank and 32 bytes a piece. That is counted as the sum of the
+ranks' proportional set sizes (PSS), which is what the node really gives up: shared code counts once.
 
-By that measure v0.1.0 broke the promise on a node with more than about 30 ranks.
+Version 0.2 held itself to the sum of resident sizes instead, and met that by remapping the host program's
+code, which saved no memory and slowed joining. That was a wrong choice of measure, and the remapping is
+gone. Meanwhile `sheaf bench` printed "IS EXCEEDED" and still succeeded.
 
-## Where it went
+## How to measure it
+
+| option | verdict |
+| --- | --- |
+| sample `Pss` | The kernel keeps no peak of it: sampling saw 41 MB of a short peak of 157. And a machine that plays many nodes divides the code among them all |
+| peak resident size, less the shared pages at the end | Code that is first run after the peak hides as much of the peak |
+| **peak resident size, less the shared pages when the call began; and then every mapped file once a node, in full** | An upper bound, which needs no sampling and depends on no other process |
+
+The last is `crates/local/src/footprint.rs`, which the benchmark, chaos and the C test share. The limit is
+`limits::of_node`. Joining maps most of the code, so for joining alone the shared pages are those at its end.
+
+That bound adds up peaks that need not coincide. Through MPI-IO ranks take turns at leading, so it gave 283 MB
+where sampling gave 151. `test_memory.py` therefore reads and resets the peaks many times a second, and takes
+the greater of that sum and of sampled `Pss`. It stops the ranks while it does so: before it did, its own test
+lost a short peak between the reading and the reset.
+
+## Before and after
+
+One node, in MB, in the test profile, from one run each on a busy machine. "Before" has the remapping, and
+counts the code of one rank.
+
+| | limit | the library: before | after | sum of resident sizes: before | after | joining: before | after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `sheaf bench`, 16 ranks | 193 | 62 | 77 | 136 | 265 | 0.09 s | 0.05 s |
+| `sheaf bench`, 256 ranks | 1,154 | 496 | 510 | 1,800 | 3,900 | 3.8 s | 0.8 s |
+| `footprint.c`, 96 ranks | 512 | | 174 | under 512 | 911 | | |
+
+The library's figure rose only because all the code is now charged, whether or not it is resident. The
+benchmark's sum is larger than a C program's because its ranks are the whole `sheaf` command. MPI-IO's
+figures are [with its other decisions](mpiio.md#many-files-and-many-communicators).
+
+TINY
+
+## The 32 bytes a piece
+
+The table takes 24. But where a piece of a read overlapped the one before it in part, it was split
+in two entries. Eight ranks with four million such pieces each took 1,584 MB of an allowed 1,312.
+Such a piece now stays one entry, and is trimmed as it is used: 813 MB.
+
+## What 0.2 did about the sum of resident sizes
+
+This is kept for whoever has a batch system that adds them up. All of it was removed.
+
+### Where it went
 
 A rank that is not a leader grew by 7.4 MB: 5.6 MB of `libsheaf.so`, 1 MiB of parcels, 0.5 MB of
 `libm` (for tokio's `pow`), and about 0.4 MB of heap, stacks and relocations. Linux maps at least
@@ -16,7 +59,7 @@ A rank that is not a leader grew by 7.4 MB: 5.6 MB of `libsheaf.so`, 1 MiB of pa
 Three suspects were innocent. The parcels are not in huge pages, the one thread's stack has 32 KiB
 resident, and its malloc arena 56 KiB. There is no regex in the library.
 
-## Options
+### Options
 
 Growth of a plain rank in KiB, after joining and after three saves and a restart. The peak is the
 greater. *Small* is fat LTO, one codegen unit and `opt-level = "s"` for everything, which takes the
@@ -35,11 +78,11 @@ I expected a smaller library to be the answer. It is not: nothing gets it near t
 is room for, and once only the code that runs is mapped, the size of the rest hardly matters. So the
 release profile is unchanged, and so are its speed and its build time.
 
-`sheaf_join` divides the library's mappings into at most 1,024 stretches, which is 8 KiB each today,
-and unmaps their pages before and after joining (`net/os/code.rs`). It leaves alone any mapping with
+`sheaf_join` divided the library's mappings into at most 1,024 stretches, which is 8 KiB each,
+and unmapped their pages before and after joining (`net/os/code.rs`). It left alone any mapping with
 a page that differs from the file.
 
-## Result
+### Result
 
 `VmHWM` over the same program without Sheaf, in MB. One node, 10 MB a rank, three saves and a restart.
 
@@ -51,21 +94,14 @@ a page that differs from the file.
 | 256 | after | 3.49 | 3.79 | 45.7 | 925 | 1,152 |
 
 Those ranks hold contiguous blocks. With interleaved pieces the medians are 3.24, and the worst rank
-that any run has shown had 3.94. A test holds a node of 96 ranks to the promise, in the test profile.
+that any run has shown had 3.94. A test held a node of 96 ranks to the promise, in the test profile.
 
-## What it costs
+### What it costs
 
 - **It saves no physical memory.** The pages were shared, and stay in the page cache. The stretches
   even take some, an estimated 0.2 MB of the kernel's for each rank.
 - **Joining is slower**, because making a stretch takes a lock on the file that all ranks share. With
   256 ranks of the benchmark on one machine it went from 0.05 s to 1.8 s at 2,000 stretches, which is
   why there is a limit.
-- A Rust program that links Sheaf statically is left alone, since the file is then mostly its own.
-  It can ask, with `sheaf_net::os::start_lean`, as the benchmark's ranks do.
+- A Rust program that links Sheaf statically was left alone, unless it asked.
 - The margin is a few hundred KB. The next things to take out would be `libm` and half the parcels.
-
-## The 32 bytes a piece
-
-The table takes 24. But where a piece of a read overlapped the one before it in part, it was split
-in two entries. Eight ranks with four million such pieces each took 1,584 MB of an allowed 1,312.
-Such a piece now stays one entry, and is trimmed as it is used: 813 MB.

@@ -119,3 +119,60 @@ The machine was too busy for elapsed times to settle anything: `hdf5.c` took 9 t
 after. Large calls may well have become slower. The 96 ranks took 9.5 s before and 16.6 s after, and one
 collective write of 64 MiB a rank, which now maps its buffers afresh, took 0.6 to 0.8 s and 0.8 to 1.4 s.
 All the runs are in [results/mpiio-memory.txt](results/mpiio-memory.txt).
+
+## Many files, and many communicators
+
+Promise 6 came to [count proportional set sizes](footprint.md), which removed the exception for code. Two others
+were real. These are the upper bounds from `test_memory.py`, in MB, for 32 ranks on one node, whose limit is 256.
+Each is one run on a busy machine.
+
+| | alone | 8 files open at once | 16 pairs, each in a collective call |
+| --- | --- | --- | --- |
+| before | 165 | **632** | **260** |
+| one buffer of 2 MiB for all files, one solo job for all files, and places for collective calls | 162 | 201 | 131 |
+| that buffer straight from the kernel | | 164 | |
+| **and 1 MiB in place of 2** | AFTER_ALONE | AFTER_FILES | AFTER_PAIRS |
+
+The second and third rows pass, but with 8 files they grew by 6.3 and 4.7 MB a rank, so a larger node would have
+failed. I had expected a budget to be enough, but the allocator kept the buffers that were freed. The last row costs
+twice as many saves for a stream of small independent writes; `sheaf_buffer_size` buys those back. With blocks of a
+fixed 256 KiB, eight files that were read in turn evicted each other's at every read, so a block now shrinks with
+the number of open files.
+
+A collective call needs a place on each of its nodes, which could deadlock. Taking them one by one in a fixed
+order would cost a round for every node. So all nodes try at once, and if some fail, the call waits for the highest
+of those and gives up the places below it. A team's place expires if its holder is in no save or load for a while,
+since the holder may be waiting for a paused rank elsewhere, and would go on answering for the place.
+
+## PnetCDF clobbered a local file
+
+PnetCDF steps over `sheaf:` and calls `truncate` or `unlink` on the rest. The guide said so and advised odd names,
+which was no protection. HDF5 passes the whole path to MPI, and was never affected; it now has a test too.
+
+| option | verdict |
+| --- | --- |
+| hand PnetCDF a path that cannot exist locally | `ncmpi_inq_path` would show it, and a static PnetCDF never calls our `ncmpi_create` |
+| **take over `truncate` and `unlink`** | within our `ncmpi_create` they do nothing for that one name |
+
+With a static PnetCDF the only sign is that `sheaf:` lies just before the name in memory. That can also be true by
+chance, because linkers store `"out.nc"` as the end of `"sheaf:out.nc"`. So the call fails aloud instead of
+pretending, and only if the caller's program or library contains PnetCDF.
+
+## Exit handlers
+
+`exit` destroys a thread's thread-local variables before it runs the handlers, and tokio and the logger panic
+without theirs. The C interface turned that into `SHEAF_PEER_LOST`. Here a second panic, in a destructor, aborted.
+
+Running every call on a fresh thread would need no detection. But a new thread takes the loader's lock when it
+first uses such a variable, so a call from a destructor under `dlclose` would deadlock (by reading; not tried). So
+only a call from an exiting thread is moved (`sheaf/src/exiting.rs`), and only Sheaf's part of it: MPI is still
+called from the application's thread. My first version looked only at markers that are set after a call, and missed
+ranks that had started a runtime and never waited on it.
+
+## Files that are open at MPI_Finalize
+
+They were dropped without a word. Committing them all would make half a file the newest checkpoint whenever a program
+finalizes on an error path. A sync after the last write is the one sign that the program meant the file to be whole.
+
+Taking over `MPI_Finalize` would come too early, since HDF5 closes its files inside it, from an attribute of
+`MPI_COMM_SELF`. Those attributes are deleted last first, so ours is set in `MPI_Init`. That also covers Fortran.
