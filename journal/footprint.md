@@ -38,7 +38,10 @@ The library's figure rose only because all the code is now charged, whether or n
 benchmark's sum is larger than a C program's because its ranks are the whole `sheaf` command. MPI-IO's
 figures are [with its other decisions](mpiio.md#many-files-and-many-communicators).
 
-TINY
+Once the benchmark could fail, `--pattern tiny --update 10` did, and the fault was the benchmark's. It charged the
+library with spare room in its own list of pieces, and with lists that it had freed and the allocator had kept:
+466 MB, against 316 without them. Its limit also counted only the update's few pieces, although the library enters
+that call with the last call's table. The limit now takes the greater of the two calls' pieces, and is 416 MB there.
 
 ## The 32 bytes a piece
 

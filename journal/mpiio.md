@@ -124,14 +124,14 @@ All the runs are in [results/mpiio-memory.txt](results/mpiio-memory.txt).
 
 Promise 6 came to [count proportional set sizes](footprint.md), which removed the exception for code. Two others
 were real. These are the upper bounds from `test_memory.py`, in MB, for 32 ranks on one node, whose limit is 256.
-Each is one run on a busy machine.
+The machine was busy, and each figure is one run, or the range of three.
 
 | | alone | 8 files open at once | 16 pairs, each in a collective call |
 | --- | --- | --- | --- |
 | before | 165 | **632** | **260** |
 | one buffer of 2 MiB for all files, one solo job for all files, and places for collective calls | 162 | 201 | 131 |
 | that buffer straight from the kernel | | 164 | |
-| **and 1 MiB in place of 2** | AFTER_ALONE | AFTER_FILES | AFTER_PAIRS |
+| **and 1 MiB in place of 2** | 133 to 166 | 135 | 115 to 160 |
 
 The second and third rows pass, but with 8 files they grew by 6.3 and 4.7 MB a rank, so a larger node would have
 failed. I had expected a budget to be enough, but the allocator kept the buffers that were freed. The last row costs
