@@ -123,6 +123,15 @@ mod tests {
         assert!(group.len() == 4 && (0..50_000).all(|at: usize| sum_at(at) == 0));
     }
 
+    /// Parity is stored, so a new version of the library that computes it must give the same bytes.
+    #[test]
+    fn double_parity_is_what_it_has_always_been() {
+        let data: Bytes = (0..1000).map(|n| sheaf_core::codec::scramble(n) as u8).collect();
+        let stripes: Vec<_> = data.chunks(130).map(Bytes::copy_from_slice).collect();
+        let group = Shape { width: 8, parity: 2, length: 130 }.complete(stripes);
+        assert_eq!([group[8].checksum, group[9].checksum], [3_966_848_484, 2_372_395_228]);
+    }
+
     proptest! {
         #[test]
         fn any_band_of_any_stripe_is_rebuilt_from_any_others(
