@@ -49,12 +49,15 @@ impl Life {
     pub(crate) fn recorder(
         pid_file: &Path,
     ) -> io::Result<impl FnMut() -> io::Result<()> + Send + Sync + use<>> {
-        let (mut record, boot) = (File::create(pid_file)?, fs::read(BOOT_ID)?);
+        // Overwritten in place, so that a process can be started again on a full disk.
+        let mut record = File::options().create(true).write(true).truncate(false).open(pid_file)?;
+        let boot = fs::read(BOOT_ID)?;
         Ok(move || {
             let mut stat = [0; 2048];
             let length = File::open("/proc/self/stat")?.read(&mut stat)?;
             record.write_all(&stat[..length])?;
-            record.write_all(&boot)
+            record.write_all(&boot)?;
+            record.set_len((length + boot.len()) as u64)
         })
     }
 
