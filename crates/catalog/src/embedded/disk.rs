@@ -5,7 +5,8 @@
 //! - Reads use the snapshot taken after the last commit and before its swaps were answered. So
 //!   they see all that was acknowledged, nothing that a crash could undo, and wait for no sync.
 //! - After a failed sync, a later one can succeed with the data gone. So the first error is
-//!   final: the writer stops, and whoever runs it must end the process.
+//!   final: the writer stops, and whoever runs it must end the process. Lack of space is
+//!   not such an error: see [`super::file`].
 
 use std::path::Path;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, Table, Tabl
 use sheaf_net::Host;
 use tokio::sync::{mpsc, oneshot};
 
+use super::file::PreallocatedFile;
 use crate::{Catalog, Item, Selector, Swap, Unknown, Version};
 
 const FILE: &str = "catalog.redb";
@@ -55,7 +57,8 @@ impl Disk {
 
     /// Opens the catalog in `dir`, which no other process may have open.
     pub(crate) fn open(host: &Host, dir: &Path) -> Result<(Self, Writer), redb::Error> {
-        let database = Database::builder().set_cache_size(CACHE_BYTES).open(dir.join(FILE))?;
+        let file = PreallocatedFile::open(&dir.join(FILE))?;
+        let database = Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(file)?;
         let durable = Arc::new(Mutex::new(snapshot(&database)?));
         let (sender, queue) = mpsc::channel(BATCH);
         let disk = Self { host: host.clone(), durable: durable.clone(), queue: sender };

@@ -5,6 +5,7 @@
 //! A swap is sent at most once.
 
 mod disk;
+mod file;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
