@@ -25,6 +25,7 @@ mod recent;
 mod scrub;
 mod seal;
 mod server;
+mod space;
 mod stall;
 mod trailers;
 mod witness;
@@ -39,7 +40,7 @@ use sheaf_net::{Address, Host};
 
 pub use sheaf_format::server as format;
 
-pub use disk::{Disk, MemoryDisk, OsDisk, Snapshot, Stat};
+pub use disk::{Disk, MemoryDisk, OsDisk, Sharing, Snapshot, Space, Stat};
 pub use server::Server;
 
 /// Runs server `id` at its address in the cluster file.

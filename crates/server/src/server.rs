@@ -28,6 +28,7 @@ use crate::format::{Geometry, Stamp, Trailer};
 use crate::model::Costs;
 use crate::objects::{Object, Objects};
 use crate::recent::Recent;
+use crate::space::Reserve;
 use crate::stall::StallTimer;
 use crate::witness::Witness;
 
@@ -38,7 +39,7 @@ const SCRATCH_STRIPES: usize = 32;
 /// Bytes for the trailers of sealed objects.
 const TRAILER_MEMORY: usize = 32 << 20;
 /// Calls to the disk at once, each with a thread and a descriptor.
-const DISK_DEPTH: usize = 32;
+pub(crate) const DISK_DEPTH: usize = 32;
 /// Reads and writes that may wait at once. Even those without bytes take memory.
 const MAX_WAITING: usize = 1 << 15;
 
@@ -53,6 +54,7 @@ pub struct Server {
     pub(crate) objects: Mutex<Objects>,
     pub(crate) trailers: Mutex<Recent<ObjectId, Arc<Trailer>>>,
     pub(crate) folder_syncs: FolderSyncs,
+    pub(crate) reserve: Reserve,
     /// Held while objects are sealed to free memory.
     pub(crate) sealing_early: tokio::sync::Mutex<()>,
     pub(crate) fences: Fences,
@@ -97,6 +99,7 @@ impl Server {
             objects: Mutex::new(objects),
             trailers: Mutex::new(Recent::new(TRAILER_MEMORY)),
             folder_syncs: FolderSyncs::default(),
+            reserve: Reserve::default(),
             sealing_early: Default::default(),
             fences: Fences::new(host, &cluster, ledger),
             costs: Costs::new(host, cluster.model),

@@ -76,8 +76,9 @@ impl Server {
             // While the write queued, its epoch may have been fenced, or the lease have lapsed.
             let ready = ready.clone();
             let outcome = self.on_disk(move |server| {
+                let room = server.reserve.admit(&*server.disk, server.geometry.stripe);
                 let verdict = server.fences.verdict(ready.object.id)?;
-                Some(verdict.and_then(|()| server.apply(&ready)))
+                Some(verdict.and(room).and_then(|_room| server.apply(&ready)))
             });
             match outcome.await {
                 Some(outcome) => return outcome,

@@ -14,6 +14,7 @@ mod copies;
 mod damage;
 mod descriptors;
 mod etcd;
+mod full_disk;
 mod hung_disks;
 mod image;
 mod launcher;

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use sheaf_core::ByteRange;
 use sheaf_core::codec::scramble;
 
-use super::{Disk, Stat};
+use super::{Disk, Sharing, Space, Stat};
 
 /// The hardware, as a test sees it. A server gets its [`Disk`] from [`Self::mount`].
 #[derive(Clone, Default)]
@@ -278,6 +278,13 @@ impl Mount {
 impl Disk for Mount {
     fn alignment(&self) -> u64 {
         1
+    }
+
+    fn space(&self) -> Option<Space> {
+        let device = self.disk.0.lock();
+        let capacity = device.capacity?;
+        let available = capacity.saturating_sub(device.folder.used());
+        Some(Space { capacity, available, sharing: Sharing::NONE })
     }
 
     fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {

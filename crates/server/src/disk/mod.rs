@@ -2,6 +2,7 @@
 
 mod memory;
 mod os;
+mod sharing;
 
 use std::io;
 
@@ -9,6 +10,7 @@ use bytes::Bytes;
 
 pub use memory::{MemoryDisk, Snapshot};
 pub use os::OsDisk;
+pub use sharing::Sharing;
 
 /// A folder. Every call blocks, and looks its file up afresh by name.
 ///
@@ -19,6 +21,9 @@ pub use os::OsDisk;
 pub trait Disk: Send + Sync + 'static {
     /// The unit of reading and writing, in bytes.
     fn alignment(&self) -> u64;
+
+    /// How full the file system is, if it says.
+    fn space(&self) -> Option<Space>;
 
     /// Shows `visit` the name of every file, without holding them all in memory.
     fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()>;
@@ -48,6 +53,17 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Makes every name, and every removal, durable. It fails as [`Self::sync`] does.
     fn sync_folder(&self) -> io::Result<()>;
+}
+
+/// How full a file system is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Space {
+    /// Its size in bytes.
+    pub capacity: u64,
+    /// The bytes that can still be written, as `df` shows them.
+    pub available: u64,
+    /// Who writes to it.
+    pub sharing: Sharing,
 }
 
 /// What a file is like.

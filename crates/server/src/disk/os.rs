@@ -27,10 +27,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use nix::sys::statvfs::fstatvfs;
 use sheaf_core::codec::scramble;
 use sheaf_net::Buffer;
 
-use super::{Disk, Stat, if_present};
+use super::{Disk, Sharing, Space, Stat, if_present};
 
 const PAGE: usize = 4096;
 const LOCK: &str = "lock";
@@ -39,10 +40,11 @@ const LOCK: &str = "lock";
 pub struct OsDisk {
     dir: PathBuf,
     /// While this is open no other file can have its inode number, which thus names the folder.
-    _lock: File,
+    lock: File,
     lock_inode: (u64, u64),
     lost: AtomicBool,
     open_flags: i32,
+    sharing: Sharing,
 }
 
 impl OsDisk {
@@ -65,7 +67,19 @@ impl OsDisk {
             Err(error) => return Err(error),
         };
         let lock_inode = inode(&lock.metadata()?);
-        Ok(Self { dir, _lock: lock, lock_inode, lost: AtomicBool::new(false), open_flags })
+        Ok(Self {
+            dir,
+            lock,
+            lock_inode,
+            lost: AtomicBool::new(false),
+            open_flags,
+            sharing: Sharing::NONE,
+        })
+    }
+
+    /// Says who else writes to its file system, so that the server leaves room for them.
+    pub fn shared(self, sharing: Sharing) -> Self {
+        Self { sharing, ..self }
     }
 
     /// The folder's path, provided that it has always led to the folder that was locked.
@@ -105,6 +119,14 @@ impl OsDisk {
 impl Disk for OsDisk {
     fn alignment(&self) -> u64 {
         PAGE as u64
+    }
+
+    fn space(&self) -> Option<Space> {
+        // A file system without a limit, such as ramfs, has no blocks.
+        let disk = fstatvfs(&self.lock).ok().filter(|disk| disk.blocks() > 0)?;
+        let [capacity, available] = [disk.blocks(), disk.blocks_available()]
+            .map(|n| n.saturating_mul(disk.fragment_size()));
+        Some(Space { capacity, available, sharing: self.sharing })
     }
 
     fn list(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {

@@ -178,6 +178,20 @@ async fn a_full_disk_can_start_witness_and_delete() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stripes_leave_a_reserve_in_which_their_object_is_sealed() {
+    let rig = Rig::new().await;
+    let capacity = 4096 * STRIPE;
+    rig.site.disk.limit(Some(capacity));
+    rig.put(0, 0, STRIPE).await.unwrap();
+    let mut others = 1..;
+    while rig.put(1, others.next().unwrap(), STRIPE).await.is_ok() {}
+    assert_eq!(rig.put(0, 1, STRIPE).await, Err(Refusal::NoSpace));
+    let free = capacity - rig.site.disk.used();
+    assert!((capacity / 64..capacity / 64 + STRIPE).contains(&free), "{free}");
+    assert_eq!(rig.ask(Seal(vec![rig.part(0, STRIPE)])).await.0, []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_inventory_is_in_order_and_can_be_continued() {
     let rig = Rig::new().await;
     rig.store(10, &[1]).await;

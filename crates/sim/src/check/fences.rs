@@ -18,7 +18,7 @@ use sheaf_core::message::aggregator::{Task, Work};
 use sheaf_core::{AttemptId, ByteRange, Epoch};
 use sheaf_net::Frame;
 use sheaf_server::format::Kind;
-use sheaf_server::{Disk, Stat};
+use sheaf_server::{Disk, Space, Stat};
 
 use crate::Promise;
 use crate::world::World;
@@ -111,6 +111,7 @@ impl Disk for WatchedDisk {
 
     forward! {
         alignment() -> u64;
+        space() -> Option<Space>;
         list(visit: &mut dyn FnMut(&str)) -> io::Result<()>;
         create(name: &str) -> io::Result<()>;
         read(name: &str, offset: u64, length: u64) -> io::Result<Bytes>;

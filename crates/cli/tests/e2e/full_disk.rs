@@ -1,0 +1,153 @@
+//! A cluster whose roles share one small file system, which fills up.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::process::Command;
+use std::sync::Barrier;
+use std::time::Duration;
+use std::{env, thread};
+
+use nix::sys::statvfs::statvfs;
+use sheaf_catalog::{Selector, Swap};
+use sheaf_core::cluster::CatalogKind;
+use sheaf_core::{Checkpoint, Status};
+use sheaf_local::{LocalCluster, Role, Shape};
+use sheaf_net::os::Runtime;
+
+use crate::image::whole;
+use crate::rig::*;
+
+const FILLER: &str = "something-else";
+
+/// Runs the calling test again in namespaces of its own, where `body` finds a tmpfs of `size` at
+/// [`SCRATCH`]. That needs no privilege, and leaves no mount and no process behind.
+fn on_tmpfs(size: u64, body: impl FnOnce()) {
+    const INSIDE: &str = "SHEAF_TEST_ON_TMPFS";
+    /// Only there so that a test which would hang fails instead.
+    const TIME_LIMIT: &str = "timeout --signal KILL 300";
+    const UNSHARE: &str = "unshare --map-root-user --mount-proc --pid --fork --kill-child";
+    if env::var_os(INSIDE).is_some() {
+        let options = format!("size={size}");
+        succeeds(Command::new("mount").args(["-t", "tmpfs", "-o", &options, "none", SCRATCH]));
+        return body();
+    }
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("exec {TIME_LIMIT} {UNSHARE} \"$0\" --exact \"$1\"")]);
+    command.arg(env::current_exe().unwrap()).arg(thread::current().name().unwrap());
+    mentions(&succeeds(command.env(INSIDE, "1")), &["1 passed"]);
+}
+
+fn free_bytes() -> u64 {
+    let space = statvfs(SCRATCH).unwrap();
+    space.blocks_available() * space.fragment_size()
+}
+
+/// Takes all the space that is left, as another program might.
+fn fill_disk(rig: &Rig) {
+    let path = rig.dir().join(FILLER);
+    let mut file = File::options().create(true).append(true).open(path).unwrap();
+    let error = (0..).find_map(|_| file.write_all(&[1; 1 << 16]).err()).unwrap();
+    assert_eq!((error.kind(), free_bytes()), (ErrorKind::StorageFull, 0));
+}
+
+fn assert_all_alive(rig: &Rig) {
+    for process in rig.processes() {
+        let log = || fs::read_to_string(rig.log_file(process)).unwrap();
+        assert!(rig.life(process).is_some(), "{process} has ended: {}", log());
+    }
+}
+
+/// Removes `file`, after which there must be room for `size` bytes.
+fn remove_and_save(rig: &Rig, file: &str, size: u64) {
+    succeeds(&mut rig.sheaf(&format!("rm {file}")));
+    rig.expect("after", &rig.save_whole("after", 1, size));
+    assert_all_alive(rig);
+}
+
+/// Saves `size` bytes again and again, each time to a new file, until that is refused.
+fn fill_with_checkpoints(catalog: CatalogKind, size: u64) {
+    let rig = Rig::shaped(Shape { catalog, servers: 10, ..Shape::default() });
+    let (first, layout) = (rig.save_whole("first", 1, size), whole(size, 4));
+    let mut least_free = u64::MAX;
+    let refusal = thread::scope(|scope| {
+        let saving =
+            scope.spawn(|| (0..).find_map(|n| rig.save(&format!("f{n}"), 1, size, &layout).err()));
+        while !saving.is_finished() {
+            least_free = least_free.min(free_bytes());
+            thread::sleep(Duration::from_millis(1));
+        }
+        saving.join().unwrap().unwrap()
+    });
+    assert_eq!(refusal.status, Status::NoSpace, "{refusal}");
+    assert!(least_free >= MIB, "the servers left only {least_free} bytes free");
+    assert_all_alive(&rig);
+    rig.expect("first", &first);
+    remove_and_save(&rig, "first", size);
+}
+
+#[test]
+fn checkpoints_never_fill_the_disk_under_the_embedded_catalog() {
+    on_tmpfs(160 * MIB, || fill_with_checkpoints(CatalogKind::Embedded, 48 * MIB));
+}
+
+/// Each of the three members sets 128 MB aside for its log.
+#[test]
+fn checkpoints_never_fill_the_disk_under_etcd() {
+    on_tmpfs(600 * MIB, || fill_with_checkpoints(CatalogKind::Etcd, 48 * MIB));
+}
+
+#[test]
+fn the_embedded_catalog_works_on_a_disk_that_something_else_has_filled() {
+    on_tmpfs(96 * MIB, || {
+        let rig = Rig::new();
+        let image = rig.save_whole("f", 1, 32 * MIB);
+        fill_disk(&rig);
+        refused(rig.save("g", 1, MIB, &whole(MIB, 2)), Status::NoSpace);
+        rig.expect("f", &image);
+
+        // Each job has records in the catalog while it runs, and these all run at once.
+        let (jobs, pieces) = (Barrier::new(24), whole(4096, 1).remove(0));
+        let read = |job: &mut sheaf::Job, _| {
+            jobs.wait();
+            image.check(job, "f", None, &pieces).unwrap().checkpoint
+        };
+        thread::scope(|scope| {
+            (0..24).for_each(|_| _ = scope.spawn(|| assert_eq!(rig.job(1, read), [Checkpoint(1)])));
+        });
+        assert_all_alive(&rig);
+
+        rig.kill(Role::Catalog.number(0)).unwrap();
+        fill_disk(&rig);
+        succeeds(&mut rig.sheaf("up ."));
+        LocalCluster::down(rig.dir()).unwrap();
+        fill_disk(&rig);
+        succeeds(&mut rig.sheaf("up ."));
+        rig.expect("f", &image);
+        remove_and_save(&rig, "f", 16 * MIB);
+    });
+}
+
+#[test]
+fn the_embedded_catalog_waits_for_space_once_it_has_outgrown_what_it_set_aside() {
+    on_tmpfs(96 * MIB, || {
+        let rig = Rig::new();
+        let image = rig.save_whole("f", 1, MIB);
+        let runtime = Runtime::new(rig.site(), 2).unwrap();
+        let catalog = sheaf_catalog::connect(&runtime.host(), rig.site());
+        let value = vec![7; 100_000];
+        let put = |key: usize| {
+            let write = vec![(format!("test/{key:04}"), Some(value.clone()))];
+            runtime.block_on(catalog.swap(&Swap { expect: Vec::new(), write })).is_ok()
+        };
+        fill_disk(&rig);
+        let stored = (0..).take_while(|key| put(*key)).count();
+        assert!(stored >= 10, "only {stored} records fitted");
+        assert_all_alive(&rig);
+
+        fs::remove_file(rig.dir().join(FILLER)).unwrap();
+        eventually("the catalog writes again", || put(stored));
+        let items = runtime.block_on(catalog.read(&[Selector::Prefix("test/".into())])).unwrap();
+        assert!(items.len() == stored + 1 && items.iter().all(|item| item.value == value));
+        rig.expect("f", &image);
+    });
+}

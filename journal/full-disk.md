@@ -1,0 +1,55 @@
+# A full disk
+
+## The problem
+
+In a `sheaf up` cluster every role is on one file system. Servers wrote until the kernel refused. The catalog's
+next commit then failed, the catalog exited, and the save waited for an outcome that nobody could record.
+The tests had only `fault.full`, which fills a server's disk and never the catalog's.
+
+The tests in `crates/cli/tests/e2e/full_disk.rs` put a whole cluster on a small tmpfs. Before the change, saves
+took the free space to 0 bytes, with either catalog. With the disk filled by another program, the embedded
+catalog exited, and jobs could not even join to read.
+
+There are two cases, and neither remedy covers the other.
+
+## Checkpoints fill the disk
+
+A server now refuses a stripe that would eat into a reserve (`server/space.rs`). It asks the file system before
+each write, and refuses before it touches the disk, so the object stays open and its trailer still fits.
+
+| option for servers that share a file system | why not, or why |
+| --- | --- |
+| check the free space, and write | each server has up to 32 writes in progress, so ten can overshoot by 320 MiB |
+| a reserve that covers that | more than the whole of a small file system |
+| a lock that the servers share | a paused server would stop the others |
+| allocate, check, and give back if too low | the free space still dips to zero for a moment, which is enough to end etcd |
+| **one write at a time near the reserve** | overshoot is one stripe a server, which the reserve includes. It slows only the last 32 MiB a server |
+
+Only the last was built; the others were ruled out on paper. A server learns how many share its file system from
+the folders in the cluster file. The reserve is 1/64 of the file system, so that it is no burden on a small one.
+Beside etcd it is 1/8, since each member's log grows by 64 MB at a time, and to about 450 MB. They stop at
+256 MiB and 1.25 GiB. So three members on a file system under 10 GiB may still outgrow it, once they have logged hundreds of megabytes.
+
+## Something else fills the disk
+
+Even `sheaf rm` has to write to the catalog before anything is freed. The embedded catalog now allocates its
+space ahead (`catalog/embedded/file.rs`).
+
+| option | why not, or why |
+| --- | --- |
+| reopen the database after an error | it stays up, but still cannot record an outcome or a removal |
+| a spare file that is deleted in need | whatever filled the disk may take the freed space first |
+| **allocate inside the file, and never shrink it** | nobody else can take that space. redb doubles its file, so twice the size is allocated |
+
+Past that, a write waits for space and logs why. Calls then wait too, as they do for any catalog that cannot
+decide. A failed sync still ends the process.
+
+etcd is not protected against another program. It allocates its log ahead, but not its database or snapshots.
+
+## Wrong guesses
+
+- That a reserve of 2 GiB is nothing on a large disk. On a busy development machine it refused saves of a few
+  megabytes. It is now sized by what it is for.
+- That allocating once was enough. redb truncates its file when half is free, which releases the space.
+- That `sheaf up` needs no space to restart a process. It truncated the pid file, a log took the page, and the
+  start failed. The pid file is now overwritten in place.
