@@ -137,7 +137,8 @@ The second and third rows pass, but with 8 files they grew by 6.3 and 4.7 MB a r
 failed. I had expected a budget to be enough, but the allocator kept the buffers that were freed. The last row costs
 twice as many saves for a stream of small independent writes; `sheaf_buffer_size` buys those back. With blocks of a
 fixed 256 KiB, eight files that were read in turn evicted each other's at every read, so a block now shrinks with
-the number of open files.
+the number of open files. With 8 files the last row takes 42 MB at 8 ranks and 268 of 384 MB at 64. That is 4.0 MB a
+rank, so all the slack is in the node's 128 MB.
 
 A collective call needs a place on each of its nodes, which could deadlock. Taking them one by one in a fixed
 order would cost a round for every node. So all nodes try at once, and if some fail, the call waits for the highest
