@@ -5,7 +5,7 @@
 //! only the cells that it was working on.
 //!
 //! Nothing is sent to it that it did not ask for, and it asks for nothing without room in its
-//! memory budgets.
+//! memory budgets. Jobs share those budgets, and one that stalls must give its part back ([`stall`]).
 
 mod listings;
 mod load;
@@ -14,6 +14,7 @@ mod meter;
 mod nodes;
 mod pipeline;
 mod save;
+mod stall;
 mod walker;
 
 use std::convert::Infallible;
@@ -24,13 +25,14 @@ use parking_lot::Mutex;
 use sheaf_core::image::{Lost, Segment};
 use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble, Work};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{AggregatorId, Cluster, Failure, ObjectId, Status, Traffic};
-use sheaf_net::{Address, Host, Incoming, Link, Router, Step};
+use sheaf_core::{AggregatorId, Cluster, Failure, NodeId, ObjectId, Status, Traffic};
+use sheaf_net::{Address, Host, Incoming, Link, Permit, Router, Step};
 use sheaf_store::{Reader, Servers, Writer};
 
 use crate::memory::Memory;
 use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
+use crate::stall::TaskGuard;
 use crate::walker::Walker;
 
 /// Runs aggregator `id` at its address in the cluster file. Ends only if it cannot start.
@@ -98,19 +100,64 @@ impl Aggregator {
         Incoming { request: task, link, .. }: Incoming<Task>,
     ) -> Result<Done, Trouble> {
         let (nodes, metered) = (self.nodes_of(&link)?, self.meter.begin(&task));
-        let _permit = self.memory.tasks.reserve(1).await;
-        let walker = |cell| Walker::new(&self, &task, cell, nodes, metered.counter());
-        let done = match &*task.work {
-            Work::Save(cell) => save::save(walker(cell), &task).await,
-            Work::Load(cell) => load::load(walker(cell)).await,
-            Work::Mend(segment, lost) => self.mend(&task, segment, lost, metered.counter()).await,
-        };
+        let done = self.run_task(&task, &nodes, metered.counter()).await;
         self.host.step(Step::TaskDone).await;
         metered.end(done.is_ok());
         let (attempt, epoch) = (task.attempt, task.epoch.0);
         done.inspect_err(|reason| {
             tracing::warn!(event = "task_failure", %attempt, epoch, %reason, "a task failed")
         })
+    }
+
+    async fn run_task(
+        self: &Arc<Self>,
+        task: &Task,
+        nodes: &Arc<Nodes>,
+        counter: ByteCounter,
+    ) -> Result<Done, Trouble> {
+        let holders = nodes.holders(&task.work);
+        let _admitted = self.admit(nodes, &holders).await?;
+        let work = async {
+            let walker = |cell| Walker::new(self, task, cell, nodes, holders, counter.clone());
+            match &*task.work {
+                Work::Save(cell) => save::save(walker(cell), task).await,
+                Work::Load(cell) => load::load(walker(cell)).await,
+                Work::Mend(segment, lost) => self.mend(task, segment, lost, counter).await,
+            }
+        };
+        let others_wait = || self.is_in_the_way(nodes);
+        let preempted =
+            nodes.stalls.until_preempted(&self.host, self.cluster.suspicion(), others_wait);
+        tokio::select! {
+            biased;
+            suspects = preempted => {
+                suspects.into_iter().for_each(|node| nodes.disconnect(node));
+                Err(Trouble::Preempted)
+            }
+            done = work => done.inspect(|_| nodes.stalls.task_succeeded()),
+        }
+    }
+
+    /// Waits until none of a task's `holders` is suspect, and there is memory for the task.
+    async fn admit<'a>(
+        &self,
+        nodes: &'a Nodes,
+        holders: &[NodeId],
+    ) -> Result<(TaskGuard<'a>, Permit), Trouble> {
+        loop {
+            nodes.ping_suspects(holders).await?;
+            let admitted = (nodes.stalls.count_task(), self.memory.tasks.reserve(1).await);
+            if nodes.stalls.suspects_among(holders).is_empty() {
+                return Ok(admitted);
+            }
+        }
+    }
+
+    /// Whether memory has run out, and another run than that of `nodes` wants some.
+    fn is_in_the_way(&self, nodes: &Arc<Nodes>) -> bool {
+        let is_rival =
+            |other: &Arc<Nodes>| !Arc::ptr_eq(other, nodes) && other.stalls.wants_memory();
+        self.memory.is_exhausted() && self.runs.lock().iter().any(|(_, other)| is_rival(other))
     }
 
     /// The nodes of the run whose coordinator is at the other end of `link`.

@@ -28,4 +28,9 @@ impl Memory {
             listings: Budget::new(scaled(20) * stripe as usize),
         }
     }
+
+    /// Whether one of the budgets that tasks wait for has nothing left.
+    pub fn is_exhausted(&self) -> bool {
+        [&self.tasks, &self.windows, &self.transit].into_iter().any(Budget::is_exhausted)
+    }
 }

@@ -5,18 +5,22 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::message::Request;
-use sheaf_core::message::aggregator::Trouble;
-use sheaf_core::message::job::{List, Listed, Listing, Node, Stale};
+use sheaf_core::message::aggregator::{Trouble, Work};
+use sheaf_core::message::job::{List, Listed, Listing, Node, PingRanks, Stale};
 use sheaf_core::{AttemptId, ByteRange, Cluster, NodeId};
-use sheaf_net::{Budget, Host, Peer};
+use sheaf_net::{Budget, Host, Link, Peer};
 
 use crate::listings::Listings;
+use crate::pipeline::few_at_a_time;
+use crate::stall::StallDetector;
 
 /// The node leaders of one run. Each is dialled when it is first needed.
 pub struct Nodes {
     leaders: Vec<Leader>,
+    pub stalls: StallDetector,
 }
 
 struct Leader {
@@ -35,12 +39,18 @@ impl Nodes {
             is_remote: name != here,
             listings: Mutex::default(),
         };
-        Self { leaders: nodes.iter().map(leader).collect() }
+        Self { leaders: nodes.iter().map(leader).collect(), stalls: StallDetector::default() }
     }
 
-    /// How many there are.
-    pub fn count(&self) -> usize {
-        self.leaders.len()
+    /// The nodes that have pieces in `work`. One more than the run has is enough to fail the task,
+    /// and bounds what is collected.
+    pub fn holders(&self, work: &Work) -> Vec<NodeId> {
+        match work {
+            Work::Save(cell) | Work::Load(cell) => {
+                cell.nodes.iter().take(self.leaders.len() + 1).collect()
+            }
+            Work::Mend(..) => Vec::new(),
+        }
     }
 
     /// Whether bytes to and from `node` cross the network.
@@ -84,8 +94,31 @@ impl Nodes {
         }
     }
 
-    /// Asks a node's leader.
+    /// Waits until every suspect among `nodes` has shown that all its ranks are running.
+    pub async fn ping_suspects(&self, nodes: &[NodeId]) -> Result<(), Trouble> {
+        let ping = async |node| self.exchange(node, PingRanks, Vec::new()).await.map(|_| node);
+        let pings = self.stalls.suspects_among(nodes).into_iter().map(ping);
+        few_at_a_time(pings, |node| self.stalls.clear_suspect(node)).await
+    }
+
+    /// Closes the link to `node`, which frees a parcel that is stuck half sent.
+    pub fn disconnect(&self, node: NodeId) {
+        let link = self.leader(node).ok().and_then(|leader| leader.peer.link().now_or_never());
+        link.and_then(Result::ok).inspect(Link::close);
+    }
+
+    /// Asks a node's leader, on behalf of a task that holds memory meanwhile.
     pub async fn ask<T, R: Request<Reply = Result<T, Stale>>>(
+        &self,
+        node: NodeId,
+        request: R,
+        bulk: Vec<Bytes>,
+    ) -> Result<(T, Bytes), Trouble> {
+        let _unanswered = self.stalls.count_request(node);
+        self.exchange(node, request, bulk).await
+    }
+
+    async fn exchange<T, R: Request<Reply = Result<T, Stale>>>(
         &self,
         node: NodeId,
         request: R,
@@ -94,8 +127,8 @@ impl Nodes {
         let Leader { name, peer, .. } = self.leader(node)?;
         let trouble =
             |why: String| Trouble::Node(format!("node {name} does not serve its pieces: {why}"));
-        let (reply, bulk) =
-            peer.exchange(&request, bulk).await.map_err(|error| trouble(error.to_string()))?;
+        let answer = peer.exchange(&request, bulk).await.inspect_err(|_| self.stalls.suspect(node));
+        let (reply, bulk) = answer.map_err(|error| trouble(error.to_string()))?;
         Ok((reply.map_err(|stale| trouble(stale.to_string()))?, bulk))
     }
 }

@@ -44,16 +44,16 @@ impl Walker {
         aggregator: &Arc<Aggregator>,
         task: &Task,
         cell: &Cell,
-        nodes: Arc<Nodes>,
+        nodes: &Arc<Nodes>,
+        holders: Vec<NodeId>,
         counter: ByteCounter,
     ) -> Arc<Self> {
         Arc::new(Self {
             aggregator: aggregator.clone(),
             attempt: task.attempt,
             image: Image::new(aggregator.reader(task), cell.image.clone()),
-            // One more than the run has is enough to fail the task, and bounds what is collected.
-            holders: cell.nodes.iter().take(nodes.count() + 1).collect(),
-            nodes,
+            holders,
+            nodes: nodes.clone(),
             range: cell.range,
             done: Mutex::default(),
             counter,

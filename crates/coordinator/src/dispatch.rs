@@ -209,6 +209,9 @@ impl Round<'_, '_> {
             revoked.into_iter().partition(|g| !was_sent && *g == grant);
         unsent.into_iter().for_each(|grant| self.schedule.fenced(grant));
         self.revoke(revoked, Some(&trouble));
+        if trouble == Trouble::Preempted {
+            return Ok(());
+        }
         let Drought { length, blames_a_node, .. } = self.lengthen_drought(now, &trouble);
         let suspicion = self.attempt.context.cluster.suspicion();
         let extra = if blames_a_node { 2 * suspicion } else { Duration::ZERO };

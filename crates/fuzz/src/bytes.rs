@@ -85,7 +85,7 @@ macro_rules! decoders {
 const DECODERS: &[fn(&[u8])] = decoders! {
     requests: Identify, aggregator::Introduce, aggregator::Task,
         job::Greet, job::Enlist, job::Attach, job::Arrive, job::Describe, job::Enter, job::Stir,
-        job::Survey, job::Mourn, job::Leave, job::List, job::Pull, job::Deliver,
+        job::Survey, job::Mourn, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
         server::Witness, server::Inventory, server::Delete, server::Probe, Swap,
         watch::ProbeAggregator, watch::ProbeCatalog;

@@ -188,6 +188,11 @@ impl Budget {
         Some(Permit { _bytes: permit.ok()? })
     }
 
+    /// Whether nothing is free. That is so whenever somebody is waiting.
+    pub fn is_exhausted(&self) -> bool {
+        self.free.available_permits() == 0
+    }
+
     /// Waits for room, and gives a buffer that is charged to this budget for as long as it lives.
     pub async fn buffer(&self, length: usize) -> Buffer {
         let permit = self.reserve(Buffer::footprint(length)).await;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::AttemptId;
-use sheaf_core::message::job::{Deliver, Pull, Share, Stale};
+use sheaf_core::message::job::{Deliver, PingRanks, Pull, Share, Stale};
 use sheaf_core::table::Table;
 use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, Step};
 
@@ -58,6 +58,7 @@ impl Lender {
         Router::new(self.clone())
             .on(Self::pull)
             .on(Self::deliver)
+            .on(Self::ping)
             .admitting(self.budget.clone())
             .build()
     }
@@ -100,6 +101,10 @@ impl Lender {
         self.copy(&request.0, Access::Write, |memory, position, range| {
             memory.write(position, &bulk[range])
         })
+    }
+
+    async fn ping(self: Arc<Self>, _: Incoming<PingRanks>) -> Result<(), Stale> {
+        Ok(())
     }
 
     /// Gives `copy` each position in memory, and the range of the message that goes with it.

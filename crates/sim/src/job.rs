@@ -27,7 +27,7 @@ const LATENESS: Duration = Duration::from_secs(60);
 pub enum Script {
     /// This many, each drawn when its time comes. The second number is how many in eight are saves.
     Drawn(Vec<File>, usize, usize),
-    /// These, on one rank.
+    /// These, on as many ranks as the first has, two to a node.
     Fixed(Vec<Plan>),
 }
 
@@ -80,8 +80,11 @@ impl Job {
     /// Starts a job. All jobs of a lane have the same name, and run on the same nodes.
     pub fn start(world: &Arc<World>, lane: usize, script: Script) -> Arc<Self> {
         let dice = &world.dice;
-        let nodes = match script {
-            Script::Fixed(_) => vec![0],
+        let nodes = match &script {
+            Script::Fixed(plans) => {
+                let ranks = plans.first().map_or(1, |plan| plan.layout.len());
+                (0..ranks).map(|rank| rank / 2).collect()
+            }
             Script::Drawn(..) if dice.one_in(150) => {
                 world.count("trees of two levels");
                 (0..36).collect()

@@ -52,6 +52,8 @@ pub enum Scenario {
     Relapse,
     /// A great many aggregators die at once.
     Stampede,
+    /// A job shares the aggregators with others that each have a rank stopped.
+    Bystander,
 }
 
 /// What users may rely on.
@@ -118,6 +120,7 @@ pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<L
     match scenario {
         Scenario::Retiring => world::add_retired_server(&mut cluster),
         Scenario::Stampede => world::add_aggregators(&mut cluster, scripted::stampede::AGGREGATORS),
+        Scenario::Bystander => scripted::bystander::shrink(&mut cluster),
         _ => {}
     }
     let world = World::new(dice, Arc::new(cluster), flaw);

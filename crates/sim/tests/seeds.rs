@@ -1,7 +1,7 @@
 //! The promises hold, the checks can fail, and a seed replays.
 
 use sheaf_net::{Flaw, Step};
-use sheaf_sim::Scenario::{self, Drafts, Jobs, Relapse, Relay, Retiring, Stampede};
+use sheaf_sim::Scenario::{self, Bystander, Drafts, Jobs, Relapse, Relay, Retiring, Stampede};
 use sheaf_sim::{Promise, simulate, sweep};
 
 const SEEDS: u64 = 10_000;
@@ -65,6 +65,11 @@ fn a_mend_that_is_lost_does_not_condemn_what_it_was_made_from() {
 #[test]
 fn aggregators_that_die_together_are_fenced_together() {
     holds(Stampede, 100, "revoked");
+}
+
+#[test]
+fn jobs_with_a_stopped_rank_hold_up_no_other() {
+    holds(Bystander, 500, "revoked");
 }
 
 #[test]

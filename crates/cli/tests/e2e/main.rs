@@ -22,5 +22,6 @@ mod operating;
 mod patterns;
 mod rig;
 mod rollback;
+mod stalled_jobs;
 mod strangers;
 mod watching;

@@ -85,6 +85,9 @@ pub enum Trouble {
     /// Anything else. Only [`Status::Unavailable`] and [`Status::NoSpace`] may pass with time.
     #[error(transparent)]
     Failed(#[from] Failure),
+    /// The run's nodes were not answering, and another job needed the memory.
+    #[error("its nodes stalled, so it made way for another job")]
+    Preempted,
 }
 
 impl Trouble {
@@ -93,6 +96,7 @@ impl Trouble {
         match self {
             Self::Node(message) => Status::Unavailable.because(message),
             Self::Failed(failure) => failure,
+            Self::Preempted => Status::Unavailable.because(self.to_string()),
         }
     }
 }

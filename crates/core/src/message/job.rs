@@ -193,6 +193,10 @@ impl Pull {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Deliver(pub Pull);
 
+/// Asks a node, and then each of its ranks, only to answer. It takes no memory to wait for that.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PingRanks;
+
 /// The node or rank is not in that call, or holds other bytes than it was asked for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("it is no longer in the call")]
@@ -212,4 +216,5 @@ requests! {
     48: List => Result<Listed, Stale>;
     49: Pull => Result<(), Stale>;
     50: Deliver => Result<(), Stale>;
+    51: PingRanks => Result<(), Stale>;
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use sheaf_core::AttemptId;
-use sheaf_core::message::job::{Deliver, Describe, List, Listed, Pull, Share, Stale};
+use sheaf_core::message::job::{Deliver, Describe, List, Listed, PingRanks, Pull, Share, Stale};
 use sheaf_net::{Answer, Buffer, Incoming, Link, Router, Service};
 
 use super::{Leader, State};
@@ -23,7 +23,7 @@ impl State {
 impl Leader {
     pub(super) fn exchange_service(self: &Arc<Self>) -> Service {
         let router = Router::new(self.clone()).on(Self::list).on(Self::pull).on(Self::deliver);
-        router.admitting(self.budget.clone()).build()
+        router.on(Self::ping_ranks).admitting(self.budget.clone()).build()
     }
 
     pub(super) async fn describe(
@@ -52,6 +52,12 @@ impl Leader {
         }
         let listing = lists.list(request.range, request.limit.min(MAX_LISTED) as usize);
         Ok(Listed::Anew(lists.edition(), listing))
+    }
+
+    async fn ping_ranks(self: Arc<Self>, _: Incoming<PingRanks>) -> Result<(), Stale> {
+        let links: Vec<_> = self.state.read(|state| state.ranks.values().cloned().collect());
+        let pings = links.iter().map(|link| link.call(&PingRanks));
+        try_join_all(pings).await.map(drop).map_err(|_| Stale)
     }
 
     /// The request for each of the ranks that `request` names, and the link to it.

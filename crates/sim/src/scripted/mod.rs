@@ -1,6 +1,7 @@
 //! Stories that chance would take too long to come by. The dice still draw the cluster, the file
 //! and the order of events.
 
+pub mod bystander;
 pub mod relapse;
 pub mod relay;
 pub mod stampede;

@@ -1,0 +1,147 @@
+//! Keeping a job whose nodes have stopped answering from holding memory that other jobs need.
+//!
+//! - A run is *stalled* when it has requests out to its nodes, and none of them is answered for an
+//!   eighth of `suspect_after`. A run that is only busy gets some answer in that time.
+//! - If another run is short of memory then, all the stalled run's tasks are preempted: they end,
+//!   which frees all that they hold, and the coordinator grants them again.
+//! - The nodes that did not answer become *suspects*. A task that needs a suspect gets no memory
+//!   until all that node's ranks have answered a ping.
+//! - Each preemption doubles the time that the run gets, until one of its tasks succeeds. So a run
+//!   whose nodes are merely slow still finishes.
+//!
+//! A job that has the aggregator to itself is never preempted, and so loses no work to a pause.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sheaf_core::NodeId;
+use sheaf_net::Host;
+use tokio::sync::Notify;
+
+/// The time is counted in ticks, so that a pause of the aggregator itself counts as one at most.
+const TICKS_IN_SUSPICION: u32 = 32;
+const STALL_TICKS: u64 = 4;
+
+/// Whether one run's nodes are answering.
+#[derive(Default)]
+pub struct StallDetector {
+    state: Mutex<State>,
+    preempted: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// How many requests each node has yet to answer. No count is zero.
+    unanswered: BTreeMap<NodeId, usize>,
+    /// How many requests have ended so far.
+    ended: u64,
+    suspects: BTreeSet<NodeId>,
+    /// Tasks that have memory, or are waiting for it.
+    tasks: usize,
+    /// Preemptions since a task last succeeded.
+    preemptions: u32,
+}
+
+/// Counts a request as unanswered until it is dropped.
+pub struct RequestGuard<'a>(&'a StallDetector, NodeId);
+
+/// Counts a task as wanting memory until it is dropped.
+pub struct TaskGuard<'a>(&'a StallDetector);
+
+impl StallDetector {
+    pub fn count_request(&self, node: NodeId) -> RequestGuard<'_> {
+        *self.state.lock().unanswered.entry(node).or_default() += 1;
+        RequestGuard(self, node)
+    }
+
+    pub fn count_task(&self) -> TaskGuard<'_> {
+        self.state.lock().tasks += 1;
+        TaskGuard(self)
+    }
+
+    /// Whether the run has tasks that hold memory, or are waiting for it.
+    pub fn wants_memory(&self) -> bool {
+        self.state.lock().tasks > 0
+    }
+
+    pub fn suspect(&self, node: NodeId) {
+        self.state.lock().suspects.insert(node);
+    }
+
+    pub fn clear_suspect(&self, node: NodeId) {
+        self.state.lock().suspects.remove(&node);
+    }
+
+    pub fn suspects_among(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let state = self.state.lock();
+        nodes.iter().copied().filter(|node| state.suspects.contains(node)).collect()
+    }
+
+    pub fn task_succeeded(&self) {
+        self.state.lock().preemptions = 0;
+    }
+
+    /// Returns when the calling task must end, because the run has stalled while `others_wait`.
+    /// One of the run's tasks is given the new suspects, and the rest get none.
+    pub async fn until_preempted(
+        &self,
+        host: &Host,
+        suspicion: Duration,
+        others_wait: impl Fn() -> bool,
+    ) -> Vec<NodeId> {
+        let detect = async {
+            let (mut last, mut quiet_ticks) = (None, 0);
+            loop {
+                host.sleep(suspicion / TICKS_IN_SUSPICION).await;
+                let (now, limit) = self.progress();
+                quiet_ticks = if now.is_some() && now == last { quiet_ticks + 1 } else { 0 };
+                last = now;
+                if quiet_ticks >= limit && others_wait() {
+                    return self.preempt();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.preempted.notified() => Vec::new(),
+            suspects = detect => suspects,
+        }
+    }
+
+    /// How many requests have ended, if some are out; and for how many ticks that may stay the same.
+    fn progress(&self) -> (Option<u64>, u64) {
+        let state = self.state.lock();
+        let ended = (!state.unanswered.is_empty()).then_some(state.ended);
+        (ended, STALL_TICKS << state.preemptions.min(16))
+    }
+
+    fn preempt(&self) -> Vec<NodeId> {
+        let mut state = self.state.lock();
+        let silent: Vec<_> = state.unanswered.keys().copied().collect();
+        state.suspects.extend(&silent);
+        state.preemptions += 1;
+        // Lest another task find the same stall before it hears of this.
+        state.ended += 1;
+        drop(state);
+        self.preempted.notify_waiters();
+        silent
+    }
+}
+
+impl Drop for RequestGuard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.ended += 1;
+        match state.unanswered.get_mut(&self.1) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => _ = state.unanswered.remove(&self.1),
+        }
+    }
+}
+
+impl Drop for TaskGuard<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().tasks -= 1;
+    }
+}
