@@ -1,5 +1,6 @@
 //! One collective call, once every rank has entered it: plan, transfer, secure, decide.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use crate::attempt::Attempt;
 use crate::crew::Crew;
 use crate::dispatch::Chore;
 use crate::hold::Hold;
+use crate::patience::Patience;
 use crate::secure::Fallback;
 use crate::{Context, events};
 
@@ -26,6 +28,9 @@ use crate::{Context, events};
 pub trait Surveyor: Sync {
     /// How much of each cell the ranks hold. Never ends if a node has been lost.
     fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census>;
+
+    /// Ends once every rank has answered, and so never if one has been lost.
+    fn ping(&self) -> BoxFuture<'_, ()>;
 }
 
 /// Conducts the calls of one run.
@@ -54,8 +59,14 @@ impl Coordinator {
         let Context { host, ledger, servers, .. } = &self.context;
         self.crew.muster();
         let attempt = Attempt::new(&self.context, &self.crew, id, self.silence);
+        let pings = keep_pinging(&self.context, tree, attempt.patience.clone());
         let call = Conduct { attempt, tree, domains: self.domains, phase_began: host.now() };
-        let outcome = match call.run(summary).await {
+        let result = tokio::select! {
+            biased;
+            result = call.run(summary) => result,
+            never = pings => match never {},
+        };
+        let outcome = match result {
             Ok(recorded) => recorded,
             Err(failure) => ledger.decide(id, Err(servers.explain(failure))).await,
         };
@@ -68,6 +79,19 @@ impl Coordinator {
         if let Some(context) = self.context.renewed().await {
             (self.crew, self.context) = (Crew::new(&context, self.crew.nodes()), context);
         }
+    }
+}
+
+/// Tasks that fail because a rank is silent must not get the call refused for lack of aggregators.
+/// The tree's links are no guide: a node that hears nothing may still be heard for a long time.
+async fn keep_pinging(
+    context: &Context,
+    tree: &dyn Surveyor,
+    patience: Patience<'_>,
+) -> Infallible {
+    loop {
+        context.host.sleep(context.cluster.suspicion() / 2).await;
+        patience.watch(tree.ping()).await;
     }
 }
 

@@ -43,9 +43,6 @@ pub type ChoreResult = Result<Done, Failure>;
 struct Drought {
     length: Duration,
     last_failure: Duration,
-    /// A silent node is for the job's own tree to judge, which takes longer. Meanwhile no work
-    /// can succeed, so an aggregator that fails is no sign that they all do.
-    blames_a_node: bool,
 }
 
 /// One round of chores in progress.
@@ -212,11 +209,8 @@ impl Round<'_, '_> {
         if trouble == Trouble::Preempted {
             return Ok(());
         }
-        let Drought { length, blames_a_node, .. } = self.lengthen_drought(now, &trouble);
-        let suspicion = self.attempt.context.cluster.suspicion();
-        let extra = if blames_a_node { 2 * suspicion } else { Duration::ZERO };
-        let failure = trouble.into_failure();
-        match self.attempt.patience.is_over(length.saturating_sub(extra), failure.status) {
+        let (drought, failure) = (self.lengthen_drought(now), trouble.into_failure());
+        match self.attempt.patience.is_over(drought.length, failure.status) {
             true => Err(failure),
             false => Ok(()),
         }
@@ -224,7 +218,7 @@ impl Round<'_, '_> {
 
     /// For how long nothing has worked. A grant that has run for a good while without failing is
     /// taken to be working, and time spent waiting for the catalog, or paused, does not count.
-    fn lengthen_drought(&mut self, now: Duration, trouble: &Trouble) -> Drought {
+    fn lengthen_drought(&mut self, now: Duration) -> Drought {
         let suspicion = self.attempt.context.cluster.suspicion();
         let is_hopeful = self.schedule.running().any(|grant| now > grant.since + 2 * suspicion);
         let fresh = Drought { last_failure: now, ..Drought::default() };
@@ -232,7 +226,6 @@ impl Round<'_, '_> {
         *self.drought.insert(Drought {
             length: so_far.length + (now - so_far.last_failure).min(suspicion),
             last_failure: now,
-            blames_a_node: so_far.blames_a_node || matches!(trouble, Trouble::Node(_)),
         })
     }
 

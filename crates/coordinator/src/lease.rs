@@ -50,7 +50,7 @@ impl Lease<'_> {
 
     async fn renew(&self) -> Result<(), Failure> {
         let (id, no_fences) = (self.id, BTreeSet::new());
-        match self.patience.with_catalog(self.context.ledger.renew(id, &no_fences)).await {
+        match self.patience.watch(self.context.ledger.renew(id, &no_fences)).await {
             true => Ok(()),
             false => Err(Status::PeerLost.because(format!("attempt {id} was given up"))),
         }

@@ -2,8 +2,9 @@
 //!
 //! A coordinator cannot tell whether servers and aggregators are gone or its own node is cut off
 //! from them. A job must survive a cut that is shorter than a rank may be silent, so nothing is
-//! refused as unavailable before that. Nor is anything refused if the catalog was also unreachable
-//! recently: this node is then probably the one that is cut off, and the other ranks will report it.
+//! refused as unavailable before that. Nor is anything refused if the catalog or one of the job's
+//! nodes was also unreachable recently. A node is then probably cut off, and will come back or be
+//! reported as lost by its neighbours in the tree.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -21,8 +22,25 @@ pub struct Patience<'a> {
     context: &'a Context,
     /// How long a rank may be silent.
     silence: Duration,
-    /// Until when the catalog last seemed to be out of reach.
-    cut_off_until: Arc<Mutex<Duration>>,
+    delays: Arc<Mutex<Delays>>,
+}
+
+/// Answers from the catalog or from the job's nodes that were overdue.
+#[derive(Default)]
+struct Delays {
+    still_awaited: u32,
+    last_ended: Duration,
+}
+
+/// Counts an answer as overdue until it is dropped.
+struct Overdue<'p, 'a>(&'p Patience<'a>);
+
+impl Drop for Overdue<'_, '_> {
+    fn drop(&mut self) {
+        let mut delays = self.0.delays.lock();
+        delays.still_awaited -= 1;
+        delays.last_ended = self.0.context.host.now();
+    }
 }
 
 /// A series of tries at one thing.
@@ -37,7 +55,7 @@ pub struct Tries<'a> {
 
 impl<'a> Patience<'a> {
     pub fn new(context: &'a Context, silence: Duration) -> Self {
-        Self { context, silence, cut_off_until: Arc::default() }
+        Self { context, silence, delays: Arc::default() }
     }
 
     /// How long nothing may work before the attempt is refused with `status`.
@@ -52,20 +70,20 @@ impl<'a> Patience<'a> {
 
     /// Whether to refuse with `status`, when nothing has worked for the length of `trouble`.
     pub fn is_over(&self, trouble: Duration, status: Status) -> bool {
-        let in_touch = self.context.host.now().saturating_sub(*self.cut_off_until.lock());
-        trouble.min(in_touch) > self.length(status)
+        let delays = self.delays.lock();
+        let in_touch = self.context.host.now().saturating_sub(delays.last_ended);
+        delays.still_awaited == 0 && trouble.min(in_touch) > self.length(status)
     }
 
-    /// Waits for an `answer` from the catalog, and takes note if it is overdue.
-    pub async fn with_catalog<T>(&self, answer: impl Future<Output = T>) -> T {
+    /// Waits for an `answer` from the catalog or the job's nodes, and takes note if it is overdue.
+    pub async fn watch<T>(&self, answer: impl Future<Output = T>) -> T {
         let (Context { host, cluster, .. }, mut answer) = (self.context, pin!(answer));
         if let Some(prompt) = host.timeout(cluster.suspicion(), &mut answer).await {
             return prompt;
         }
-        *self.cut_off_until.lock() = Duration::MAX;
-        let overdue = answer.await;
-        *self.cut_off_until.lock() = host.now();
-        overdue
+        self.delays.lock().still_awaited += 1;
+        let _overdue = Overdue(self);
+        answer.await
     }
 
     /// Begins a series of at `least` so many tries.

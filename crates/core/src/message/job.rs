@@ -193,7 +193,8 @@ impl Pull {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Deliver(pub Pull);
 
-/// Asks a node, and then each of its ranks, only to answer. It takes no memory to wait for that.
+/// Asks a leader, and then each of its ranks, only to answer. If it comes down the tree, it goes on
+/// to the leaders below as well.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PingRanks;
 

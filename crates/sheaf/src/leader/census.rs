@@ -9,12 +9,12 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use sheaf_coordinator::Surveyor;
-use sheaf_core::message::job::{Edition, Stale, Survey};
+use sheaf_core::message::job::{Edition, PingRanks, Stale, Survey};
 use sheaf_core::plan::Census;
 use sheaf_core::{ByteRange, NodeId};
 use sheaf_net::{Incoming, Link, Task};
 
-use super::{Leader, unless_breached};
+use super::{Leader, State, ping_all, unless_breached};
 
 /// This node's part of a census, and all that it depends on.
 pub(super) struct Counted {
@@ -27,9 +27,22 @@ impl Surveyor for Leader {
     fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census> {
         self.count(Survey(cells)).then(unless_breached).boxed()
     }
+
+    fn ping(&self) -> BoxFuture<'_, ()> {
+        self.ping_children().then(unless_breached).boxed()
+    }
 }
 
 impl Leader {
+    pub(super) async fn ping_subtree(self: Arc<Self>, _: Incoming<PingRanks>) -> Result<(), Stale> {
+        self.ping_children().await
+    }
+
+    async fn ping_children(&self) -> Result<(), Stale> {
+        let links = |state: &State| state.children.iter().map(|child| child.link.clone()).collect();
+        ping_all(self.state.read(links)).await
+    }
+
     pub(super) async fn survey(
         self: Arc<Self>,
         incoming: Incoming<Survey>,

@@ -9,7 +9,7 @@ use sheaf_core::AttemptId;
 use sheaf_core::message::job::{Deliver, Describe, List, Listed, PingRanks, Pull, Share, Stale};
 use sheaf_net::{Answer, Buffer, Incoming, Link, Router, Service};
 
-use super::{Leader, State};
+use super::{Leader, State, ping_all};
 
 /// The most pieces that one listing has, however many are asked for.
 const MAX_LISTED: u32 = 1 << 16;
@@ -55,9 +55,7 @@ impl Leader {
     }
 
     async fn ping_ranks(self: Arc<Self>, _: Incoming<PingRanks>) -> Result<(), Stale> {
-        let links: Vec<_> = self.state.read(|state| state.ranks.values().cloned().collect());
-        let pings = links.iter().map(|link| link.call(&PingRanks));
-        try_join_all(pings).await.map(drop).map_err(|_| Stale)
+        ping_all(self.state.read(|state| state.ranks.values().cloned().collect())).await
     }
 
     /// The request for each of the ranks that `request` names, and the link to it.

@@ -16,11 +16,12 @@ mod exchange;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use sheaf_coordinator::Context;
 use sheaf_core::listing::NodeLists;
-use sheaf_core::message::job::Node;
+use sheaf_core::message::job::{Node, PingRanks, Stale};
 use sheaf_core::records::Fate;
 use sheaf_core::summary::Summary;
 use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
@@ -177,7 +178,7 @@ impl Leader {
         let router = Router::new(self.clone());
         let assembling = router.on(Self::greet).on(Self::enlist).on(Self::attach).on(Self::arrive);
         let calling = assembling.on(Self::describe).on(Self::enter).on(Self::stir).on(Self::survey);
-        calling.on(Self::mourn).on(Self::leave).build()
+        calling.on(Self::ping_subtree).on(Self::mourn).on(Self::leave).build()
     }
 
     /// Takes connections while the job assembles, and keeps them for as long as the leader lasts.
@@ -227,6 +228,11 @@ impl Leader {
             self.state.update(|state| state.part_from(&link, Presence::Vanished, &story));
         }
     }
+}
+
+async fn ping_all(links: Vec<Link>) -> Result<(), Stale> {
+    let ping = async |link: &Link| link.call(&PingRanks).await.unwrap_or(Err(Stale));
+    try_join_all(links.iter().map(ping)).await.map(drop)
 }
 
 /// Within the tree a request fails only if a link has closed. That breach ends the call by itself,
