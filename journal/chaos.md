@@ -23,10 +23,12 @@ violation, and the summary says how many calls had no excuse at all (five in six
 | fault | may cause |
 | --- | --- |
 | at once: one server or its disk, one etcd member or its disk, two of four aggregators | delay |
-| a rank that crawls, pauses for up to 3/5 of the silence, or is cut off for up to 1/4 of it | delay |
-| a rank that dies, never arrives, or is paused or cut off for longer | `PEER_LOST` in its run |
-| a node that reaches the catalog, but no aggregator or, if it is the coordinator's, no server, for over half the silence | that, or `UNAVAILABLE` while it lasts |
-| an outage: all of a role, most servers, two etcd members, the embedded catalog, every disk full | a refusal or `PEER_LOST` while it lasts; never `CORRUPT`, never a wrong byte |
+| a rank that crawls, or is paused or cut off for less than the silence | delay |
+| a rank that dies, never arrives, or is paused or cut off from its job or the catalog for longer | `PEER_LOST` in its run; `UNAVAILABLE` in its join, if it had no catalog |
+| a node that reaches no aggregator or, if it is the coordinator's, no server, for longer than the silence | `UNAVAILABLE` while it lasts |
+| all aggregators or most servers killed | `UNAVAILABLE` while it lasts |
+| every disk full | `NO_SPACE` for a save, while it lasts |
+| no catalog | delay; a failed join, if it lasts longer than the silence |
 
 After a disk is lost, `degraded_bytes == 0` is not enough to go on to the next: a paused coordinator
 may yet commit what that disk confirmed, and a reader may hold the manifest from before the repair.
@@ -66,6 +68,23 @@ cargo run -p sheaf-cli -- chaos --catalog etcd --clusters 10 --faults 1000 --che
 For 0.2 it was run again at 2ee5b09, with the checker as it was last tightened: 1,080 faults, and no violation.
 
 No run has shown a wrong byte, a lost checkpoint, or ranks that disagree.
+
+## Bringing the excuses back to the contract
+
+In 0.2 a rank had to survive a cut of only 5 s and a pause of 12 s, and any outage excused `PEER_LOST`, `UNAVAILABLE` and
+`NO_SPACE` alike. The share of cuts that a rank had to survive had also shrunk unnoticed. It was a half at first. Then
+721a88d drew the lengths evenly up to 32 s, to test longer pauses, and only one cut in six was under 5 s.
+
+Now the limit is the contract's 20 s with no margin, and each outage excuses one status (the table above). A third of
+the lengths lie between 17.5 and 20 s, so three cuts in four must be survived. Two faults of ranks are at least 2 s apart,
+or they would be one longer silence. A mixed run still has few cuts of ranks, about 15 in 1,000 faults, so
+`--only-rank-cuts` does nothing else, with lengths of 18 to 19.98 s.
+
+[The simulator](simulator.md#bringing-the-excuses-back-to-the-contract) found most of what had to change. One change is
+for real TCP only, and was made from the kernel's schedule rather than after a failure: an unanswered SYN is repeated after
+7, 11, 19 and 35 s, so a dial now takes a new socket every 2 s.
+
+RESULTS
 
 ## A review of the changed checks
 

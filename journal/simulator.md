@@ -8,7 +8,7 @@ aggregators, servers, keepers and ledger on a made-up `Machine`, with virtual ti
 cargo test -p sheaf-sim                         # 10,000 seeds, every flaw, and exact replay
 cargo run -p sheaf-sim -- --seeds 1000000       # any range, with --from; never --release
 cargo run -p sheaf-sim -- --replay 330          # its story; --log debug or trace for more
-cargo run -p sheaf-sim -- --scenario drafts     # any of the five below
+cargo run -p sheaf-sim -- --scenario drafts     # any of those below
 ```
 
 | scenario | what a seed is made into |
@@ -18,6 +18,7 @@ cargo run -p sheaf-sim -- --scenario drafts     # any of the five below
 | `retiring` | both kinds of work, while a retired server is put into service and retired again. Each machine gets the new cluster file in its own time |
 | `relay` | scripted: a load, a save, a listing, or a draft's beginning or close is paused, while more disks are lost than parity covers and repair keeps up |
 | `relapse` | scripted: what a save has just mended is lost before it is synced |
+| `bystander` | scripted: up to eight jobs each have a rank paused for 19 s, and another job must not wait for them ([why](isolating-jobs.md)) |
 | `stampede` | scripted: 100 aggregators die at once, and the catalog may be asked for 50 swaps at most ([why](full-size.md)) |
 
 A seed belongs to a commit: any change to what is sent, or when, makes it another story.
@@ -64,9 +65,7 @@ what an earlier 190,000 reached. A seed takes about 30 ms of one core. At 82ca7f
 Seed 16048 showed a weakness that remains. A server whose every frame and disk call takes up to
 3 s is written around, but what it already holds is synced and confirmed there: the call took 35 s.
 
-Another remains: jobs share an aggregator's windows. In a script that was not kept, one job's rank stalled for 15 s
-in a large call while its leader still answered. A second job's save then took 14 to 23 s in 20 to 50 of 100 seeds.
-When the whole node was silent, it took under 8 s.
+Jobs also used to hold each other up in the aggregators: see [isolating jobs](isolating-jobs.md).
 
 ## What it found in itself
 
@@ -96,6 +95,38 @@ By someone who had written none of them.
 
 After these, at e7c12fa, 30,000 seeds of `jobs`, 20,000 each of `drafts` and `retiring`, 5,000 of `relay` and 1,000 of
 `relapse` keep every promise.
+
+## Bringing the excuses back to the contract
+
+A million seeds had passed, partly because the checker allowed more than the contract does. `harm/excuses.rs` now has
+these rules:
+
+| | 0.2 excused | now |
+| --- | --- | --- |
+| `PEER_LOST` | 10 s of cuts, slowness or catalog outages, or 18 s of pauses, *added up* over the job's life; any reset at a node | 20 s without a break, of the job's own nodes; a reset that did break a link between two of them |
+| `UNAVAILABLE`, from a node | any cut or slowing, however short | a cut from too many servers, or from all aggregators, of 20 s |
+| `UNAVAILABLE`, from the catalog | 2 s without it, in any call | 20 s without it, in a join or the beginning of a draft |
+| `UNAVAILABLE`, from servers and aggregators | too many harmed at any times in the call, even if slowed by a millisecond | too many at one moment; slowed by over 1 s a frame |
+| the time limit of 30 s | none, once any of the above applied | holds, plus the time for which the job's nodes or the catalog were out |
+
+Three margins remain. Outages less than 1 s apart count as one, since pings are that far apart. A slowed node adds its
+round trip to a silence. A server or an aggregator counts as out for 5 s after its fault, since a dial that began just
+before takes 4 s to fail. A quarter of the faults at nodes now last between 12 and 20 s, and a new fault cuts a node off
+from a whole role.
+
+With the new rules, 20 of the first 6,000 seeds of `jobs` failed.
+
+| seeds | what happened | fix |
+| --- | --- | --- |
+| 13 of those | A rank was paused or cut off for under 20 s, and declared dead. A link counted eight ticks of 2.5 s from the last thing heard, which could be a tick before the fault | Ticks are at most 0.5 s, and a job's links get 2 s more than the silence. The latest that a death is noticed is still 22.5 s |
+| 7 of those | A join gave up on the catalog after 15 s | It waits 22 s, and a draft 24 |
+| by reading; chaos had excused it | A coordinator that was cut off from all aggregators or servers, but not from the catalog, refused the call after 12 s | `UNAVAILABLE` takes 24 s. `NO_SPACE` still takes 12 |
+| `retiring`: 61634, one of 300,000 | A node was paused for 19 s, and could then send but not hear. Its pings kept the tree's link open, all tasks failed, and the call was refused for lack of aggregators | The coordinator pings all ranks through the tree every 2 s, and refuses nothing while an answer is overdue. That replaces the extra patience after a task had blamed a node |
+
+The new rules were wrong twice. They gave a job no time to wait while it was cut off from every server (seed 49801). And
+they took a cut between a server and the catalog for harmless, although that server takes no writes (seed 48772).
+
+One excuse is still wider than the contract: a reset connection within a job's tree loses the job.
 
 ## Whether the checks can fail
 

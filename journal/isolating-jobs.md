@@ -1,0 +1,53 @@
+# Isolating jobs from each other
+
+## The problem
+
+Jobs share an aggregator's three budgets: six tasks, their windows, and bytes in transit. A task that waits for a stopped
+rank keeps all that it holds, and the rank's leader still answers pings, so nothing times out. Two jobs with one stopped
+rank each delayed a third job's save from 0.14 s to 20 s. With a longer `SHEAF_SILENCE` it would wait that much longer.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning, and have no numbers.
+
+| option | why not |
+| --- | --- |
+| A fixed share for each job | A lone job gets less than it has now, and enough stalled jobs still take all the shares |
+| Keep a reserve for a newcomer | The newcomer may stall too |
+| Give back windows, and keep the task | A task's lists and index are memory as well, so the seventh stalled task would block everybody |
+| The leader fails a pull when its rank is silent for a second | A lone job would lose work to every short pause, and a stopped leader needs a second mechanism |
+| A deadline on each pull | In a large job a healthy pull can queue at its leader for a long time, behind those of hundreds of aggregators |
+| **Preempt a run that gets no answers at all, when another needs the memory** | chosen |
+
+## The rule
+
+It is in `aggregator/stall.rs`, and knows nothing of windows or parcels, so the data path can change under it. It needs
+only that requests to nodes go through `Nodes::ask`, and that a dropped task frees its memory.
+
+1. A run is stalled when it has requests out and none has been answered for 0.5 s.
+2. If a budget is empty and another run wants memory, all the stalled run's tasks end. The coordinator fences them and
+   grants them again, and does not count this towards refusing the call.
+3. The links to the silent nodes are closed. Otherwise each could keep a half-sent parcel, and its permit, for ever.
+4. A task that needs one of those nodes first pings all the node's ranks, and holds no memory while it waits. A node whose
+   link has failed is treated the same way, so retries against a stopped leader cost others nothing.
+5. Each preemption doubles the run's 0.5 s until one of its tasks succeeds, so two slow jobs cannot starve each other.
+
+A stalled job therefore costs others about 0.6 s, once for each aggregator. Jobs that stall at the same moment are found
+one after another. The stalled job loses at most the cells that it had in progress.
+
+## Checks and figures
+
+- The simulator's `bystander` pauses a rank or a leader of one to eight jobs, in saves and loads, for 19 s. Another job
+  may take twice its time alone, and 0.75 s more for each of them. All the paused jobs must then succeed.
+- `stalled_jobs.rs` does the same to four jobs of real processes with a silence of an hour. It has no time limit of its
+  own: the fifth job must finish while the four are still stopped.
+
+FIGURES
+
+The script's first versions were wrong, not the rule. Its calls were so large that eight of them took over 30 s with no
+fault at all, and it gave the bystander a fixed 0.5 s, which is too little when every message takes 10 ms.
+
+## What is left
+
+A job that crawls, with some answer in every half second, is never preempted. Others still get their turn, first come
+first served, but only as its tasks end. Equal shares among running jobs would fix that.
