@@ -30,7 +30,10 @@ only that requests to nodes go through `Nodes::ask`, and that a dropped task fre
 3. The links to the silent nodes are closed. Otherwise each could keep a half-sent parcel, and its permit, for ever.
 4. A task that needs one of those nodes first pings all the node's ranks, and holds no memory while it waits. A node whose
    link has failed is treated the same way, so retries against a stopped leader cost others nothing.
-5. Each preemption doubles the run's 0.5 s until one of its tasks succeeds, so two slow jobs cannot starve each other.
+5. A run gets four times its slowest recent answer if that is longer, up to 4 s. Each preemption also quadruples its
+   0.5 s until one of its tasks succeeds, so two slow jobs cannot starve each other. At first there was only a doubling.
+   Then an aggregator whose own frames took up to a second preempted a healthy job three times, and the call took 34 s
+   (`retiring`, one seed in 75,000).
 
 A stalled job therefore costs others about 0.6 s, once for each aggregator. Jobs that stall at the same moment are found
 one after another. The stalled job loses at most the cells that it had in progress.

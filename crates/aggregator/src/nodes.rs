@@ -3,6 +3,7 @@
 //! Whatever goes wrong here is a [`Trouble::Node`]. Only the job can say that a node is dead.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -19,6 +20,8 @@ use crate::stall::StallDetector;
 
 /// The node leaders of one run. Each is dialled when it is first needed.
 pub struct Nodes {
+    host: Host,
+    suspicion: Duration,
     leaders: Vec<Leader>,
     pub stalls: StallDetector,
 }
@@ -39,7 +42,12 @@ impl Nodes {
             is_remote: name != here,
             listings: Mutex::default(),
         };
-        Self { leaders: nodes.iter().map(leader).collect(), stalls: StallDetector::default() }
+        Self {
+            host: host.clone(),
+            suspicion: cluster.suspicion(),
+            leaders: nodes.iter().map(leader).collect(),
+            stalls: StallDetector::default(),
+        }
     }
 
     /// The nodes that have pieces in `work`. One more than the run has is enough to fail the task,
@@ -114,8 +122,10 @@ impl Nodes {
         request: R,
         bulk: Vec<Bytes>,
     ) -> Result<(T, Bytes), Trouble> {
-        let _unanswered = self.stalls.count_request(node);
-        self.exchange(node, request, bulk).await
+        let (_unanswered, asked) = (self.stalls.count_request(node), self.host.now());
+        let answer = self.exchange(node, request, bulk).await?;
+        self.stalls.note_answer(self.host.now() - asked, self.suspicion);
+        Ok(answer)
     }
 
     async fn exchange<T, R: Request<Reply = Result<T, Stale>>>(

@@ -6,8 +6,8 @@
 //!   which frees all that they hold, and the coordinator grants them again.
 //! - The nodes that did not answer become *suspects*. A task that needs a suspect gets no memory
 //!   until all that node's ranks have answered a ping.
-//! - Each preemption doubles the time that the run gets, until one of its tasks succeeds. So a run
-//!   whose nodes are merely slow still finishes.
+//! - A run whose answers have lately been slow gets longer, and each preemption quadruples its time
+//!   until one of its tasks succeeds. So a run on a slow network still finishes.
 //!
 //! A job that has the aggregator to itself is never preempted, and so loses no work to a pause.
 
@@ -21,7 +21,9 @@ use tokio::sync::Notify;
 
 /// The time is counted in ticks, so that a pause of the aggregator itself counts as one at most.
 const TICKS_IN_SUSPICION: u32 = 32;
-const STALL_TICKS: u64 = 4;
+const STALL_TICKS: u32 = 4;
+/// A run gets this many times as long as its slowest recent answer, up to `suspect_after`.
+const HEADROOM: u32 = 4;
 
 /// Whether one run's nodes are answering.
 #[derive(Default)]
@@ -36,6 +38,8 @@ struct State {
     unanswered: BTreeMap<NodeId, usize>,
     /// How many requests have ended so far.
     ended: u64,
+    /// The longest that a recent request took. Each answer shortens it by an eighth.
+    slowest: Duration,
     suspects: BTreeSet<NodeId>,
     /// Tasks that have memory, or are waiting for it.
     tasks: usize,
@@ -53,6 +57,12 @@ impl StallDetector {
     pub fn count_request(&self, node: NodeId) -> RequestGuard<'_> {
         *self.state.lock().unanswered.entry(node).or_default() += 1;
         RequestGuard(self, node)
+    }
+
+    /// Notes that a request was answered after `time`.
+    pub fn note_answer(&self, time: Duration, suspicion: Duration) {
+        let slowest = &mut self.state.lock().slowest;
+        *slowest = (*slowest * 7 / 8).max(time).min(suspicion / HEADROOM);
     }
 
     pub fn count_task(&self) -> TaskGuard<'_> {
@@ -91,13 +101,14 @@ impl StallDetector {
         others_wait: impl Fn() -> bool,
     ) -> Vec<NodeId> {
         let detect = async {
-            let (mut last, mut quiet_ticks) = (None, 0);
+            let tick = suspicion / TICKS_IN_SUSPICION;
+            let (mut last, mut quiet) = (None, Duration::ZERO);
             loop {
-                host.sleep(suspicion / TICKS_IN_SUSPICION).await;
-                let (now, limit) = self.progress();
-                quiet_ticks = if now.is_some() && now == last { quiet_ticks + 1 } else { 0 };
+                host.sleep(tick).await;
+                let (now, limit) = self.progress(tick);
+                quiet = if now.is_some() && now == last { quiet + tick } else { Duration::ZERO };
                 last = now;
-                if quiet_ticks >= limit && others_wait() {
+                if quiet >= limit && others_wait() {
                     return self.preempt();
                 }
             }
@@ -109,11 +120,12 @@ impl StallDetector {
         }
     }
 
-    /// How many requests have ended, if some are out; and for how many ticks that may stay the same.
-    fn progress(&self) -> (Option<u64>, u64) {
+    /// How many requests have ended, if some are out; and for how long that may stay the same.
+    fn progress(&self, tick: Duration) -> (Option<u64>, Duration) {
         let state = self.state.lock();
         let ended = (!state.unanswered.is_empty()).then_some(state.ended);
-        (ended, STALL_TICKS << state.preemptions.min(16))
+        let least = tick * STALL_TICKS * 4u32.pow(state.preemptions.min(8));
+        (ended, least.max(state.slowest * HEADROOM))
     }
 
     fn preempt(&self) -> Vec<NodeId> {
