@@ -34,7 +34,9 @@ pub async fn tell(world: &Arc<World>, host: &Host, file: &File) {
     let size = cluster.stripe * 48 * cluster.aggregators.len() as u64;
     let input = File::dense("input", size);
     save(world, &input, 1).await;
-    let lanes = 1..=dice.pick(&[1, 2, 2, 3, 8]);
+    // More would keep the slowest clusters busy for longer than a call may take, with no fault.
+    let most = 8 / cluster.aggregators.len();
+    let lanes = 1..=dice.pick(&[1, 2, 2, 3, most]);
     let began = world.now();
     save(world, &File::dense("alone", file.limit), 1).await;
     // Until they are stopped, the other jobs rightly compete for the disks.
