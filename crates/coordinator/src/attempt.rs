@@ -56,7 +56,8 @@ impl<'a> Attempt<'a> {
     /// What keeps the attempt open while work goes on.
     pub fn lease_holder(&self) -> Lease<'a> {
         let every = (self.lease() / 6).min(self.context.cluster.suspicion());
-        Lease { context: self.context, id: self.id, every, patience: self.patience.clone() }
+        let (first_due, patience) = (self.context.host.now() + every, self.patience.clone());
+        Lease { context: self.context, id: self.id, every, first_due, patience }
     }
 
     /// Servers that nothing may be written to.

@@ -15,6 +15,8 @@ pub struct Lease<'a> {
     pub id: AttemptId,
     /// The time between two renewals.
     pub every: Duration,
+    /// When the first is due. A pause while the attempt is being opened counts against its lease.
+    pub first_due: Duration,
     pub patience: Patience<'a>,
 }
 
@@ -42,9 +44,11 @@ impl Lease<'_> {
     }
 
     async fn keep_renewing(&self) -> Result<Infallible, Failure> {
+        let host = &self.context.host;
+        host.sleep(self.first_due.saturating_sub(host.now())).await;
         loop {
-            self.context.host.sleep(self.every).await;
             self.renew().await?;
+            host.sleep(self.every).await;
         }
     }
 
