@@ -45,7 +45,13 @@ one after another. The stalled job loses at most the cells that it had in progre
 - `stalled_jobs.rs` does the same to four jobs of real processes with a silence of an hour. It has no time limit of its
   own: the fifth job must finish while the four are still stopped.
 
-FIGURES
+| | before | after |
+| --- | --- | --- |
+| `bystander` seeds that fail | 296 of 300 | 0 of 2,000 |
+| the bystander's job, in virtual time | mostly 18 to 23 s | mostly under 2 s; 6 s at worst, beside eight jobs |
+| a lone job saves 256 MB, medians of three series | 0.34, 0.27 and 0.23 s | 0.31, 0.21 and 0.20 s |
+
+The last row is from a debug build on a machine that was busy with other work. It shows only that there is no large cost.
 
 The script's first versions were wrong, not the rule. Its calls were so large that eight of them took over 30 s with no
 fault at all, and it gave the bystander a fixed 0.5 s, which is too little when every message takes 10 ms.

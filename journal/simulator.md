@@ -122,6 +122,7 @@ With the new rules, 20 of the first 6,000 seeds of `jobs` failed.
 | 7 of those | A join gave up on the catalog after 15 s | It waits 22 s, and a draft 24 |
 | by reading; chaos had excused it | A coordinator that was cut off from all aggregators or servers, but not from the catalog, refused the call after 12 s | `UNAVAILABLE` takes 24 s. `NO_SPACE` still takes 12 |
 | `retiring`: 61634, one of 300,000 | A node was paused for 19 s, and could then send but not hear. Its pings kept the tree's link open, all tasks failed, and the call was refused for lack of aggregators | The coordinator pings all ranks through the tree every 2 s, and refuses nothing while an answer is overdue. That replaces the extra patience after a task had blamed a node |
+| 71583, one of another 300,000 | A coordinator was paused for 17 s while it opened its attempt, ran for 1.1 s, and was paused for 19.9 s. Its lease lapsed, since the first renewal came 4 s after the opening had returned | The first renewal is due 4 s after the call began |
 
 The new rules were wrong twice. They gave a job no time to wait while it was cut off from every server (seed 49801). And
 they took a cut between a server and the catalog for harmless, although that server takes no writes (seed 48772).
