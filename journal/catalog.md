@@ -93,6 +93,8 @@ starts after 10 s because its own files are honest, and the two elect. Now all t
 
 ### What is left
 
+The first two of these lost commits in 0.2. They now cost a `sheaf recover`: see [recovery.md](recovery.md).
+
 - An old disk and a lagging one can still elect, if the third member dies in the second between the roll call and the
   election. Then only the storage servers' count of commits notices, and the ledger refuses the catalog. The third
   member's data is in its `discarded/` until it next starts anew.
@@ -129,6 +131,8 @@ start again. There is no code for "did my swap land?".
 **Fences are kept in the catalog, not on the servers' disks.** A server asks before its first write for
 an attempt, and trusts the answer for 2 s. That holds across a restart and, unlike a fence on disk, across
 an empty disk too. It costs a server one read an attempt every second or so while it is being written to.
+
+The rest of this section describes 0.2. [recovery.md](recovery.md) has what replaced it, and closed its gaps.
 
 **A rollback is noticed by counting commits.** The store's own revision will not do, because a catalog
 that was rolled back goes on writing and soon passes any mark. `commits` rises only when a file changes,

@@ -193,5 +193,7 @@ impl Aggregator {
     fn writer(&self, task: &Task, serial: u32) -> Writer {
         let object = ObjectId { attempt: task.attempt, epoch: task.epoch, serial };
         Writer::new(&self.servers, object, task.avoid.clone())
+            .with_parity(task.parity)
+            .narrowing(task.may_narrow)
     }
 }

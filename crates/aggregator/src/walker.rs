@@ -29,6 +29,7 @@ pub struct Walker {
     /// The nodes that have pieces in the cell. These are the walk's first sources.
     pub holders: Vec<NodeId>,
     range: ByteRange,
+    parity: u8,
     done: Mutex<Done>,
     counter: ByteCounter,
 }
@@ -55,6 +56,7 @@ impl Walker {
             holders,
             nodes: nodes.clone(),
             range: cell.range,
+            parity: task.parity,
             done: Mutex::default(),
             counter,
         })
@@ -88,8 +90,8 @@ impl Walker {
     /// The buffer's room also pays for the window's description, and for its parity.
     async fn with_buffer(&self, window: Window) -> (Window, Buffer) {
         let (length, cluster) = (window.extents.bytes() as usize, &self.aggregator.cluster);
-        let stripe = Buffer::footprint(length.div_ceil(cluster.width()));
-        let parity = stripe * usize::from(cluster.parity);
+        let stripe = Buffer::footprint(length.div_ceil(cluster.width_with(self.parity)));
+        let parity = stripe * usize::from(self.parity);
         let room = Buffer::footprint(length) + parity + window.footprint();
         let permit = self.aggregator.memory.windows.reserve(room).await;
         (window, Buffer::new(length).holding(permit))

@@ -85,6 +85,15 @@ pub enum Unknown {
     /// It could not be reached, had no quorum, or ran out of time.
     #[error("the catalog does not answer: {0}")]
     Unreachable(String),
+    /// It has lost changes, and so its answers mean nothing.
+    #[error(
+        "THE CATALOG HAS BEEN LOST OR ROLLED BACK: {0}. Nothing is read, written or reclaimed \
+         until `sheaf recover` has rebuilt it"
+    )]
+    Outdated(String),
+    /// It belongs to another cluster than the cluster file says.
+    #[error("{0}")]
+    Foreign(String),
 }
 
 impl From<LinkError> for Unknown {
@@ -122,7 +131,11 @@ pub trait Catalog: Send + Sync {
 impl From<Unknown> for Failure {
     /// For those who may fail without knowing: a job that has not joined yet, or a command.
     fn from(unknown: Unknown) -> Self {
-        let status = if unknown == Unknown::Denied { Status::Denied } else { Status::Unavailable };
+        let status = match unknown {
+            Unknown::Denied => Status::Denied,
+            Unknown::Foreign(_) => Status::Invalid,
+            _ => Status::Unavailable,
+        };
         status.because(unknown.to_string())
     }
 }

@@ -25,8 +25,8 @@ pub fn connect(host: &Host, site: &Site) -> Arc<dyn Catalog> {
     }
 }
 
-/// Makes a member's folder for a new cluster. Never use it to replace a folder that was lost: an
-/// etcd member needs none to rejoin, and an embedded catalog would start again from nothing.
+/// Makes a member's folder for an empty catalog: that of a new cluster, or one that is about to be
+/// recovered from the servers. One etcd member that has lost its folder rejoins without this.
 pub fn format(site: &Site, member: u16) -> Result<(), Failure> {
     let folder = Folder::of(site, find(site, member)?);
     if folder.is_stamped()? {
@@ -80,8 +80,8 @@ async fn run_embedded(
 ) -> Result<Infallible, Failure> {
     if !folder.is_stamped()? {
         return Err(folder.refusal(
-            "is not formatted. If the cluster is new, format it. \
-             Otherwise its disk is missing, and an embedded catalog has no other copy",
+            "is not formatted. If the cluster is new, start it with --format. If its disk is \
+             lost for good, do the same, and then run `sheaf recover`",
         ));
     }
     let (disk, writer) =

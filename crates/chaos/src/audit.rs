@@ -157,10 +157,10 @@ impl Auditor {
     fn outlast_attempts(&self) -> Result<()> {
         let mut awaited = None::<BTreeSet<_>>;
         eventually(Promise::Progress, "the open attempts were over", || {
-            let Ok(activity) = self.runtime.block_on(self.context.ledger.activity()) else {
+            let Ok(open) = self.runtime.block_on(self.context.ledger.open_attempts()) else {
                 return false;
             };
-            let open = activity.open.iter().map(|open| open.id).collect();
+            let open = open.iter().map(|open| open.id).collect();
             awaited = Some(awaited.as_ref().unwrap_or(&open) & &open);
             awaited.as_ref().is_some_and(BTreeSet::is_empty)
         })
@@ -173,7 +173,7 @@ impl Auditor {
         self.runtime.block_on(async {
             ledger.insist(|| ledger.start_run(PROBE, attempt.run, None)).await;
             let (file, purpose) = (FileName::new(PROBE)?, Purpose::Save(Checkpoint(1)));
-            ledger.open(attempt, &file, purpose, PATIENCE, servers.roll_call().await).await
+            ledger.open(attempt, &file, purpose, PATIENCE).await
         })?;
         let write = |epoch, serial| self.write_everywhere(ObjectId { attempt, epoch, serial });
         let challenge = |serial| {
@@ -257,7 +257,7 @@ impl Auditor {
     fn inventory(&self, server: ServerId) -> Option<Vec<ObjectId>> {
         let mut objects = Vec::new();
         loop {
-            let request = Inventory { after: objects.last().copied() };
+            let request = Inventory { attempts: Vec::new(), after: objects.last().copied() };
             match self.runtime.block_on(self.context.servers.ask(server, request))?.ok()? {
                 batch if batch.is_empty() => return Some(objects),
                 batch => objects.extend(batch),

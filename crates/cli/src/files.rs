@@ -35,11 +35,14 @@ pub struct List {
 impl List {
     pub fn run(self) -> Result<()> {
         let client = self.cluster.connect()?;
-        let mut files = client.runtime.block_on(client.keeper.files())?;
-        if let Some(wanted) = &self.file {
-            files.retain(|name, _| name == wanted);
-            ensure!(!files.is_empty(), "there is no file {wanted}");
-        }
+        let files = match &self.file {
+            Some(name) => {
+                let file = client.file(name)?;
+                ensure!(!file.kept.is_empty(), "there is no file {name}");
+                [(name.clone(), file)].into()
+            }
+            None => client.runtime.block_on(client.keeper.files())?,
+        };
         let listing = Listing { files: files.into_iter().map(ListedFile::from).collect() };
         match &listing.files[..] {
             [file] if self.file.is_some() => {

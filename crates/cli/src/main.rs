@@ -8,6 +8,7 @@ mod init;
 mod logging;
 mod metrics;
 mod output;
+mod recover;
 mod role;
 mod run;
 mod show;
@@ -56,6 +57,8 @@ enum Command {
     Ls(files::List),
     Rm(files::Remove),
     Verify(files::Verify),
+    Recover(recover::Recover),
+    Keep(recover::Keep),
     Export(export::Args),
     Import(import::Args),
     Bench(Box<sheaf_bench::Args>),
@@ -84,6 +87,8 @@ impl Command {
             Self::Ls(args) => args.run(),
             Self::Rm(args) => args.run(),
             Self::Verify(args) => args.run(),
+            Self::Recover(args) => args.run(),
+            Self::Keep(args) => args.run(),
             Self::Export(args) => args.run(),
             Self::Import(args) => args.run(),
             Self::Bench(args) => sheaf_bench::run(*args),

@@ -55,7 +55,7 @@ impl Args {
 pub struct Catalog {
     #[command(flatten)]
     member: Args,
-    /// First make its folder. Only for a new cluster, never to replace a lost disk
+    /// First make its folder: for a new cluster, or before `sheaf recover`. Never for one of three
     #[arg(long)]
     format: bool,
 }

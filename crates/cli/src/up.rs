@@ -1,18 +1,19 @@
 //! `sheaf up` and `sheaf down`: a cluster on this machine.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use sheaf_core::cluster::{CatalogKind, Model};
-use sheaf_local::{LocalCluster, Shape, options};
+use sheaf_local::{Client, LocalCluster, Shape, options};
 
 use crate::show;
 
 /// Start a cluster on this machine, or whatever of it has died
 ///
 /// The processes run in the background and listen on loopback only. A server whose folder is gone
-/// is started as an empty replacement. Of a cluster that exists, --keep can change at any time, for
-/// the jobs that join afterwards, and --model while it is down.
+/// is started as an empty replacement. So is a catalog, which then needs `sheaf recover`. Of a
+/// cluster that exists, --keep can change at any time, and --model while it is down.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -47,6 +48,14 @@ impl Up {
         let mut cluster = LocalCluster::open_or_make(&self.dir, describe)?;
         cluster.reshape(self.applied_to(Shape::of(&cluster.site().cluster)))?;
         let (started, all) = (cluster.up()?.len(), cluster.processes().len());
+        if let Some(keep) = self.keep.and_then(NonZero::new) {
+            let client = Client::new(cluster.site().clone(), 1)?;
+            match client.runtime.block_on(client.keeper.policy(Some(keep))) {
+                Ok(_) => {}
+                // The command that made the cluster must also work for starting its recovery.
+                Err(why) => tracing::warn!("--keep has not been applied: {why}"),
+            }
+        }
         let rest = if started < all { "; the rest were running" } else { "" };
         show::line(format_args!(
             "Started {started} of {all} processes{rest}. To use the cluster:"

@@ -4,16 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use sheaf_catalog::Opened;
 use sheaf_core::arrays::Contents;
+use sheaf_core::catalog_log::Policy;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{AttemptId, Epoch, Failure, FileName, Outcome, Report, ServerId};
+use sheaf_core::{AttemptId, Epoch, Failure, FileName, Outcome, Report, ServerId, Status};
 use sheaf_format::Stored;
 use sheaf_net::Step;
 
 use crate::crew::Crew;
 use crate::lease::Lease;
 use crate::patience::Patience;
+use crate::space::Cleanup;
 use crate::{Context, events};
 
 /// An attempt in the hands of its coordinator.
@@ -25,18 +28,37 @@ pub struct Attempt<'a> {
     pub silence: Duration,
     /// While this is set, only one task runs at a time.
     pub yielding: Option<&'a AtomicBool>,
+    /// Whether the catalog has opened it.
+    pub is_open: bool,
+    /// The cluster's policy. It is the cluster file's only until the attempt is opened.
+    pub policy: Policy,
     pub last_epoch: Epoch,
     /// Servers that answer, but have kept failing to make this attempt's objects durable.
     pub shunned: BTreeSet<ServerId>,
     pub report: Report,
     pub patience: Patience<'a>,
+    pub cleanup: Cleanup,
 }
 
 impl<'a> Attempt<'a> {
     pub fn new(context: &'a Context, crew: &'a Crew, id: AttemptId, silence: Duration) -> Self {
         let (yielding, last_epoch, shunned, report) = Default::default();
         let patience = Patience::new(context, silence);
-        Self { context, crew, id, silence, yielding, last_epoch, shunned, report, patience }
+        let (is_open, policy) = (false, Policy::of(&context.cluster));
+        Self {
+            context,
+            crew,
+            id,
+            silence,
+            is_open,
+            policy,
+            yielding,
+            last_epoch,
+            shunned,
+            report,
+            patience,
+            cleanup: Cleanup::new(context, id),
+        }
     }
 
     /// Longer than the silence, so that a run's own ranks are the first to give up on it.
@@ -45,12 +67,22 @@ impl<'a> Attempt<'a> {
     }
 
     /// Opens the attempt, and gives the checkpoints that it holds.
-    pub async fn open(&self, file: &FileName, purpose: Purpose) -> Result<Vec<Kept>, Failure> {
-        let Context { host, ledger, servers, .. } = self.context;
-        let holds =
-            ledger.open(self.id, file, purpose, self.lease(), servers.roll_call().await).await?;
+    pub async fn open(&mut self, file: &FileName, purpose: Purpose) -> Result<Vec<Kept>, Failure> {
+        let Context { host, ledger, .. } = self.context;
+        let Opened { holds, policy } = ledger.open(self.id, file, purpose, self.lease()).await?;
+        self.is_open = true;
+        let unset = || Status::Unavailable.because("no server of this cluster has started yet");
+        self.policy = policy.ok_or_else(unset)?;
         host.step(Step::Opened).await;
         Ok(holds)
+    }
+
+    /// Records the outcome of a call that changes no file, unless it has one, and gives what it has.
+    pub async fn decide(&self, outcome: Outcome) -> Outcome {
+        match self.is_open {
+            true => self.context.ledger.close(self.id, outcome).await,
+            false => self.context.ledger.decide(self.id, outcome).await,
+        }
     }
 
     /// What keeps the attempt open while work goes on.
@@ -76,19 +108,14 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Commits, unless the attempt is over, and has the servers witness it before anyone is told.
+    /// Commits, unless the attempt is over. `apply` is told how many checkpoints to keep.
     pub async fn commit(
         &self,
         file: &FileName,
-        apply: impl Fn(&mut File) -> Result<(), Failure> + Sync,
+        apply: impl Fn(&mut File, u32) -> Result<(), Failure> + Sync,
     ) -> Outcome {
-        let Context { ledger, servers, .. } = self.context;
-        let apply = |record: &mut File| apply(record).map(|()| self.report.clone());
-        // Asked afresh, since others may have committed, and been forgotten, since this one opened.
-        let witnessed = servers.roll_call().await;
-        let (outcome, commits) = ledger.commit(self.id, file, witnessed, apply).await;
-        servers.witness(commits, Some(self.id)).await;
-        outcome
+        let apply = |record: &mut File, keep| apply(record, keep).map(|()| self.report.clone());
+        self.context.ledger.commit(self.id, file, apply).await
     }
 
     /// Commits the checkpoint that the report describes, if `base` is still the newest of `file`.
@@ -99,13 +126,12 @@ impl<'a> Attempt<'a> {
         root: Root,
         arrays: Contents,
     ) -> Outcome {
-        let Context { host, cluster, .. } = self.context;
         let Report { checkpoint: number, file_size: size, bytes: declared, .. } = self.report;
-        let (time, report) = (host.date(), self.report.clone());
+        let (time, report) = (self.context.host.date(), self.report.clone());
         let new = Kept { number, attempt: self.id, size, declared, time, report, root, arrays };
         let base = base.map(|base| base.attempt);
-        let add = |record: &mut File| {
-            record.commit(file, base, new.clone(), cluster.keep, File::stored_size)
+        let add = |record: &mut File, keep| {
+            record.commit(file, base, new.clone(), keep, File::stored_size)
         };
         self.commit(file, add).await.inspect(|report| events::committed(self.id, file, report))
     }

@@ -56,11 +56,11 @@ impl Coordinator {
         tree: &dyn Surveyor,
     ) -> Outcome {
         self.follow_cluster_file().await;
-        let Context { host, ledger, servers, .. } = &self.context;
+        let Context { host, servers, .. } = &self.context;
         self.crew.muster();
         let attempt = Attempt::new(&self.context, &self.crew, id, self.silence);
         let pings = keep_pinging(&self.context, tree, attempt.patience.clone());
-        let call = Conduct { attempt, tree, domains: self.domains, phase_began: host.now() };
+        let mut call = Conduct { attempt, tree, domains: self.domains, phase_began: host.now() };
         let result = tokio::select! {
             biased;
             result = call.run(summary) => result,
@@ -68,7 +68,7 @@ impl Coordinator {
         };
         let outcome = match result {
             Ok(recorded) => recorded,
-            Err(failure) => ledger.decide(id, Err(servers.explain(failure))).await,
+            Err(failure) => call.attempt.decide(Err(servers.explain(failure))).await,
         };
         host.step(Step::Decided).await;
         outcome.inspect_err(|failure| events::refused(id, failure))
@@ -104,14 +104,14 @@ struct Conduct<'a> {
 
 impl<'a> Conduct<'a> {
     /// Gives an outcome that is on record, or a failure that has yet to be.
-    async fn run(mut self, summary: Summary) -> Result<Outcome, Failure> {
+    async fn run(&mut self, summary: Summary) -> Result<Outcome, Failure> {
         let demand = summary?;
         (self.attempt.report.bytes, self.attempt.report.pieces) = (demand.bytes, demand.pieces);
         let lease = self.attempt.lease_holder();
         match demand.intent.clone() {
             Intent::Save { file, number, size, inherit, arrays, .. } => {
-                arrays.check_room(self.attempt.context.cluster.keep)?;
                 let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
+                arrays.check_room(self.attempt.policy.keep)?;
                 (self.attempt.report.checkpoint, self.attempt.report.file_size) = (number, size);
                 self.attempt.report.saved_by = Some(self.attempt.id);
                 // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
@@ -122,12 +122,10 @@ impl<'a> Conduct<'a> {
             }
             Intent::Load { file, number, saved_by } => {
                 let mut hold = self.hold(&file, number, saved_by).await?;
-                let load =
-                    hold.lend(&mut self, |call, kept| call.load(demand.clone(), kept).boxed());
+                let load = hold.lend(self, |call, kept| call.load(demand.clone(), kept).boxed());
                 lease.during(load).await?;
-                let Attempt { context, id, report, .. } = self.attempt;
-                let outcome = context.ledger.decide(id, Ok(report)).await;
-                Ok(outcome.inspect(|report| events::loaded(id, &file, report)))
+                let outcome = self.attempt.decide(Ok(self.attempt.report.clone())).await;
+                Ok(outcome.inspect(|report| events::loaded(self.attempt.id, &file, report)))
             }
         }
     }
@@ -180,7 +178,7 @@ impl<'a> Conduct<'a> {
     /// Opens a read. A checkpoint that is known by its attempt was committed once, so if it is
     /// missing, or another has its number, it has expired.
     async fn hold(
-        &self,
+        &mut self,
         file: &FileName,
         number: Option<Checkpoint>,
         saved_by: Option<AttemptId>,

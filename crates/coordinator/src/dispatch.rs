@@ -138,6 +138,7 @@ impl Round<'_, '_> {
                 fenced = self.fencer.fenced() => {
                     fenced.into_iter().for_each(|grant| self.schedule.fenced(grant));
                 }
+                () = self.attempt.cleanup.finished() => {}
                 Some((grant, answer)) = running.next() => {
                     if let (Ok(answer), Some(_)) = (answer, self.withdrawals.remove(&grant.epoch)) {
                         self.answered(grant, answer)?;
@@ -156,14 +157,25 @@ impl Round<'_, '_> {
             Some(false) => self.attempt.crew.workers.len() + 1,
             None => usize::MAX,
         };
-        if self.schedule.running().len() >= most {
+        if self.schedule.running().len() >= most || self.attempt.cleanup.is_running() {
             return None;
         }
         let grant = self.schedule.grant(self.attempt.context.host.now())?;
         self.attempt.last_epoch = grant.epoch;
         let (work, avoid) = (self.chores[grant.task].work.clone(), self.attempt.avoid());
         let Grant { epoch, .. } = grant;
-        Some((grant, Task { attempt: self.attempt.id, epoch, avoid, work, goal: self.goal }))
+        Some((
+            grant,
+            Task {
+                attempt: self.attempt.id,
+                epoch,
+                avoid,
+                parity: self.attempt.policy.parity,
+                may_narrow: self.attempt.cleanup.has_run(),
+                work,
+                goal: self.goal,
+            },
+        ))
     }
 
     fn answered(&mut self, grant: Grant, answer: Result<Done, Setback>) -> Result<(), Failure> {
@@ -210,6 +222,9 @@ impl Round<'_, '_> {
             return Ok(());
         }
         let (drought, failure) = (self.lengthen_drought(now), trouble.into_failure());
+        if failure.status == Status::NoSpace {
+            self.attempt.cleanup.start();
+        }
         match self.attempt.patience.is_over(drought.length, failure.status) {
             true => Err(failure),
             false => Ok(()),
@@ -235,6 +250,7 @@ impl Round<'_, '_> {
         let aggregators = &self.attempt.context.cluster.aggregators;
         for Grant { epoch, worker, .. } in &grants {
             self.withdrawals.remove(epoch).iter().for_each(AbortHandle::abort);
+            self.attempt.cleanup.note_revoked(*epoch);
             events::revoked(self.attempt.id, *epoch, aggregators[*worker].id, trouble);
         }
         self.attempt.report.revoked += grants.len() as u32;

@@ -29,7 +29,8 @@ impl Lease<'_> {
         tokio::select! {
             biased;
             result = work => result,
-            Err(over) = self.keep_renewing() => Err(over),
+            // If the run is lost, the catalog has that as the outcome already.
+            Err(over) = self.keep_renewing() => Err(Status::Unavailable.because(over.message)),
         }
     }
 

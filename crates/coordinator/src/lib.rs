@@ -14,17 +14,21 @@ mod hold;
 mod keeper;
 mod lease;
 mod patience;
+mod replicas;
 mod secure;
+mod space;
 
 use std::sync::Arc;
 
 pub use call::{Coordinator, Surveyor};
-pub use keeper::{Draft, Keeper, Opening, Verdict};
+pub use keeper::{Draft, Keeper, Opening, Recovered, Verdict};
 use sheaf_catalog::Ledger;
 use sheaf_core::records::Fate;
-use sheaf_core::{Cluster, RunId, ServerId};
+use sheaf_core::{AttemptId, Cluster, ServerId};
 use sheaf_net::Host;
 use sheaf_store::{Reader, Servers};
+
+use crate::replicas::ServerReplicas;
 
 /// One process's ways to reach the cluster. Nothing is dialled until it is needed.
 #[derive(Clone)]
@@ -33,7 +37,7 @@ pub struct Context {
     pub host: Host,
     /// The cluster file.
     pub cluster: Arc<Cluster>,
-    /// The catalog.
+    /// The catalog, whose answers are checked against the servers.
     pub ledger: Ledger,
     /// The storage servers.
     pub servers: Arc<Servers>,
@@ -44,25 +48,19 @@ impl Context {
     pub fn new(host: &Host, cluster: Arc<Cluster>, ledger: Ledger) -> Self {
         let count = cluster.servers.len().max(1);
         let servers = Servers::new(host, &cluster, host.random() as usize % count, count);
+        let replicas = Arc::new(ServerReplicas(servers.clone()));
+        let ledger = ledger.replicated_to(replicas, cluster.suspicion());
         Self { host: host.clone(), cluster, ledger, servers }
     }
 
-    /// Declares a run lost, and waits to learn what had become of its calls by then.
-    pub async fn give_up(&self, run: RunId, reason: &str) -> Fate {
-        events::lost(run, reason);
+    /// Declares a run lost, and waits to learn what had become of its calls up to `id` by then.
+    pub async fn give_up(&self, id: AttemptId, reason: &str) -> Fate {
+        events::lost(id.run, reason);
         // A silence has already used most of the time that the ranks were promised an outcome in,
         // so silent servers get less than usual.
-        let (host, haste) = (&self.host, self.cluster.suspicion() / 3);
-        let ask = || async {
-            host.timeout(haste, self.servers.roll_call()).await;
-            self.ledger.give_up(run, reason, self.servers.witnessed()).await
-        };
-        let (fate, commits) = self.ledger.insist(ask).await;
-        // The commit may have won, and its coordinator have died before telling the servers.
-        if commits > self.servers.witnessed() {
-            host.timeout(haste, self.servers.witness(commits, None)).await;
-        }
-        fate
+        let replicas = Arc::new(ServerReplicas(self.servers.clone()));
+        let hasty = self.ledger.replicated_to(replicas, self.cluster.suspicion() / 2);
+        hasty.insist(|| hasty.give_up(id, reason)).await
     }
 
     /// The same with the cluster file as it is now, if that has changed.

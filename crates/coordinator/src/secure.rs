@@ -57,7 +57,13 @@ impl Attempt<'_> {
         loop {
             match self.try_to_secure(&mut candidate).await {
                 Ok(roots) => return Ok(roots),
-                Err(failure) => rounds.bear(failure).await?,
+                Err(failure) => {
+                    if failure.status == Status::NoSpace {
+                        self.cleanup.start();
+                        self.cleanup.finished().await;
+                    }
+                    rounds.bear(failure).await?
+                }
             }
         }
     }
@@ -84,7 +90,7 @@ impl Attempt<'_> {
         for (serial, manifest) in (0..).zip(manifests) {
             let object = ObjectId { attempt: self.id, epoch: self.last_epoch, serial };
             let writer = Writer::new(&self.context.servers, object, self.shunned.clone());
-            roots.push(writer.root(manifest).await?);
+            roots.push(writer.with_parity(self.policy.parity).root(manifest).await?);
         }
         Ok(roots)
     }

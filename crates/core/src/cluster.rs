@@ -18,9 +18,9 @@ use crate::{AggregatorId, Failure, ServerId, Status};
 pub struct Cluster {
     /// Made with the cluster and stamped on its disks, so that one cluster cannot adopt another's.
     pub id: String,
-    /// How many checkpoints of each file are kept.
+    /// How many checkpoints of each file a new cluster keeps. See [`crate::catalog_log::Policy`].
     pub keep: u32,
-    /// Parity stripes in a group: one or two.
+    /// Parity stripes in a group of a new cluster: one or two.
     pub parity: u8,
     /// The costs that storage servers add to their real ones.
     pub model: Model,
@@ -136,6 +136,13 @@ impl Catalog {
     }
 }
 
+impl Server {
+    /// Its failure domain: a name, or else its own number.
+    pub fn domain(&self) -> Result<&str, ServerId> {
+        self.failure_domain.as_deref().ok_or(self.id)
+    }
+}
+
 impl Aggregator {
     /// The limit unless the file gives another.
     pub const fn default_memory_mb() -> u64 {
@@ -217,10 +224,14 @@ impl Cluster {
 
     /// Data stripes in a full group: eight, or fewer if that would leave no failure domain spare.
     pub fn width(&self) -> usize {
+        self.width_with(self.parity)
+    }
+
+    /// As [`Self::width`], for the parity that the catalog prescribes.
+    pub fn width_with(&self, parity: u8) -> usize {
         let in_service = self.servers.iter().filter(|server| !server.retired);
-        let domains: BTreeSet<_> =
-            in_service.map(|server| server.failure_domain.as_ref().ok_or(server.id)).collect();
-        domains.len().saturating_sub(usize::from(self.parity) + 1).clamp(1, Self::MAX_WIDTH)
+        let domains: BTreeSet<_> = in_service.map(Server::domain).collect();
+        domains.len().saturating_sub(usize::from(parity) + 1).clamp(1, Self::MAX_WIDTH)
     }
 
     /// Bytes of data in a full group, which is also the most that a window holds.

@@ -43,8 +43,6 @@ numbers! {
     Epoch(u32);
     /// One life of a server process. What it had not synced dies with it.
     Boot(u64);
-    /// How many times the catalog has changed a file. It falls only if the catalog is rolled back.
-    Commits(u64);
 }
 
 /// One collective call. Every rank knows its name in advance, so any can ask for its outcome.

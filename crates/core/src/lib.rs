@@ -3,6 +3,7 @@
 //! Nothing here opens a socket, touches a disk or reads a clock.
 
 pub mod arrays;
+pub mod catalog_log;
 pub mod cluster;
 pub mod codec;
 pub mod extents;
@@ -26,8 +27,8 @@ pub mod window;
 pub use cluster::Cluster;
 pub use failure::{Failure, Status};
 pub use ids::{
-    AggregatorId, AttemptId, Boot, Call, Checkpoint, Commits, Epoch, FileName, NodeId, ObjectId,
-    Rank, RunId, ServerId,
+    AggregatorId, AttemptId, Boot, Call, Checkpoint, Epoch, FileName, NodeId, ObjectId, Rank,
+    RunId, ServerId,
 };
 pub use range::{ByteRange, MAX_FILE_SIZE, Piece};
 pub use report::{Outcome, Phases, Report, Traffic};

@@ -14,8 +14,8 @@
 //! | kind | value | module |
 //! | --- | --- | --- |
 //! | `M`, `I` | a manifest, and a segment's index | `image` |
-//! | `F`, `O`, `R`, `J`, `D`, `C` | the catalog's records | `catalog` |
-//! | `S`, `T` | a server's stamp, and an object's trailer | [`server`] |
+//! | `F`, `O`, `R`, `J`, `D`, `H`, `L` | the catalog's records | `catalog` |
+//! | `S`, `T`, `C` | a server's stamp, an object's trailer, and its copy of the catalog | [`server`] |
 
 mod arrays;
 mod blob;

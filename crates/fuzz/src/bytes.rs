@@ -13,7 +13,7 @@ use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest};
 use sheaf_core::message::{Identify, Request, aggregator, job, server, watch};
 use sheaf_core::placement::Placement;
-use sheaf_core::{Cluster, Commits, records};
+use sheaf_core::{Cluster, catalog_log, records};
 use sheaf_format::Stored;
 use sheaf_net::os::{FrameReader, Protection, Unseal};
 use sheaf_net::{MAX_BULK, MAX_HEAD, Receiver};
@@ -87,7 +87,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         job::Greet, job::Enlist, job::Attach, job::Arrive, job::Describe, job::Enter, job::Stir,
         job::Survey, job::Mourn, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
-        server::Witness, server::Inventory, server::Delete, server::Probe, Swap,
+        server::Replicate, server::Hello, server::DescribeCopy, server::FetchCopy, server::Inventory, server::Delete, server::Probe, Swap,
         watch::ProbeAggregator, watch::ProbeCatalog;
     values: Extents, Manifest, Vec<Entry>, Items, Selector,
         records::Rendezvous, records::Run, records::OpenAttempt, records::Duty, records::File
@@ -105,7 +105,9 @@ const STORED: &[fn(&[u8])] = &[
     stored::<Vec<Entry>>,
     stored::<Stamp>,
     stored::<Trailer>,
-    stored::<Commits>,
+    stored::<catalog_log::Head>,
+    stored::<catalog_log::LogEntry>,
+    stored::<sheaf_format::server::CopyRecord>,
     stored::<records::Rendezvous>,
     stored::<records::Run>,
     stored::<records::OpenAttempt>,

@@ -10,7 +10,7 @@ use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Index, Lost, Manifest, Root, Segment, Slice};
 use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{
-    AttemptId, ByteRange, Call, Checkpoint, Commits, Failure, FileName, Report, ServerId,
+    AttemptId, ByteRange, Call, Checkpoint, Failure, FileName, Report, RunId, ServerId,
 };
 use sheaf_format::Stored;
 use sheaf_net::{Budget, Host, Task};
@@ -35,9 +35,7 @@ impl Store {
     async fn start(host: &Host, dice: &mut Dice) -> Result<Self, Failure> {
         let (ledger, id) = (Ledger::new(host, Arc::new(Memory::default())), object(0).attempt);
         ledger.start_run("job", id.run, None).await?;
-        ledger
-            .open(id, &FileName::new("f")?, Purpose::Save(Checkpoint(1)), LEASE, Commits(0))
-            .await?;
+        ledger.open(id, &FileName::new("f")?, Purpose::Save(Checkpoint(1)), LEASE).await?;
         let context = Context::new(host, Arc::new(small_cluster(1 + dice.byte() % 2)), ledger);
         let disks: [MemoryDisk; 5] = Default::default();
         let servers = start_servers(&context, &disks);
@@ -115,7 +113,7 @@ pub fn images(dice: &mut Dice) {
     });
 }
 
-/// A server that starts on a folder whose stamp, witness or trailer has been changed.
+/// A server that starts on a folder whose stamp, trailer or copy of the catalog has been changed.
 pub fn folders(dice: &mut Dice) {
     tell(async |host| {
         let mut store = Store::start(host, dice).await?;
@@ -131,7 +129,8 @@ pub fn folders(dice: &mut Dice) {
         store.servers = start_servers(&store.context, &store.disks);
         settle(host).await;
         servers.confirm(parts.iter().copied()).await;
-        servers.witness(Commits(1), None).await;
+        let (ledger, name) = (&store.context.ledger, FileName::new("f")?);
+        _ = (ledger.start_run("other", RunId(99), None).await, ledger.file(&name).await);
         store.consume(Manifest { layers: vec![vec![Slice::whole(segment)]] }, &Lost::new()).await;
         servers.scrub(parts.into_iter()).await;
         Ok(())
@@ -141,6 +140,12 @@ pub fn folders(dice: &mut Dice) {
 /// Mangles a file, or else the record at its end and gives that a checksum that fits.
 fn forge(disk: &dyn Disk, name: &str, dice: &mut Dice) -> std::io::Result<()> {
     let file = disk.read(name, 0, disk.stat(name)?.length)?;
+    if name.starts_with("catalog") {
+        let length = u32::from_le_bytes(file[4..8].try_into().expect("it has four bytes")) as usize;
+        let value = dice.mangle(&file[8..8 + length]);
+        let covered = [&(value.len() as u32).to_le_bytes()[..], &value].concat();
+        return disk.write(name, 0, &[&checksum(&covered).to_le_bytes()[..], &covered].concat());
+    }
     let (before, last) = file.split_at(file.len() - record::length(&file, 1)? as usize);
     let mut record = dice.mangle(&last[..last.len() - FOOTER as usize]);
     record.extend([record.len() as u32, FORMAT_VERSION].map(u32::to_le_bytes).as_flattened());
@@ -161,7 +166,7 @@ pub fn records(dice: &mut Dice) {
         for call in 1..=5 {
             let (id, number) = (AttemptId { run, call: Call(call) }, Checkpoint(call * 2));
             ledger.claim_duty(ServerId(0), None).await.ok();
-            let holds = ledger.open(id, &name, Purpose::Save(number), LEASE, Commits(0)).await;
+            let holds = ledger.open(id, &name, Purpose::Save(number), LEASE).await;
             let items = catalog.read(&[Selector::Prefix(String::new())]).await?;
             let item = &items[dice.below(items.len())];
             let write = vec![(item.key.clone(), Some(dice.mangle(&item.value)))];
@@ -172,7 +177,8 @@ pub fn records(dice: &mut Dice) {
                 file.begin(&name, Purpose::Load(Some(Checkpoint(dice.below(12) as u64)))).ok();
             }
             ledger.renew(id, &[].into()).await;
-            let base = holds.unwrap_or_default().pop().map(|base| base.attempt);
+            let base =
+                holds.ok().and_then(|mut opened| opened.holds.pop()).map(|base| base.attempt);
             let new = Kept {
                 number,
                 attempt: id,
@@ -183,16 +189,17 @@ pub fn records(dice: &mut Dice) {
                 root: Root::default(),
                 arrays: Default::default(),
             };
-            let apply = |file: &mut File| {
+            let apply = |file: &mut File, _keep| {
                 file.commit(&name, base, new.clone(), 1, File::stored_size)
                     .map(|()| Report::default())
             };
-            _ = ledger.commit(id, &name, Commits(0), apply).await;
+            _ = ledger.commit(id, &name, apply).await;
         }
         _ = (
             ledger.rendezvous("job").await,
             ledger.runs().await,
-            ledger.remove(&name, <_>::default()).await,
+            ledger.changes_since(<_>::default(), Vec::new()).await,
+            ledger.remove(&name).await,
         );
         Ok(())
     });

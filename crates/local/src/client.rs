@@ -34,7 +34,7 @@ impl Client {
 
     /// A file's record, which is empty if there is no such file.
     pub fn file(&self, name: &FileName) -> Result<File> {
-        Ok(self.runtime.block_on(self.keeper.files())?.remove(name).unwrap_or_default())
+        Ok(self.runtime.block_on(self.keeper.file(name))?)
     }
 
     /// A job in which this process is the only rank.

@@ -1,7 +1,6 @@
 //! The folder of a cluster on this machine: making it, changing it, and stopping what runs in it.
 //!
 //! The cluster file appears last, and at once, so a folder that has one has a formatted catalog.
-//! Nothing formats it ever again: an empty catalog would have every checkpoint reclaimed.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -111,7 +110,7 @@ impl LocalCluster {
 
     /// Gives the cluster another shape, or says why that cannot be done.
     ///
-    /// Jobs read `keep` when they join, and servers read `model` when they start.
+    /// Servers read `model` when they start. The `keep` that counts is the catalog's.
     pub fn reshape(&mut self, wanted: Shape) -> Result<()> {
         let _lock = lock(self.dir())?;
         let shape = Shape::of(&self.site.cluster);

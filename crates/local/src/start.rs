@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
-use sheaf_core::cluster::CatalogKind;
 use sheaf_net::os::Runtime;
 use sheaf_net::{Backoff, Host};
 
@@ -26,6 +25,7 @@ impl LocalCluster {
     /// Starts the processes that are dead or have lost their folder, and says which those were.
     /// Returns once they answer. If one cannot start, the others are still left running.
     pub fn up(&self) -> Result<Vec<Process>> {
+        self.replace_lost_catalog()?;
         self.revive(&self.processes())
     }
 
@@ -63,22 +63,38 @@ impl LocalCluster {
         command.spawn().map(drop)
     }
 
-    /// Ends a process that has outlived its folder, so that an empty one takes its place.
-    fn check_folder(&self, process: Process) -> Result<()> {
-        let Some(dir) = process.dir(self.site()) else { return Ok(()) };
-        let is_gone = match fs::read_dir(&dir) {
+    fn has_lost_folder(&self, process: Process) -> bool {
+        process.dir(self.site()).is_some_and(|dir| match fs::read_dir(dir) {
             Ok(mut entries) => entries.next().is_none(),
             Err(error) => error.kind() == std::io::ErrorKind::NotFound,
-        };
-        match (process.role, self.site().cluster.catalog.kind) {
-            _ if !is_gone => Ok(()),
-            (Role::Catalog, CatalogKind::Embedded) => bail!(
-                "THE CATALOG IS LOST: {} is gone, and an embedded catalog has no other copy. \
-                 Restore that folder. Without it no checkpoint can be found, so nothing was started",
-                dir.display()
-            ),
-            _ => self.kill(process),
+        })
+    }
+
+    /// Ends a process that has outlived its folder, so that an empty one takes its place.
+    fn check_folder(&self, process: Process) -> Result<()> {
+        if self.has_lost_folder(process) { self.kill(process) } else { Ok(()) }
+    }
+
+    /// Formats an empty catalog if most of its members have lost their folders. The servers keep
+    /// anyone from using that until it is recovered.
+    fn replace_lost_catalog(&self) -> Result<()> {
+        let _lock = lock(self.dir())?;
+        let mut members = self.processes();
+        members.retain(|process| process.role == Role::Catalog);
+        let (lost, left): (Vec<_>, Vec<_>) =
+            members.iter().partition(|member| self.has_lost_folder(**member));
+        if lost.len() <= left.len() {
+            return Ok(());
         }
+        members.iter().try_for_each(|member| self.kill(*member))?;
+        for dir in left.into_iter().filter_map(|member: Process| member.dir(self.site())) {
+            fs::rename(&dir, dir.with_extension(format!("old-{:08x}", fastrand::u32(..))))?;
+        }
+        members.iter().try_for_each(|member| sheaf_catalog::format(self.site(), member.id))?;
+        tracing::warn!(
+            "THE CATALOG IS LOST, and an empty one takes its place. Run `sheaf recover`"
+        );
+        Ok(())
     }
 
     /// Waits for a process as the rules above say. Gives it back if it had to be started.

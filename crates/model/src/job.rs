@@ -10,8 +10,8 @@ use sheaf_core::image::{Part, Root};
 use sheaf_core::plan::{Grant, Schedule};
 use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{
-    AttemptId, Boot, Call, Checkpoint, Commits, Epoch, FileName, ObjectId, Outcome, Report, RunId,
-    ServerId, Status,
+    AttemptId, Boot, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, Report, RunId, ServerId,
+    Status,
 };
 use sheaf_format::Stored;
 use sheaf_net::Flaw;
@@ -311,11 +311,11 @@ impl Job {
 
     fn open(&mut self, cluster: &mut Cluster<'_>) {
         let (id, purpose) = (self.id, Purpose::Save(self.number));
-        let opened = cluster.catalog.call(cluster.strays, async |ledger| {
-            ledger.open(id, &file(), purpose, A_WHILE, Commits(0)).await
-        });
+        let opened = cluster
+            .catalog
+            .call(cluster.strays, async |ledger| ledger.open(id, &file(), purpose, A_WHILE).await);
         match opened {
-            Some(Ok(holds)) => {
+            Some(Ok(sheaf_catalog::Opened { holds, .. })) => {
                 let inherited = holds.iter().filter(|_| self.inherits);
                 self.manifest.extend(inherited.flat_map(|base| &base.root.parts));
                 (self.base, self.stage) = (holds.last().map(|base| base.attempt), Stage::Writing);
@@ -339,7 +339,7 @@ impl Job {
             arrays: Default::default(),
         };
         let (base, any_base) = (self.base, cluster.scenario.has(Bug::AnyBase));
-        let apply = |record: &mut File| {
+        let apply = |record: &mut File, _keep| {
             // Even this bug keeps the numbers in order, since no other record would decode.
             let newest = record.kept.last().filter(|newest| any_base && newest.number < number);
             let base = newest.map(|newest| newest.attempt).or(base);
@@ -347,11 +347,9 @@ impl Job {
                 .commit(&name, base, new.clone(), 1, File::stored_size)
                 .map(|()| Report::default())
         };
-        let commit = async |ledger: &sheaf_catalog::Ledger| {
-            ledger.commit(id, &name, Commits(0), apply).await
-        };
+        let commit = async |ledger: &sheaf_catalog::Ledger| ledger.commit(id, &name, apply).await;
         match cluster.catalog.call(cluster.strays, commit) {
-            Some((outcome, _)) => self.announce(&outcome),
+            Some(outcome) => self.announce(&outcome),
             None if cluster.scenario.has(Bug::UnknownIsFailure) => {
                 self.announce(&Err(Status::Unavailable.because("")));
             }
@@ -374,7 +372,7 @@ impl Job {
         }
         let id = self.id;
         let asked = cluster.catalog.call(cluster.strays, async |ledger| {
-            let (fate, _) = ledger.give_up(id.run, "", Commits(0)).await.expect("the run is known");
+            let fate = ledger.give_up(id, "").await.expect("the run is known");
             fate.outcome(id.call).expect("every call of a lost run has an outcome")
         });
         if let Some(outcome) = asked {

@@ -65,6 +65,8 @@ fn every_flaw_of_the_real_code_is_caught() {
             Flaw::NoDataSync | Flaw::NoFolderSync => (STORAGE, DURABLE),
             Flaw::CommitBeforeSync | Flaw::NoRewrite => (STORAGE, DURABLE),
             Flaw::RankGuesses => (DOUBT, ONE_OUTCOME),
+            // The model's catalog is never lost. The simulator's is, and catches this.
+            Flaw::NoReplication => continue,
         };
         breaks(Bug::Flaw(flaw), scenario, promise);
     }

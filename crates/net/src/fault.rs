@@ -76,16 +76,19 @@ pub enum Flaw {
     NoRewrite,
     /// A rank that loses touch assumes that the call failed.
     RankGuesses,
+    /// The catalog's answers are acted on before any server has copied them.
+    NoReplication,
 }
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::NoFence,
         Self::NoDataSync,
         Self::NoFolderSync,
         Self::CommitBeforeSync,
         Self::NoRewrite,
         Self::RankGuesses,
+        Self::NoReplication,
     ];
 }

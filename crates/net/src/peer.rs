@@ -16,6 +16,9 @@ use crate::{Address, Bulk, Host, Link, LinkError, Service};
 
 type Dialing = Shared<BoxFuture<'static, Result<Link, LinkError>>>;
 
+/// Asks over a new link whether the expected process is at its other end.
+type Check = Arc<dyn Fn(Link) -> BoxFuture<'static, Result<(), LinkError>> + Send + Sync>;
+
 /// The pause between tries to reach a peer that is down.
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
@@ -24,6 +27,7 @@ pub struct Peer {
     host: Host,
     address: Address,
     silence: Duration,
+    check: Option<Check>,
     dialing: Mutex<Option<Dialing>>,
     /// When it last failed to answer and why, unless it has been reached since.
     failed: Arc<Mutex<Option<(Duration, LinkError)>>>,
@@ -37,9 +41,20 @@ impl Peer {
             host: host.clone(),
             address,
             silence,
+            check: None,
             dialing: Mutex::default(),
             failed: Arc::default(),
         }
+    }
+
+    /// Begins every link with `hello`. If that is refused, the link is closed unused.
+    pub fn greeted_with<R: Request<Reply = Result<(), String>>>(mut self, hello: R) -> Self {
+        let hello = Arc::new(hello);
+        self.check = Some(Arc::new(move |link| {
+            let hello = hello.clone();
+            async move { link.call(&*hello).await?.map_err(LinkError::WrongPeer) }.boxed()
+        }));
+        self
     }
 
     /// See [`Link::call`].
@@ -84,9 +99,12 @@ impl Peer {
 
     fn dial(&self) -> Dialing {
         let (host, address, silence) = (self.host.clone(), self.address.clone(), self.silence);
-        let failed = self.failed.clone();
+        let (failed, check) = (self.failed.clone(), self.check.clone());
         let dial = async move {
-            let link = Link::dial(&host, &address, Service::default(), silence).await;
+            let mut link = Link::dial(&host, &address, Service::default(), silence).await;
+            if let (Ok(open), Some(check)) = (link.clone(), check) {
+                link = check(open.clone()).await.inspect_err(|_| open.close()).and(link);
+            }
             *failed.lock() = link.as_ref().err().map(|why| (host.now(), why.clone()));
             link
         };

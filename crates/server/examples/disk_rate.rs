@@ -13,9 +13,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_catalog::{Ledger, Memory};
 use sheaf_core::codec::scramble;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::{Delete, Probe, Read, Seal, Witness, Write};
+use sheaf_core::message::server::{Delete, Probe, Read, Seal, Write};
 use sheaf_core::records::Purpose;
-use sheaf_core::{AttemptId, Boot, Call, Checkpoint, Cluster, Commits, Epoch, FileName};
+use sheaf_core::{AttemptId, Boot, Call, Checkpoint, Cluster, Epoch, FileName};
 use sheaf_core::{ObjectId, RunId, ServerId};
 use sheaf_net::os::{Keys, Runtime, Site};
 use sheaf_net::{Address, Host, Link, Service};
@@ -44,7 +44,7 @@ fn main() -> Result<()> {
         let ledger = Ledger::new(&host, Arc::new(Memory::default()));
         ledger.start_run("rate", ATTEMPT.run, None).await?;
         let (file, purpose) = (FileName::new("rate")?, Purpose::Save(Checkpoint(1)));
-        ledger.open(ATTEMPT, &file, purpose, Duration::MAX, Commits(0)).await?;
+        ledger.open(ATTEMPT, &file, purpose, Duration::MAX).await?;
         for (id, runtime) in (0..).map(ServerId).zip(&runtimes) {
             let address = start(&runtime.host(), &site, id, ledger.clone()).await?;
             let link =
@@ -93,14 +93,12 @@ async fn measure_rates(clients: &[Client], shape: Shape) -> Result<()> {
 
 async fn measure_latencies(client: &Client) -> Result<()> {
     let (shape, bytes) = (Shape { objects: 1, stripes: 1 }, Bytes::from(vec![7; 4096]));
-    let mut times = [const { Vec::new() }; 3];
+    let mut times = [const { Vec::new() }; 2];
     for turn in 10..111 {
-        let witness = Witness { commits: Commits(turn.into()), decided: None };
         times[0].push(timed(client.write(Epoch(turn), shape, &bytes)).await?);
         times[1].push(timed(client.seal(Epoch(turn), shape)).await?);
-        times[2].push(timed(async { Ok(client.link.call(&witness).await??) }).await?);
     }
-    for (what, mut times) in ["write 4 KiB", "seal it", "witness"].into_iter().zip(times) {
+    for (what, mut times) in ["write 4 KiB", "seal it"].into_iter().zip(times) {
         times.sort_by(f64::total_cmp);
         println!("{what}: median {:.2} ms, worst {:.2} ms", times[50] * 1e3, times[100] * 1e3);
     }
@@ -172,6 +170,9 @@ impl Client {
     }
 
     async fn delete(&self, epoch: Epoch, shape: Shape) -> Result<()> {
-        Ok(self.link.call(&Delete(shape.objects(epoch).collect())).await??)
+        Ok(self
+            .link
+            .call(&Delete { objects: shape.objects(epoch).collect(), position: Default::default() })
+            .await??)
     }
 }

@@ -2,12 +2,13 @@
 //!
 //! Both work on a full disk. A removal is answered only once it is durable.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use sheaf_core::ObjectId;
-use sheaf_core::message::server::{MAX_BATCH, Refusal};
+use sheaf_core::message::server::{Delete, Inventory, MAX_BATCH, Refusal};
 
 use crate::damage::refusal;
 use crate::format::Kind;
@@ -17,24 +18,36 @@ use crate::objects::{Object, State};
 use crate::server::Server;
 
 impl Server {
-    /// Lists what is on the disk now, and unsealed objects even if they have no file.
+    /// Lists the objects of some attempts from memory, if all objects are there. Otherwise lists
+    /// what is on the disk now, and unsealed objects even if they have no file.
     pub(crate) async fn inventory(
         self: Arc<Self>,
-        after: Option<ObjectId>,
+        Inventory { attempts, after }: Inventory,
     ) -> Result<Vec<ObjectId>, Refusal> {
         self.costs.pay(Charge::default()).await;
+        let attempts = BTreeSet::from_iter(attempts);
+        if let Some(names) = self.objects.lock().of_attempts(&attempts) {
+            return Ok(names.into_iter().filter(|id| Some(*id) > after).take(MAX_BATCH).collect());
+        }
         let listed = self.on_disk(move |server| {
+            let is_wanted = |id: ObjectId| {
+                Some(id) > after && (attempts.is_empty() || attempts.contains(&id.attempt))
+            };
             let mut page = Page::new(MAX_BATCH);
             let unsealed = server.objects.lock().names(|object| !object.is_sealed());
-            unsealed.into_iter().filter(|id| Some(*id) > after).for_each(|id| page.add(id));
-            let stored = |id, kind| Some(id) > after && kind != Kind::Damaged;
+            unsealed.into_iter().filter(|id| is_wanted(*id)).for_each(|id| page.add(id));
+            let stored = |id, kind| is_wanted(id) && kind != Kind::Damaged;
             server.list_disk(&mut page, stored).map_err(|error| refusal(&error))?;
             Ok(page.names.into_iter().collect())
         });
         listed.await
     }
 
-    pub(crate) async fn delete(self: Arc<Self>, objects: Vec<ObjectId>) -> Result<(), Refusal> {
+    /// A catalog that is outdated, or is another cluster's, takes needed objects for garbage. So
+    /// the server deletes only by a state of the catalog that its own copy has been in.
+    pub(crate) async fn delete(self: Arc<Self>, request: Delete) -> Result<(), Refusal> {
+        let Delete { objects, position } = request;
+        self.reach(position).await?;
         self.costs.pay(Charge::default()).await;
         let removed: io::Result<()> =
             self.each(objects, Self::delete_one).await.into_iter().collect();

@@ -11,7 +11,9 @@
 //! The server answers [`sheaf_core::message::server`]. It reaches its folder only through a
 //! [`Disk`], so the same code runs over [`OsDisk`] and over [`MemoryDisk`], which can lose power.
 
+mod catalog_copy;
 mod confirm;
+mod copy_files;
 mod damage;
 mod delete;
 mod disk;
@@ -28,7 +30,6 @@ mod server;
 mod space;
 mod stall;
 mod trailers;
-mod witness;
 mod write;
 
 use std::convert::Infallible;

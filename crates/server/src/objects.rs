@@ -15,7 +15,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use sheaf_core::message::server::Refusal;
-use sheaf_core::{Boot, ObjectId};
+use sheaf_core::{AttemptId, Boot, Epoch, ObjectId};
 use tokio::sync::{
     OwnedMutexGuard, OwnedRwLockReadGuard, OwnedRwLockWriteGuard, OwnedSemaphorePermit, RwLock,
     Semaphore,
@@ -268,6 +268,16 @@ impl Objects {
         self.present.remove(&id);
     }
 
+    /// The names of the objects of some `attempts`, in order, unless the disk may have more.
+    pub fn of_attempts(&self, attempts: &BTreeSet<AttemptId>) -> Option<Vec<ObjectId>> {
+        let of_one = |&attempt: &AttemptId| {
+            let onward = self.present.range(ObjectId { attempt, epoch: Epoch(0), serial: 0 }..);
+            onward.map(|(id, _)| *id).take_while(move |id| id.attempt == attempt)
+        };
+        let is_known = self.is_complete() && !attempts.is_empty();
+        is_known.then(|| attempts.iter().flat_map(of_one).collect())
+    }
+
     /// The names of the objects in memory that `pick` picks, in order.
     pub fn names(&self, pick: impl Fn(&Object) -> bool) -> Vec<ObjectId> {
         self.present.values().filter(|object| pick(object)).map(|object| object.id).collect()
@@ -276,7 +286,7 @@ impl Objects {
 
 #[cfg(test)]
 mod tests {
-    use sheaf_core::{AttemptId, Call, Epoch, RunId};
+    use sheaf_core::{Call, RunId};
 
     use super::*;
 

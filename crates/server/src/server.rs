@@ -11,8 +11,8 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
 use sheaf_core::message::server::{
-    self as message, Confirm, Counters, Delete, Fence, Health, Inventory, Probe, Read, Refusal,
-    Scrub, Seal, Write,
+    Confirm, Counters, Delete, DescribeCopy, Fence, FetchCopy, Health, Hello, Inventory, Probe,
+    Read, Refusal, Replicate, Scrub, Seal, Write,
 };
 use sheaf_core::{Boot, Cluster, Failure, ObjectId, ServerId, Status};
 use sheaf_net::{
@@ -20,6 +20,7 @@ use sheaf_net::{
 };
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::catalog_copy::CatalogCopy;
 use crate::damage::refusal;
 use crate::disk::Disk;
 use crate::fences::Fences;
@@ -30,7 +31,6 @@ use crate::objects::{Object, Objects};
 use crate::recent::Recent;
 use crate::space::Reserve;
 use crate::stall::StallTimer;
-use crate::witness::Witness;
 
 /// Memory, in stripes, for writes that have arrived, reads not yet sent, and the server's own use.
 const INCOMING_STRIPES: usize = 128;
@@ -58,6 +58,7 @@ pub struct Server {
     /// Held while objects are sealed to free memory.
     pub(crate) sealing_early: tokio::sync::Mutex<()>,
     pub(crate) fences: Fences,
+    pub(crate) copy: CatalogCopy,
     pub(crate) costs: Costs,
     pub(crate) outgoing: Budget,
     pub(crate) scratch: Budget,
@@ -65,7 +66,6 @@ pub struct Server {
     pub(crate) damage_found: AtomicU64,
     pub(crate) stall_timer: Arc<StallTimer>,
     degraded_bytes: Mutex<Option<u64>>,
-    witness: Witness,
     disk_turns: Budget,
     waiting: Semaphore,
 }
@@ -83,12 +83,13 @@ impl Server {
             Status::Invalid.because("the stripe size is not a multiple of the disk's alignment")
         })?;
         let stamp = Stamp { cluster: cluster.id.clone(), server: id, geometry };
-        let mounted = disk.clone();
+        let (mounted, followed) = (disk.clone(), ledger.clone());
         let recovered = host.blocking(move || {
             folder::claim(&*mounted, &stamp)?;
-            Ok((Witness::load(&*mounted)?, folder::recover(&*mounted, Objects::new(geometry))?))
+            let copy = CatalogCopy::open(&*mounted, followed)?;
+            Ok((copy, folder::recover(&*mounted, Objects::new(geometry))?))
         });
-        let (witness, objects) = recovered.await.map_err(|error| unusable(id, error))?;
+        let (copy, objects) = recovered.await.map_err(|error| unusable(id, error))?;
         let stripes = |count| Budget::new(count * geometry.stripe as usize);
         Ok(Arc::new(Self {
             host: host.clone(),
@@ -102,6 +103,7 @@ impl Server {
             reserve: Reserve::default(),
             sealing_early: Default::default(),
             fences: Fences::new(host, &cluster, ledger),
+            copy,
             costs: Costs::new(host, cluster.model),
             outgoing: stripes(OUTGOING_STRIPES),
             scratch: stripes(SCRATCH_STRIPES),
@@ -109,7 +111,6 @@ impl Server {
             damage_found: AtomicU64::new(0),
             stall_timer: StallTimer::new(host, &cluster),
             degraded_bytes: Mutex::default(),
-            witness,
             disk_turns: Budget::new(DISK_DEPTH),
             waiting: Semaphore::new(MAX_WAITING),
             cluster,
@@ -125,6 +126,7 @@ impl Server {
             biased;
             error = self.folder_lost() => unusable(self.id, error.into()),
             never = answer => match never {},
+            never = self.follow_catalog() => match never {},
             never = self.patrol() => match never {},
             never = self.stall_timer.run(self.id) => match never {},
         }
@@ -148,9 +150,12 @@ impl Server {
             .on(|server, asked: Incoming<Seal>| server.seal(asked.request.0))
             .on(|server, asked: Incoming<Confirm>| server.confirm(asked.request.0))
             .on(|server, asked: Incoming<Scrub>| server.scrub(asked.request.0))
-            .on(|server, asked: Incoming<Inventory>| server.inventory(asked.request.after))
-            .on(|server, asked: Incoming<Delete>| server.delete(asked.request.0))
-            .on(|server, asked: Incoming<message::Witness>| server.witness(asked.request))
+            .on(|server, asked: Incoming<Inventory>| server.inventory(asked.request))
+            .on(|server, asked: Incoming<Delete>| server.delete(asked.request))
+            .on(|server, asked: Incoming<Hello>| server.hello(asked.request))
+            .on(|server, asked: Incoming<Replicate>| server.replicate(asked.request))
+            .on(|server, _: Incoming<DescribeCopy>| server.describe_copy())
+            .on(|server, asked: Incoming<FetchCopy>| server.fetch_copy(asked.request.after))
             .on(|server, asked: Incoming<Fence>| {
                 server.fences.fence(asked.request.attempt, asked.request.epochs);
                 std::future::ready(())
@@ -167,7 +172,7 @@ impl Server {
     fn health(&self) -> Health {
         Health {
             boot: self.boot,
-            commits: self.witness.highest(),
+            position: self.copy.position(),
             damage_found: self.damage_found.load(SeqCst),
             disk_stall: self.stall_timer.stall(),
             degraded_bytes: *self.degraded_bytes.lock(),
@@ -175,13 +180,20 @@ impl Server {
         }
     }
 
-    async fn witness(self: Arc<Self>, request: message::Witness) -> Result<(), Refusal> {
-        if let Some(attempt) = request.decided {
-            self.fences.close(attempt);
-        }
-        let recorded =
-            self.on_disk(move |server| server.witness.record(&*server.disk, request.commits));
-        recorded.await.map_err(|error| refusal(&error))
+    /// Refuses a caller whose cluster file has another server here, or another failure domain.
+    async fn hello(self: Arc<Self>, hello: Hello) -> Result<(), String> {
+        let domain = |cluster: &Cluster| cluster.server(self.id)?.failure_domain.clone();
+        let truth = if (&hello.cluster, hello.server) != (&self.cluster.id, self.id) {
+            format!("server {} of cluster {} is at its address", self.id, self.cluster.id)
+        } else if hello.failure_domain == domain(&self.cluster) {
+            return Ok(());
+        } else {
+            match domain(&self.host.latest_cluster().await.unwrap_or(self.cluster.clone())) {
+                ours if ours == hello.failure_domain => return Ok(()),
+                ours => format!("its own cluster file gives it the failure domain {ours:?}"),
+            }
+        };
+        Err(format!("{truth}; one of the two cluster files is out of date"))
     }
 
     async fn folder_lost(self: &Arc<Self>) -> io::Error {

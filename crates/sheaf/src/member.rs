@@ -199,7 +199,7 @@ impl Member {
                 return Err(Status::PeerLost.because(reason));
             }
             self.link.close();
-            self.fate = self.context.give_up(self.run, &reason).await;
+            self.fate = self.context.give_up(AttemptId { run: self.run, call }, &reason).await;
         }
     }
 

@@ -88,6 +88,15 @@ impl Nemesis {
         use Temper::*;
         let temper =
             world.dice.pick(&[Gentle, Gentle, Gentle, Rough, Rough, Rough, Rough, Reckless]);
+        Self::with(world, temper)
+    }
+
+    /// One whose faults spare the ranks, and all servers but one.
+    pub fn gentle(world: &Arc<World>) -> Self {
+        Self::with(world, Temper::Gentle)
+    }
+
+    fn with(world: &Arc<World>, temper: Temper) -> Self {
         tracing::info!("the faults are {temper:?}");
         let (scapegoat, phase) = (world.dice.pick(&world.servers()), Watched::new(Phase::Striking));
         Self { world: world.clone(), temper, scapegoat, phase }

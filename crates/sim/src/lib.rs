@@ -54,6 +54,8 @@ pub enum Scenario {
     Stampede,
     /// A job shares the aggregators with others that each have a rank stopped.
     Bystander,
+    /// The catalog is rolled back or lost under running jobs, and then recovered.
+    Recovery,
 }
 
 /// What users may rely on.
@@ -71,6 +73,8 @@ pub enum Promise {
     Fenced,
     /// 7. A call fails only for a reason, and ends in time.
     Progress,
+    /// 8. All that was reported saved, and nothing else, can be found from the servers alone.
+    Recoverable,
     /// No buffer is touched after its call has returned.
     BuffersLeftAlone,
     /// Redundancy comes back, and leftovers are reclaimed.

@@ -1,7 +1,9 @@
 //! The promises hold, the checks can fail, and a seed replays.
 
 use sheaf_net::{Flaw, Step};
-use sheaf_sim::Scenario::{self, Bystander, Drafts, Jobs, Relapse, Relay, Retiring, Stampede};
+use sheaf_sim::Scenario::{
+    self, Bystander, Drafts, Jobs, Recovery, Relapse, Relay, Retiring, Stampede,
+};
 use sheaf_sim::{Promise, simulate, sweep};
 
 const SEEDS: u64 = 10_000;
@@ -73,21 +75,31 @@ fn jobs_with_a_stopped_rank_hold_up_no_other() {
 }
 
 #[test]
+fn every_promise_holds_while_the_catalog_is_lost_and_recovered() {
+    let listed = "\
+        lost catalogs, restored catalogs, recoveries, recoveries without a server, \
+        fault Disk(Wiped), removed files, status Ok, status PeerLost, status Unavailable";
+    holds(Recovery, SEEDS / 4, listed);
+}
+
+#[test]
 fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
     for flaw in Flaw::ALL {
+        let scenario = if flaw == Flaw::NoReplication { Recovery } else { Jobs };
         let promise = match flaw {
+            Flaw::NoReplication => Promise::Recoverable,
             Flaw::NoFence => Promise::Fenced,
             Flaw::RankGuesses => Promise::SameOutcome,
             Flaw::NoDataSync | Flaw::NoFolderSync | Flaw::CommitBeforeSync | Flaw::NoRewrite => {
                 Promise::Durable
             }
         };
-        let caught = sweep(Jobs, 0..SEEDS, Some(flaw), 8).violations;
+        let caught = sweep(scenario, 0..SEEDS, Some(flaw), 8).violations;
         let found = caught.iter().find(|(_, violation)| violation.promise == promise);
         let (seed, violation) = found.unwrap_or_else(|| panic!("{flaw:?} gave only {caught:?}"));
         println!("{flaw:?}: seed {seed}: {violation}");
-        assert_eq!(simulate(Jobs, *seed, Some(flaw), None).violation.as_ref(), Some(violation));
-        assert_eq!(simulate(Jobs, *seed, None, None).violation, None);
+        assert_eq!(simulate(scenario, *seed, Some(flaw), None).violation.as_ref(), Some(violation));
+        assert_eq!(simulate(scenario, *seed, None, None).violation, None);
     }
 }
 

@@ -2,21 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use futures::StreamExt;
+use futures::FutureExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use sheaf_core::catalog_log::{Copies, CopyCount, LogPosition};
 use sheaf_core::cluster::Server;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
-    Confirm, Fence, Health, MAX_BATCH, Probe, Refusal, Refused, Scrub, Seal, Witness,
+    Confirm, Fence, Health, Hello, MAX_BATCH, Probe, Refusal, Refused, Replicate, Scrub, Seal,
 };
 use sheaf_core::placement::Placement;
-use sheaf_core::{AttemptId, Cluster, Commits, Epoch, Failure, ObjectId, ServerId, Status};
-use sheaf_net::{Budget, Host, LinkError, Peer};
+use sheaf_core::{AttemptId, Cluster, Epoch, Failure, ObjectId, ServerId, Status};
+use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
 use crate::Remote;
 use crate::stalls::Stalls;
@@ -37,7 +37,6 @@ pub struct Servers {
     /// Room for the stripes that reads fetch only to rebuild others. It is taken after any other.
     pub(crate) rebuilding: Budget,
     peers: BTreeMap<ServerId, Arc<Remote>>,
-    witnessed: AtomicU64,
 }
 
 impl Servers {
@@ -45,7 +44,10 @@ impl Servers {
     pub fn new(host: &Host, cluster: &Arc<Cluster>, writer: usize, writers: usize) -> Arc<Self> {
         let stalls = Arc::new(Mutex::new(Stalls::new(cluster)));
         let remote = |server: &Server| {
-            let peer = || Peer::new(host, &server.address, cluster.suspicion());
+            let peer = || {
+                Peer::new(host, &server.address, cluster.suspicion())
+                    .greeted_with(Hello::to(server, cluster))
+            };
             (server.id, Remote::new(host, cluster, server.id, &stalls, peer))
         };
         Arc::new(Self {
@@ -55,8 +57,12 @@ impl Servers {
             client: host.random(),
             rebuilding: Budget::new(REBUILDING_STRIPES * cluster.stripe as usize),
             peers: cluster.servers.iter().map(remote).collect(),
-            witnessed: AtomicU64::new(0),
         })
+    }
+
+    /// The cluster file that lists them.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
     }
 
     /// One of them.
@@ -85,68 +91,84 @@ impl Servers {
         }
     }
 
-    /// Asks every server, until `enough` have answered or all have answered or failed. Those that
-    /// were down are not waited for once a majority has answered. Stragglers still get the request.
+    /// Whether some address has another server than the cluster file says.
+    pub fn any_misidentified(&self) -> bool {
+        self.peers.values().any(|peer| matches!(peer.complaint(), Some(LinkError::WrongPeer(_))))
+    }
+
+    /// Asks every server, and gives each reply to `is_enough` until that says so, or all have
+    /// answered or failed. Those that were down are not waited for once a majority has answered.
+    /// Stragglers still get the request, even if this is dropped.
     async fn ask_all<R: Request>(
         &self,
         request: R,
-        enough: usize,
-        accept: impl Fn(&R::Reply) -> bool,
-    ) -> BTreeMap<ServerId, R::Reply> {
+        mut is_enough: impl FnMut(ServerId, R::Reply) -> bool,
+    ) {
         let (request, down) = (Arc::new(request), self.down());
-        let ask = |(&id, peer): (&ServerId, &Arc<Remote>)| {
-            let (peer, request) = (peer.clone(), request.clone());
-            self.host.task(async move { (id, peer.call(&*request).await) })
-        };
-        let mut asked: FuturesUnordered<_> = self.peers.iter().map(ask).collect();
-        let (mut replies, mut awaited) = (BTreeMap::new(), self.peers.len() - down.len());
-        while replies.len() < enough
-            && (awaited > 0 || replies.len() <= self.peers.len() / 2)
-            && let Some((id, reply)) = asked.next().await
+        let (sender, mut replies) = tokio::sync::mpsc::unbounded_channel();
+        for (&id, peer) in &self.peers {
+            let (peer, request, sender) = (peer.clone(), request.clone(), sender.clone());
+            self.host
+                .task(async move { sender.send((id, peer.call(&*request).await)).ok() })
+                .detach();
+        }
+        drop(sender);
+        let (mut answered, mut awaited) = (0, self.peers.len() - down.len());
+        while (awaited > 0 || answered <= self.peers.len() / 2)
+            && let Some((id, reply)) = replies.recv().await
         {
             awaited -= usize::from(!down.contains(&id));
-            replies.extend(reply.ok().filter(&accept).map(|reply| (id, reply)));
+            answered += usize::from(reply.is_ok());
+            if reply.is_ok_and(|reply| is_enough(id, reply)) {
+                return;
+            }
         }
-        asked.into_iter().for_each(|straggler| straggler.detach());
-        replies
-    }
-
-    /// Any two sets of this many servers share two, so one may have lost its disk.
-    fn quorum(&self) -> usize {
-        self.peers.len().div_ceil(2) + 1
-    }
-
-    async fn probe(&self, enough: usize) -> BTreeMap<ServerId, Health> {
-        // Each answer counts as it comes, in case the caller cannot wait for the rest.
-        let note = |health: &Health| {
-            self.witnessed.fetch_max(health.commits.0, Relaxed);
-            true
-        };
-        self.ask_all(Probe, enough, note).await
     }
 
     /// How each server is, of those that answer.
     pub async fn health(&self) -> BTreeMap<ServerId, Health> {
-        let healths = self.probe(usize::MAX).await;
-        healths.iter().for_each(|(id, health)| self.peers[id].note_stall(health.disk_stall));
+        let mut healths = BTreeMap::new();
+        let note = |id, health: Health| {
+            self.peers[&id].note_stall(health.disk_stall);
+            healths.insert(id, health);
+            false
+        };
+        self.ask_all(Probe, note).await;
         healths
     }
 
-    /// Asks a quorum how far the catalog is known to have come.
-    pub async fn roll_call(&self) -> Commits {
-        self.probe(self.quorum()).await;
-        self.witnessed()
-    }
-
-    /// The furthest that any server has said.
-    pub fn witnessed(&self) -> Commits {
-        Commits(self.witnessed.load(Relaxed))
-    }
-
-    /// Has a quorum, or all that can be reached, remember how far the catalog has come.
-    pub async fn witness(&self, commits: Commits, decided: Option<AttemptId>) {
-        let remembered = self.ask_all(Witness { commits, decided }, self.quorum(), Result::is_ok);
-        self.host.timeout(self.cluster.suspicion(), remembered).await;
+    /// Has the servers copy the catalog, until a quorum has or all that can have. Once `limit` has
+    /// passed, the `needed` copies will do. `parity` is the catalog's, if it has one yet.
+    ///
+    /// Without a quorum, also gives the positions of the servers that answer but did not vouch.
+    pub async fn replicate(
+        &self,
+        request: Replicate,
+        parity: Option<u8>,
+        needed: Copies,
+        limit: Duration,
+    ) -> (Copies, Vec<LogPosition>) {
+        let parity = parity.unwrap_or(self.cluster.parity);
+        let mut count = CopyCount::new(&self.cluster, parity);
+        let copies = Watched::new(Copies::Few);
+        let note = |server, reply: Result<(), Refusal>| {
+            if reply.is_ok() {
+                copies.update(|copies| *copies = count.add(server));
+            }
+            copies.read(|copies| *copies == Copies::Quorum)
+        };
+        let enough = self.host.sleep(limit).then(|()| copies.wait_until(|now| *now >= needed));
+        tokio::select! {
+            biased;
+            () = self.ask_all(request, note) => {}
+            () = enough => {}
+        }
+        let copies = copies.read(|copies| *copies);
+        let doubters = count.waiting().filter(|id| copies < Copies::Quorum && !self.is_down(*id));
+        let position =
+            async |id| Some(self.host.timeout(limit / 2, self.ask(id, Probe)).await??.position);
+        let positions: Vec<_> = doubters.map(position).collect();
+        (copies, join_all(positions).await.into_iter().flatten().collect())
     }
 
     /// Tells the servers of a fence that the catalog already has. When this returns, each has

@@ -51,6 +51,8 @@ pub struct Writer {
     servers: Arc<Servers>,
     object: ObjectId,
     avoid: BTreeSet<ServerId>,
+    parity: u8,
+    may_narrow: bool,
     sent: Mutex<BTreeMap<ServerId, Sent>>,
     traffic: AtomicU64,
 }
@@ -62,9 +64,21 @@ impl Writer {
             servers: servers.clone(),
             object,
             avoid,
+            parity: servers.cluster.parity,
+            may_narrow: true,
             sent: Mutex::default(),
             traffic: AtomicU64::new(0),
         }
+    }
+
+    /// Gives every group this many parity stripes, whatever the cluster file says.
+    pub fn with_parity(self, parity: u8) -> Self {
+        Self { parity, ..self }
+    }
+
+    /// Says whether it may make narrower groups because servers are full, or must fail instead.
+    pub fn narrowing(self, may_narrow: bool) -> Self {
+        Self { may_narrow, ..self }
     }
 
     /// How many bytes it has sent.
@@ -80,7 +94,8 @@ impl Writer {
         let mut tries = 2 * cluster.servers.len();
         while !bytes.is_empty() {
             let width = self.width().await;
-            if width == 0 || tries == 0 {
+            let is_narrow = width < cluster.width_with(self.parity);
+            if width == 0 || tries == 0 || (is_narrow && !self.may_narrow && self.full() > 0) {
                 return Err(self.shortage());
             }
             let length = bytes.len().min(width * cluster.stripe as usize);
@@ -100,7 +115,7 @@ impl Writer {
     async fn width(&self) -> usize {
         const LOOKS: u32 = 8;
         let Servers { host, cluster, .. } = &*self.servers;
-        let (full, parity) = (cluster.width(), usize::from(cluster.parity));
+        let (full, parity) = (cluster.width_with(self.parity), usize::from(self.parity));
         for _ in 0..LOOKS {
             match self.choose(full + parity, &[]).len().saturating_sub(parity) {
                 0 if !self.servers.down().is_empty() => {
@@ -119,8 +134,7 @@ impl Writer {
         let page = if width > 1 { (stripe / 256).max(2) } else { 2 };
         let length = data.len().div_ceil(width).next_multiple_of(page);
         let stripes: Vec<_> = data.chunks(length).map(|chunk| data.slice_ref(chunk)).collect();
-        let shape =
-            Shape { width: stripes.len(), parity: self.servers.cluster.parity.into(), length };
+        let shape = Shape { width: stripes.len(), parity: self.parity.into(), length };
         let placed = self.place(&shape.complete(stripes), Vec::new()).await?;
         Ok(placed.map(|stripes| Group {
             length: data.len() as u32,
@@ -230,10 +244,14 @@ impl Writer {
         change(self.sent.lock().entry(server).or_default())
     }
 
+    /// How many servers have refused a stripe for lack of space.
+    fn full(&self) -> usize {
+        self.sent.lock().values().filter(|sent| sent.refusal == Some(Refusal::NoSpace)).count()
+    }
+
     fn shortage(&self) -> Failure {
-        let sent = self.sent.lock();
-        let full = sent.values().filter(|sent| sent.refusal == Some(Refusal::NoSpace)).count();
-        let (all, needed) = (self.servers.cluster.servers.len(), self.servers.cluster.parity + 1);
+        let full = self.full();
+        let (all, needed) = (self.servers.cluster.servers.len(), self.parity + 1);
         let status = if full > 0 { Status::NoSpace } else { Status::Unavailable };
         status.because(format!(
             "too few storage servers can take writes: {needed} failure domains are needed, and of \

@@ -9,7 +9,7 @@ use anyhow::Result;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::Refusal;
 use sheaf_core::records::Purpose;
-use sheaf_core::{Checkpoint, Commits, FileName, ObjectId, Report, RunId};
+use sheaf_core::{Checkpoint, FileName, ObjectId, Report, RunId};
 use sheaf_local::Client;
 use sheaf_net::Task;
 
@@ -41,7 +41,7 @@ impl Attempts {
         self.close(observer)?;
         let shared_file = object(self.run, checkpoint, 0);
         let (id, ledger) = (shared_file.attempt, observer.client.ledger.clone());
-        let opening = ledger.open(id, &self.file, Purpose::Save(checkpoint), LEASE, Commits(0));
+        let opening = ledger.open(id, &self.file, Purpose::Save(checkpoint), LEASE);
         observer.client.runtime.block_on(opening)?;
         let host = observer.client.runtime.host();
         let renew = async move {

@@ -3,11 +3,12 @@
 //! A draft's record is made only while that attempt is open. So a draft whose owner has no open
 //! attempt is abandoned for good, and anyone may remove it.
 
+use sheaf_core::catalog_log::Copies;
 use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{AttemptId, Commits, Failure, FileName, RunId, Status};
+use sheaf_core::{AttemptId, Failure, FileName, RunId, Status};
 
+use super::Ledger;
 use super::transaction::Key;
-use super::{Ledger, refuse_rollback};
 
 fn given_up(owner: AttemptId) -> Failure {
     Status::PeerLost.because(format!("the draft was given up, because attempt {owner} was silent"))
@@ -21,14 +22,11 @@ impl Ledger {
         owner: AttemptId,
         real: &FileName,
         first: &Kept,
-        witnessed: Commits,
     ) -> Result<(), Failure> {
         let name = FileName::of_draft(owner.run);
         let keys = [Self::keys_of(owner.run, Some(&name)), vec![Key::file(real).into()]].concat();
         self.change(&keys, |transaction| {
-            if let Err(refusal) = refuse_rollback(transaction.commits()?, witnessed) {
-                return Ok(Err(refusal));
-            }
+            transaction.needs = Some(Copies::Few);
             if transaction.attempt(owner)?.is_none() {
                 return Ok(Err(given_up(owner)));
             }
@@ -39,7 +37,7 @@ impl Ledger {
                     root: now.as_ref().unwrap_or(first).root.clone(),
                     ..first.clone()
                 });
-                transaction.put_file(&name, &file)?;
+                transaction.put_file(&name, &file);
             }
             Ok(Ok(()))
         })
@@ -47,24 +45,21 @@ impl Ledger {
     }
 
     /// A draft as it now stands.
-    pub async fn draft(&self, owner: RunId, witnessed: Commits) -> Result<Kept, Failure> {
+    pub async fn draft(&self, owner: RunId) -> Result<Kept, Failure> {
         let name = FileName::of_draft(owner);
-        let look = || async {
-            let found = self.look(&[Key::file(&name).into(), Key::commits().into()]).await?;
-            Ok((found.get(&Key::file(&name))?.unwrap_or_default(), found.commits()?))
-        };
-        let (file, commits) = self.insist(look).await;
-        refuse_rollback(commits, witnessed)?;
-        Ok(file.begin(&name, Purpose::Load(None))?.remove(0))
+        let keys = [Key::file(&name).into()];
+        let file = self.change(&keys, |transaction| {
+            transaction.needs = Some(Copies::Few);
+            transaction.get(&Key::file(&name))
+        });
+        Ok(file.await.unwrap_or_default().begin(&name, Purpose::Load(None))?.remove(0))
     }
 
     /// As [`Self::draft`], and adds it to what its owner holds, since a repair may yet replace it.
-    pub async fn hold_draft(&self, owner: AttemptId, witnessed: Commits) -> Result<Kept, Failure> {
+    pub async fn hold_draft(&self, owner: AttemptId) -> Result<Kept, Failure> {
         let name = FileName::of_draft(owner.run);
         self.change(&Self::keys_of(owner.run, Some(&name)), |transaction| {
-            if let Err(refusal) = refuse_rollback(transaction.commits()?, witnessed) {
-                return Ok(Err(refusal));
-            }
+            transaction.needs = Some(Copies::Few);
             let newest = transaction.get(&Key::file(&name))?.and_then(|mut file| file.kept.pop());
             let open = transaction.attempt(owner)?;
             let Some((newest, mut open)) = newest.zip(open) else {
@@ -82,7 +77,7 @@ impl Ledger {
     /// Whether an attempt is saving to a draft. Only a hint: of two that do, the second conflicts.
     pub async fn is_draft_busy(&self, owner: RunId) -> bool {
         let name = FileName::of_draft(owner);
-        let open = self.insist(|| self.activity()).await.open;
+        let open = self.insist(|| self.open_attempts()).await;
         open.iter().any(|open| open.file == name && matches!(open.purpose, Purpose::Save(_)))
     }
 }

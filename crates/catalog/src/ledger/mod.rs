@@ -1,28 +1,36 @@
 //! Sheaf's records, kept in a [`Catalog`].
 //!
-//! | key | record |
-//! | --- | --- |
-//! | `jobs/<name>` | [`Rendezvous`], while a run gathers |
-//! | `runs/<run>` | [`Run`] |
-//! | `open/<run>` | [`OpenAttempt`], while it has one |
-//! | `files/<name>` | [`File`] |
-//! | `commits` | [`Commits`] |
-//! | `duty` | [`Duty`] |
+//! | key | record | copied to the servers |
+//! | --- | --- | --- |
+//! | `jobs/<name>` | [`Rendezvous`], while a run gathers | |
+//! | `runs/<run>` | [`Run`] | yes |
+//! | `open/<run>` | [`OpenAttempt`], while it has one | |
+//! | `files/<name>` | [`File`] | yes |
+//! | `head`, `log/<index>` | the [log of changes](sheaf_core::catalog_log) | its nonces |
+//! | `duty` | [`Duty`] | |
 //!
 //! A method that returns [`Unknown`] tries once. The others wait, logging why, until the catalog
-//! has answered: not knowing is never turned into an outcome.
+//! has answered: not knowing is never turned into an outcome. An answer counts only once the
+//! servers have [replicated](replication) it.
 
 mod draft;
+mod feed;
+mod recovery;
+mod replication;
 mod transaction;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sheaf_core::catalog_log::{Copies, Head, Policy};
 use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
-use sheaf_core::{AttemptId, Commits, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status};
+use sheaf_core::{AttemptId, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status};
 use sheaf_net::Host;
 
+pub use self::feed::{Snapshot, Update};
+pub use self::recovery::Recovery;
+pub use self::replication::Replicas;
 use self::transaction::{Key, Transaction};
 use crate::{Catalog, Selector, Unknown};
 
@@ -31,36 +39,39 @@ use crate::{Catalog, Selector, Unknown};
 pub struct Ledger {
     host: Host,
     catalog: Arc<dyn Catalog>,
+    /// The servers, and how long to wait for each.
+    replicas: Option<(Arc<dyn Replicas>, Duration)>,
 }
 
-/// Every file and every open attempt, at one moment.
-#[derive(Debug, Clone, Default)]
-pub struct Snapshot {
-    /// How far the catalog had come.
-    pub commits: Commits,
-    /// The files. Left empty by [`Ledger::activity`].
-    pub files: BTreeMap<FileName, File>,
-    /// The attempts in progress.
-    pub open: Vec<OpenAttempt>,
+/// What an attempt learns when it is opened.
+#[derive(Debug, Clone)]
+pub struct Opened {
+    /// The checkpoints that it now holds.
+    pub holds: Vec<Kept>,
+    /// The cluster's policy, unless no server has started yet.
+    pub policy: Option<Policy>,
 }
 
-/// Refuses a catalog that has come less far than servers had `witnessed` before it was read.
-pub fn refuse_rollback(commits: Commits, witnessed: Commits) -> Result<(), Failure> {
-    if commits >= witnessed {
-        return Ok(());
+/// The copies that must exist before anyone is told of `outcome`. A saved checkpoint must survive
+/// the catalog. Any other outcome only has to be checked against the servers that answer.
+fn copies_for(id: AttemptId, outcome: Option<&Outcome>) -> Copies {
+    match outcome {
+        Some(Ok(report)) if report.saved_by == Some(id) => Copies::Redundant,
+        _ => Copies::Few,
     }
-    let message = format!(
-        "THE CATALOG HAS BEEN ROLLED BACK: it knows {commits} commits, and the servers have seen \
-         {witnessed}. Nothing is read, written or reclaimed until its newest data is restored"
-    );
-    tracing::error!("{message}");
-    Err(Status::Unavailable.because(message))
+}
+
+/// The outcome of an attempt that was opened and has no outcome, but is no longer on record.
+fn interrupted(id: AttemptId) -> Outcome {
+    Err(Status::Unavailable.because(format!(
+        "the catalog was restored or recovered during attempt {id}; make the call again"
+    )))
 }
 
 impl Ledger {
-    /// The records in `catalog`.
+    /// The records in `catalog`, unchecked until it is given its [replicas](Self::replicated_to).
     pub fn new(host: &Host, catalog: Arc<dyn Catalog>) -> Self {
-        Self { host: host.clone(), catalog }
+        Self { host: host.clone(), catalog, replicas: None }
     }
 
     /// Records a new run, and where its ranks can find it if they need to.
@@ -78,6 +89,7 @@ impl Ledger {
             if let Some(address) = address {
                 transaction.put(&Key::job(job), &Rendezvous { run, address: address.to_owned() });
             }
+            transaction.needs = Some(Copies::Few);
             Ok(())
         })
         .await
@@ -93,7 +105,7 @@ impl Ledger {
         let keys = [Key::run(run).into(), Key::open(run).into(), Key::job(job).into()];
         self.try_change(&keys, |transaction| {
             transaction.remove(&Key::run(run));
-            transaction.remove(&Key::open(run));
+            transaction.close_attempt(run)?;
             if transaction.get(&Key::job(job))?.is_some_and(|found| found.run == run) {
                 transaction.remove(&Key::job(job));
             }
@@ -102,34 +114,35 @@ impl Ledger {
         .await
     }
 
-    /// Opens an attempt, and gives the checkpoints that it now holds.
+    /// Opens an attempt.
     pub async fn open(
         &self,
         id: AttemptId,
         file: &FileName,
         purpose: Purpose,
         lease: Duration,
-        witnessed: Commits,
-    ) -> Result<Vec<Kept>, Failure> {
+    ) -> Result<Opened, Failure> {
         self.change(&Self::keys_of(id.run, Some(file)), |transaction| {
+            transaction.needs = Some(Copies::Few);
             if let Some(outcome) = transaction.run(id.run)?.fate.outcome(id.call) {
                 let over = Status::Invalid.because(format!("attempt {id} is already over"));
                 return Ok(outcome.and(Err(over)));
             }
-            if let Err(refusal) = refuse_rollback(transaction.commits()?, witnessed) {
-                return Ok(Err(refusal));
-            }
-            // A catalog that has forgotten only reads may still show an earlier call as open.
+            let policy = transaction.head()?.policy;
             if let Some(open) = transaction.attempt(id)? {
-                return Ok(Ok(open.holds));
+                return Ok(Ok(Opened { holds: open.holds, policy }));
             }
             let holds = transaction.get(&Key::file(file))?.unwrap_or_default().begin(file, purpose);
             if let Ok(holds) = holds.clone() {
                 let (file, fenced) = (file.clone(), BTreeSet::new());
                 let open = OpenAttempt { id, purpose, file, holds, fenced, lease, renewals: 0 };
                 transaction.put(&Key::open(id.run), &open);
+                // A catalog from before this moment would take the attempt's objects for garbage.
+                if !matches!(purpose, Purpose::Load(_)) {
+                    transaction.log();
+                }
             }
-            Ok(holds)
+            Ok(holds.map(|holds| Opened { holds, policy }))
         })
         .await
     }
@@ -139,6 +152,10 @@ impl Ledger {
         self.change(&[Key::open(id.run).into()], |transaction| {
             let Some(mut open) = transaction.attempt(id)? else { return Ok(false) };
             open.fenced.extend(epochs);
+            // So that a catalog which has forgotten a fence is noticed.
+            if !epochs.is_empty() {
+                transaction.log();
+            }
             open.renewals = open.renewals.wrapping_add(1);
             transaction.put(&Key::open(id.run), &open);
             Ok(true)
@@ -165,102 +182,124 @@ impl Ledger {
         Ok(open.map(|open| open.fenced))
     }
 
-    /// Gives a call that changes no file its outcome, unless it has one, and returns what it has.
+    /// Gives a call that was never opened its outcome, unless it has one, and returns what it has.
     pub async fn decide(&self, id: AttemptId, outcome: Outcome) -> Outcome {
         self.change(&Self::keys_of(id.run, None), |transaction| {
-            self.settle(transaction, id, || outcome.clone())
+            Self::settle(transaction, id, || outcome.clone())
+        })
+        .await
+    }
+
+    /// As [`Self::decide`], for an attempt that was opened and changes no file.
+    pub async fn close(&self, id: AttemptId, outcome: Outcome) -> Outcome {
+        self.change(&Self::keys_of(id.run, None), |transaction| {
+            let is_open = transaction.attempt(id)?.is_some();
+            Self::settle(
+                transaction,
+                id,
+                || if is_open { outcome.clone() } else { interrupted(id) },
+            )
         })
         .await
     }
 
     /// Changes a file by `apply` and gives the attempt the outcome of that, in one step, unless it
-    /// has an outcome. Returns the one that it has, and how far the catalog has come.
+    /// has an outcome. Returns the one that it has. `apply` is told how many checkpoints to keep.
     pub async fn commit(
         &self,
         id: AttemptId,
         file: &FileName,
-        witnessed: Commits,
-        apply: impl Fn(&mut File) -> Outcome + Sync,
-    ) -> (Outcome, Commits) {
+        apply: impl Fn(&mut File, u32) -> Outcome + Sync,
+    ) -> Outcome {
         self.change(&Self::keys_of(id.run, Some(file)), |transaction| {
             let before = transaction.get(&Key::file(file))?.unwrap_or_default();
-            let (mut after, commits) = (before.clone(), transaction.commits()?);
-            let outcome = self.settle(transaction, id, || {
-                refuse_rollback(commits, witnessed).and_then(|()| apply(&mut after))
+            let (mut after, is_open) = (before.clone(), transaction.attempt(id)?.is_some());
+            let keep = transaction.head()?.policy.map_or(u32::MAX, |policy| policy.keep);
+            let outcome = Self::settle(transaction, id, || {
+                if is_open { apply(&mut after, keep) } else { interrupted(id) }
             })?;
-            if outcome.is_ok() && after != before {
-                transaction.put_file(file, &after)?;
+            if outcome.is_ok() {
+                transaction.needs = Some(Copies::Redundant);
+                if after != before {
+                    transaction.put_file(file, &after);
+                }
             }
-            Ok((outcome, transaction.commits()?))
+            Ok(outcome)
         })
         .await
     }
 
     fn settle(
-        &self,
         transaction: &mut Transaction,
         id: AttemptId,
         outcome: impl FnOnce() -> Outcome,
     ) -> Result<Outcome, Unknown> {
         let mut run = transaction.run(id.run)?;
-        if let Some(settled) = run.fate.outcome(id.call) {
-            return Ok(settled);
-        }
+        let is_settled = run.fate.outcome(id.call).is_some();
         let outcome = run.fate.decide(id.call, outcome);
-        transaction.put(&Key::run(id.run), &run);
-        transaction.remove(&Key::open(id.run));
+        if !is_settled {
+            transaction.put(&Key::run(id.run), &run);
+            transaction.close_attempt(id.run)?;
+        }
+        transaction.needs = Some(copies_for(id, Some(&outcome)));
         Ok(outcome)
     }
 
-    /// Declares a run lost, which aborts its open attempt if that has not won its commit.
-    ///
-    /// A catalog that is behind what servers have `witnessed` may have forgotten that very
-    /// commit, and so counts as giving no answer.
-    pub async fn give_up(
-        &self,
-        run: RunId,
-        reason: &str,
-        witnessed: Commits,
-    ) -> Result<(Fate, Commits), Unknown> {
-        self.try_change(&Self::keys_of(run, None), |transaction| {
-            let commits = transaction.commits()?;
-            refuse_rollback(commits, witnessed).map_err(|why| Unknown::Unreachable(why.message))?;
-            let mut record = transaction.run(run)?;
+    /// Declares a run lost, which aborts its open attempt if that has not won its commit. `id` is
+    /// the call whose outcome the caller is going to take from the result.
+    pub async fn give_up(&self, id: AttemptId, reason: &str) -> Result<Fate, Unknown> {
+        self.try_change(&Self::keys_of(id.run, None), |transaction| {
+            let mut record = transaction.run(id.run)?;
             record.fate.give_up(reason);
-            transaction.put(&Key::run(run), &record);
-            transaction.remove(&Key::open(run));
-            Ok((record.fate, commits))
+            transaction.put(&Key::run(id.run), &record);
+            transaction.close_attempt(id.run)?;
+            transaction.needs = Some(copies_for(id, record.fate.outcome(id.call).as_ref()));
+            Ok(record.fate)
         })
         .await
     }
 
-    /// Removes a file's record, if there is one. That counts as a commit, and so must not be done to
-    /// a catalog that is behind what servers have `witnessed`: it would seem to have caught up.
-    pub async fn remove(&self, file: &FileName, witnessed: Commits) -> Result<(), Unknown> {
-        self.try_change(&[Key::file(file).into(), Key::commits().into()], |transaction| {
-            refuse_rollback(transaction.commits()?, witnessed)
-                .map_err(|why| Unknown::Unreachable(why.message))?;
-            match transaction.get(&Key::file(file))? {
-                Some(_) => transaction.put_file(file, &File::default()),
-                None => Ok(()),
+    /// A file's record, which is empty if there is no such file.
+    pub async fn file(&self, name: &FileName) -> Result<File, Unknown> {
+        self.try_change(&[Key::file(name).into()], |transaction| {
+            transaction.needs = Some(Copies::Few);
+            Ok(transaction.get(&Key::file(name))?.unwrap_or_default())
+        })
+        .await
+    }
+
+    /// Removes a file's record, if there is one.
+    pub async fn remove(&self, file: &FileName) -> Result<(), Unknown> {
+        self.try_change(&[Key::file(file).into()], |transaction| {
+            transaction.remove(&Key::file(file));
+            transaction.needs = Some(Copies::Redundant);
+            Ok(())
+        })
+        .await
+    }
+
+    /// The attempts in progress. Cheap enough to ask for every second.
+    pub async fn open_attempts(&self) -> Result<Vec<OpenAttempt>, Unknown> {
+        self.look(&[Key::all_open()]).await?.open()
+    }
+
+    /// Replaces the cluster's policy with what `change` makes of it, and gives the result.
+    pub async fn change_policy(
+        &self,
+        change: impl Fn(Option<Policy>) -> Option<Policy> + Sync,
+    ) -> Result<Option<Policy>, Unknown> {
+        self.try_change(&[], |transaction| {
+            let head = transaction.head()?;
+            let policy = change(head.policy.clone());
+            transaction.needs = Some(Copies::Few);
+            if policy != head.policy {
+                transaction.put(&Key::head(), &Head { policy: policy.clone(), ..head });
+                transaction.log();
+                transaction.needs = Some(Copies::Redundant);
             }
+            Ok(policy)
         })
         .await
-    }
-
-    /// The open attempts, without the files. Cheap enough to ask for every second.
-    pub async fn activity(&self) -> Result<Snapshot, Unknown> {
-        self.scan(&[Key::commits().into(), Key::all_open()]).await
-    }
-
-    /// Every file and every open attempt.
-    pub async fn snapshot(&self) -> Result<Snapshot, Unknown> {
-        self.scan(&[Key::commits().into(), Key::all_open(), Key::all_files()]).await
-    }
-
-    async fn scan(&self, selectors: &[Selector]) -> Result<Snapshot, Unknown> {
-        let found = self.look(selectors).await?;
-        Ok(Snapshot { commits: found.commits()?, files: found.files()?, open: found.open()? })
     }
 
     /// Takes or renews the keeper's duty, if it is free, is ours, or is still as `lapsed`.
@@ -288,7 +327,7 @@ impl Ledger {
     }
 
     fn keys_of(run: RunId, file: Option<&FileName>) -> Vec<Selector> {
-        let mut keys = vec![Key::run(run).into(), Key::open(run).into(), Key::commits().into()];
+        let mut keys = vec![Key::run(run).into(), Key::open(run).into()];
         keys.extend(file.map(|file| Key::file(file).into()));
         keys
     }

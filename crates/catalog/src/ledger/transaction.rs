@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use sheaf_core::records::{Duty, File, Kept, OpenAttempt, Rendezvous, Run};
-use sheaf_core::{AttemptId, Commits, Failure, FileName, RunId};
+use sheaf_core::catalog_log::{Copies, Head, LogEntry, LogPosition};
+use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
+use sheaf_core::{AttemptId, Failure, FileName, RunId};
 use sheaf_format::Stored;
 use sheaf_net::Backoff;
 
@@ -16,6 +17,17 @@ use crate::{Selector, Swap, Unknown, Version};
 const RUNS: &str = "runs/";
 const OPEN: &str = "open/";
 const FILES: &str = "files/";
+const LOG: &str = "log/";
+
+/// The name of the file whose record has this key, if it is a file's.
+pub(super) fn file_of(key: &str) -> Option<FileName> {
+    FileName::try_from(key.strip_prefix(FILES)?.to_owned()).ok()
+}
+
+/// Whether the servers keep a copy of the record with this key.
+pub(super) fn is_replicated(key: &str) -> bool {
+    key.starts_with(FILES) || key.starts_with(RUNS)
+}
 
 /// The key of a record of type `T`.
 #[derive(Clone)]
@@ -57,9 +69,19 @@ impl Key<File> {
     }
 }
 
-impl Key<Commits> {
-    pub fn commits() -> Self {
-        Self("commits".into(), PhantomData)
+impl Key<Head> {
+    pub fn head() -> Self {
+        Self("head".into(), PhantomData)
+    }
+}
+
+impl Key<LogEntry> {
+    pub fn log(index: u64) -> Self {
+        Self(format!("{LOG}{index}"), PhantomData)
+    }
+
+    pub fn all_log() -> Selector {
+        Selector::Prefix(LOG.into())
     }
 }
 
@@ -78,8 +100,12 @@ impl<T> From<Key<T>> for Selector {
 /// Records as they were read, and as a rule would have them be.
 pub(super) struct Transaction {
     versions: BTreeMap<String, Version>,
-    values: BTreeMap<String, Vec<u8>>,
-    changed: BTreeMap<String, Option<Vec<u8>>>,
+    pub values: BTreeMap<String, Vec<u8>>,
+    pub changed: BTreeMap<String, Option<Vec<u8>>>,
+    /// The change to append to the log, if the rule has made one that must outlive the catalog.
+    pub entry: Option<LogEntry>,
+    /// What the servers must have of the resulting state before the rule's result may be used.
+    pub needs: Option<Copies>,
 }
 
 fn unreadable(key: &str) -> Unknown {
@@ -98,24 +124,62 @@ impl Transaction {
     pub fn put<T: Stored>(&mut self, key: &Key<T>, record: &T) {
         let value = record.encode();
         if self.values.insert(key.0.clone(), value.clone()).as_ref() != Some(&value) {
-            self.changed.insert(key.0.clone(), Some(value));
+            self.note_change(&key.0, Some(value));
         }
     }
 
     pub fn remove<T>(&mut self, key: &Key<T>) {
         if self.values.remove(&key.0).is_some() {
-            self.changed.insert(key.0.clone(), None);
+            self.note_change(&key.0, None);
         }
     }
 
-    pub fn commits(&self) -> Result<Commits, Unknown> {
-        Ok(self.get(&Key::commits())?.unwrap_or_default())
+    /// Removes a record that was not read.
+    pub fn erase<T>(&mut self, key: &Key<T>) {
+        self.note_change(&key.0, None);
     }
 
-    /// A missing record decides nothing.
+    fn note_change(&mut self, key: &str, value: Option<Vec<u8>>) {
+        if self.changed.insert(key.to_owned(), value).is_none() && is_replicated(key) {
+            self.log().keys.push(key.to_owned());
+        }
+    }
+
+    /// Has this transaction appended to the log, and gives its entry.
+    pub fn log(&mut self) -> &mut LogEntry {
+        self.entry.get_or_insert_default()
+    }
+
+    pub fn head(&self) -> Result<Head, Unknown> {
+        Ok(self.get(&Key::head())?.unwrap_or_default())
+    }
+
+    /// See [`Head::continues`]. The log's entry at `position` must have been read.
+    pub fn continues(&self, position: LogPosition) -> Result<bool, Unknown> {
+        Ok(self.head()?.continues(position, self.get(&Key::log(position.index))?.as_ref()))
+    }
+
+    /// Ends the attempt that `run` has open, if it has one.
+    pub fn close_attempt(&mut self, run: RunId) -> Result<(), Unknown> {
+        let open = self.get(&Key::open(run))?;
+        if let Some(writer) = open.filter(|open| !matches!(open.purpose, Purpose::Load(_))) {
+            self.log().ended = Some(writer.id);
+        }
+        self.remove(&Key::open(run));
+        Ok(())
+    }
+
+    /// A missing record decides nothing, unless a recovery may have dropped it. No server had
+    /// heard of the run then, so none of its saves can have been reported.
     pub fn run(&self, run: RunId) -> Result<Run, Unknown> {
-        self.get(&Key::run(run))?
-            .ok_or_else(|| Unknown::Unreachable(format!("it has no record of run {:016x}", run.0)))
+        match self.get(&Key::run(run))? {
+            Some(record) => Ok(record),
+            None if self.head()?.position.generation > 0 => {
+                let lost = Some("the catalog was recovered, and has no record of the job".into());
+                Ok(Run { job: String::new(), fate: Fate { decided: None, lost } })
+            }
+            None => Err(Unknown::Unreachable(format!("it has no record of run {:016x}", run.0))),
+        }
     }
 
     /// The record of this very attempt, if it is open.
@@ -129,14 +193,12 @@ impl Transaction {
         Ok(kept.into_iter().find(|kept| kept.attempt == held.attempt))
     }
 
-    /// Every change to a file counts as a commit.
-    pub fn put_file(&mut self, name: &FileName, file: &File) -> Result<(), Unknown> {
+    /// A file without checkpoints has no record.
+    pub fn put_file(&mut self, name: &FileName, file: &File) {
         match file.kept.is_empty() {
             true => self.remove(&Key::file(name)),
             false => self.put(&Key::file(name), file),
         }
-        self.put(&Key::commits(), &Commits(self.commits()?.0.saturating_add(1)));
-        Ok(())
     }
 
     pub fn files(&self) -> Result<BTreeMap<FileName, File>, Unknown> {
@@ -163,7 +225,7 @@ impl Transaction {
     }
 
     /// Writes the changes, provided that none of the `keys` has changed since it was read.
-    fn into_swap(self, keys: &[Selector]) -> Swap {
+    pub fn into_swap(self, keys: &[Selector]) -> Swap {
         let version = |key| self.versions.get(key).copied().unwrap_or(Version::ABSENT);
         let expect = keys.iter().filter_map(|selector| match selector {
             Selector::Key(key) => Some((key.clone(), version(key))),
@@ -174,16 +236,26 @@ impl Transaction {
 }
 
 impl Ledger {
-    pub(super) async fn look(&self, selectors: &[Selector]) -> Result<Transaction, Unknown> {
-        let items = self.catalog.read(selectors).await?;
+    /// Reads the head and the selected records, even from a catalog that is outdated.
+    pub(super) async fn read(&self, selectors: &[Selector]) -> Result<Transaction, Unknown> {
+        let items = self.catalog.read(&[&[Key::head().into()], selectors].concat()).await?;
         Ok(Transaction {
             versions: items.iter().map(|item| (item.key.clone(), item.version)).collect(),
             values: items.into_iter().map(|item| (item.key, item.value)).collect(),
             changed: BTreeMap::new(),
+            entry: None,
+            needs: None,
         })
     }
 
+    /// Reads the head and the selected records, unless the catalog is known to be outdated.
+    pub(super) async fn look(&self, selectors: &[Selector]) -> Result<Transaction, Unknown> {
+        let found = self.read(selectors).await?;
+        found.head()?.outdated.map_or(Ok(found), |why| Err(Unknown::Outdated(why)))
+    }
+
     /// Applies `rule` to `keys` atomically, trying again for as long as others get in between.
+    /// Then waits for the copies on the servers that the rule has said it needs.
     pub(super) async fn try_change<T>(
         &self,
         keys: &[Selector],
@@ -193,12 +265,30 @@ impl Ledger {
         loop {
             let mut transaction = self.look(keys).await?;
             let result = rule(&mut transaction)?;
-            let swap = transaction.into_swap(keys);
+            let (mut head, needs) = (transaction.head()?, transaction.needs);
+            let (mut guarded, mut written) = (keys.to_vec(), Vec::new());
+            if let Some(entry) = transaction.entry.take() {
+                written.clone_from(&entry.keys);
+                self.append(&mut transaction, &mut head, entry);
+                guarded.push(Key::head().into());
+            }
+            let swap = transaction.into_swap(&guarded);
             if swap.write.is_empty() || self.catalog.swap(&swap).await? {
+                if let Some(needs) = needs {
+                    self.replicate(&head, written, needs).await?;
+                }
                 return Ok(result);
             }
             backoff.wait(&self.host).await;
         }
+    }
+
+    /// Adds `entry` to the log, and moves `head` on to it.
+    pub(super) fn append(&self, transaction: &mut Transaction, head: &mut Head, entry: LogEntry) {
+        let nonce = self.host.random();
+        (head.position.index, head.position.nonce) = (head.position.index.saturating_add(1), nonce);
+        transaction.put(&Key::log(head.position.index), &LogEntry { nonce, ..entry });
+        transaction.put(&Key::head(), head);
     }
 
     /// As [`Self::try_change`], waiting for as long as it takes.

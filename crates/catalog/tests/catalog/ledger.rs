@@ -3,39 +3,73 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_catalog::{Ledger, Memory};
+use futures::FutureExt;
+use sheaf_catalog::{Ledger, Memory, Replicas};
+use sheaf_core::catalog_log::{Copies, LogPosition};
+use sheaf_core::message::server::Replicate;
 use sheaf_core::records::{Kept, Purpose};
-use sheaf_core::{AttemptId, Call, Checkpoint, Commits, Failure, FileName, RunId, Status};
+use sheaf_core::{AttemptId, Call, Checkpoint, Failure, FileName, Report, RunId, Status};
 
 use crate::rig::Rig;
 
 const RUN: RunId = RunId(1);
 
-async fn open(
-    ledger: &Ledger,
-    call: u64,
-    purpose: Purpose,
-    witnessed: u64,
-) -> Result<Vec<Kept>, Failure> {
+async fn open(ledger: &Ledger, call: u64, purpose: Purpose) -> Result<Vec<Kept>, Failure> {
     let (id, file) = (AttemptId { run: RUN, call: Call(call) }, FileName::new("f")?);
-    ledger.open(id, &file, purpose, Duration::from_secs(30), Commits(witnessed)).await
+    ledger.open(id, &file, purpose, Duration::from_secs(30)).await.map(|opened| opened.holds)
 }
 
 async fn with_the_first_call_open(rig: &Rig) -> Ledger {
     let ledger = Ledger::new(&rig.host, Arc::new(Memory::default()));
     ledger.start_run("job", RUN, None).await.unwrap();
-    open(&ledger, 1, Purpose::Save(Checkpoint(1)), 0).await.unwrap();
+    open(&ledger, 1, Purpose::Save(Checkpoint(1))).await.unwrap();
     ledger
 }
 
 pub async fn an_open_call_does_not_hide_a_rollback(rig: &Rig) {
     let ledger = with_the_first_call_open(rig).await;
-    let refusal = open(&ledger, 2, Purpose::Load(None), 1).await.unwrap_err();
-    assert!(refusal.message.contains("ROLLED BACK"), "{refusal}");
+    let here = ledger.snapshot().await.unwrap().head.position;
+    assert_eq!(ledger.mark_outdated("cluster", here, "why").await, Ok(false));
+    let further = LogPosition { index: here.index + 1, ..here };
+    assert_eq!(ledger.mark_outdated("cluster", further, "why").await, Ok(true));
+    let refusal = ledger.give_up(AttemptId { run: RUN, call: Call(1) }, "").await.unwrap_err();
+    assert!(refusal.to_string().contains("ROLLED BACK"), "{refusal}");
+    assert!(open(&ledger, 1, Purpose::Save(Checkpoint(1))).now_or_never().is_none());
 }
 
 pub async fn a_call_never_takes_over_what_an_earlier_one_holds(rig: &Rig) {
     let ledger = with_the_first_call_open(rig).await;
-    let refusal = open(&ledger, 2, Purpose::Load(None), 0).await.unwrap_err();
+    let refusal = open(&ledger, 2, Purpose::Load(None)).await.unwrap_err();
     assert_eq!(refusal.status, Status::NotCommitted);
+}
+
+/// Servers that a caller cannot reach.
+struct Unreachable;
+
+#[async_trait::async_trait]
+impl Replicas for Unreachable {
+    fn cluster(&self) -> &str {
+        "cluster"
+    }
+
+    async fn replicate(
+        &self,
+        _: Replicate,
+        _: Option<u8>,
+        _: Copies,
+        _: Duration,
+    ) -> (Copies, Vec<LogPosition>) {
+        (Copies::Few, Vec::new())
+    }
+}
+
+pub async fn a_rank_that_reaches_no_server_learns_of_the_copies_from_the_catalog(rig: &Rig) {
+    let (ledger, id) = (with_the_first_call_open(rig).await, AttemptId { run: RUN, call: Call(1) });
+    let saved = Ok(Report { saved_by: Some(id), ..Report::default() });
+    ledger.commit(id, &FileName::new("f").unwrap(), |_, _| saved.clone()).await.unwrap();
+
+    let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
+    cut_off.give_up(id, "a rank died").await.unwrap_err();
+    ledger.tend_log().await.unwrap();
+    assert_eq!(cut_off.give_up(id, "a rank died").await.unwrap().outcome(id.call), Some(saved));
 }

@@ -35,6 +35,7 @@ fn main() {
     let embedded = each!(on_embedded;
         load::a_crash_of_everything_loses_nothing,
         ledger::an_open_call_does_not_hide_a_rollback,
+        ledger::a_rank_that_reaches_no_server_learns_of_the_copies_from_the_catalog,
         ledger::a_call_never_takes_over_what_an_earlier_one_holds,
         embedded::a_failed_write_ends_the_process,
         embedded::a_crowd_may_connect_at_once,

@@ -49,6 +49,7 @@ impl Subject {
         page.gauge("process_peak_memory_bytes", "Peak resident size", identity.peak_memory);
         let events: &[&str] = match self.role {
             Role::Server => &[
+                "catalog_outdated",
                 "damage",
                 "degraded",
                 "disk_hung",
@@ -124,7 +125,11 @@ fn server(page: &mut Page, health: &Health) {
     counters.into_iter().for_each(|(name, help, value)| page.counter(name, help, value));
     let stall = health.disk_stall.as_secs();
     page.gauge("server_disk_stall_seconds", "How long its oldest disk job has been stuck", stall);
-    page.gauge("server_witnessed_commits", "How far it knows the catalog to be", health.commits.0);
+    page.gauge(
+        "server_catalog_changes",
+        "Changes in its copy of the catalog",
+        health.position.index,
+    );
 }
 
 fn aggregator(page: &mut Page, activity: &Activity) {

@@ -11,7 +11,7 @@ use sheaf_core::message::Request;
 use sheaf_core::message::server::{Health, Probe};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::records::{File, Kept, OpenAttempt};
-use sheaf_core::{Cluster, Commits, FileName};
+use sheaf_core::{Cluster, FileName};
 use sheaf_net::os::Site;
 use sheaf_net::{Host, Peer};
 
@@ -33,7 +33,6 @@ pub struct Sample {
 
 #[derive(Clone)]
 pub struct Records {
-    commits: Commits,
     pub open: Vec<OpenAttempt>,
     pub recent: Vec<(FileName, Kept)>,
 }
@@ -43,6 +42,7 @@ pub struct Sampler {
     cluster: Arc<Cluster>,
     interval: Duration,
     ledger: Ledger,
+    snapshot: Snapshot,
     servers: Vec<Peer>,
     aggregators: Vec<Peer>,
     last: Option<Sample>,
@@ -56,6 +56,7 @@ impl Sampler {
             cluster: cluster.clone(),
             interval,
             ledger: Ledger::new(host, sheaf_catalog::connect(host, site)),
+            snapshot: Snapshot::default(),
             servers: cluster.servers.iter().map(|server| peer(&server.address)).collect(),
             aggregators: cluster.aggregators.iter().map(|one| peer(&one.address)).collect(),
             last: None,
@@ -66,21 +67,23 @@ impl Sampler {
     pub async fn next_view(&mut self) -> Option<View> {
         let before = match self.last.take() {
             Some(last) => last,
-            None => self.sample(None).await,
+            None => self.sample().await,
         };
         self.host.sleep(self.interval).await;
-        let now = self.sample(before.catalog.as_ref().ok()).await;
+        let now = self.sample().await;
         let is_refused = matches!(now.catalog, Err(Unknown::Denied));
         (!is_refused).then(|| View::between(&self.cluster, &before, self.last.insert(now)))
     }
 
-    async fn sample(&self, known: Option<&Records>) -> Sample {
+    async fn sample(&mut self) -> Sample {
+        let mut snapshot = std::mem::take(&mut self.snapshot);
         let (servers, aggregators, catalog) = join3(
             join_all(self.servers.iter().map(|peer| self.ask(peer, Probe))),
             join_all(self.aggregators.iter().map(|peer| self.ask(peer, ProbeAggregator))),
-            self.host.timeout(PATIENCE, self.records(known)),
+            self.host.timeout(PATIENCE, self.records(&mut snapshot)),
         )
         .await;
+        self.snapshot = snapshot;
         let silent = || Err(Unknown::Unreachable(format!("silent for {PATIENCE:?}")));
         Sample { servers, aggregators, catalog: catalog.unwrap_or_else(silent) }
     }
@@ -90,16 +93,10 @@ impl Sampler {
         Some((reply, self.host.now()))
     }
 
-    /// The files are read again only after a commit.
-    async fn records(&self, known: Option<&Records>) -> Result<Records, Unknown> {
-        if let Some(known) = known {
-            let Snapshot { commits, open, .. } = self.ledger.activity().await?;
-            if commits == known.commits {
-                return Ok(Records { open, ..known.clone() });
-            }
-        }
-        let Snapshot { commits, files, open, .. } = self.ledger.snapshot().await?;
-        Ok(Records { commits, open, recent: newest(&files, RECENT_FILES) })
+    /// Only the files that have changed are read again.
+    async fn records(&self, snapshot: &mut Snapshot) -> Result<Records, Unknown> {
+        self.ledger.update(snapshot).await?;
+        Ok(Records { open: snapshot.open.clone(), recent: newest(&snapshot.files, RECENT_FILES) })
     }
 }
 

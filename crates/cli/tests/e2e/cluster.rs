@@ -149,10 +149,10 @@ fn up_applies_a_change_or_says_why_not() {
 }
 
 #[test]
-fn a_lost_embedded_catalog_is_never_replaced_by_an_empty_one() {
+fn a_lost_embedded_catalog_is_never_taken_for_an_empty_one() {
     let (rig, catalog) = (Rig::new(), Role::Catalog.number(0));
+    rig.save_whole("f", 1, MIB);
     rig.destroy(catalog);
-    mentions(&fails(&mut rig.sheaf("up .")), &["CATALOG IS LOST"]);
     mentions(&fails(&mut rig.sheaf("catalog --id 0")), &["not formatted"]);
 
     let status = rig.json("status");
@@ -160,6 +160,11 @@ fn a_lost_embedded_catalog_is_never_replaced_by_an_empty_one() {
     assert_eq!(entry(&status, Role::Server.number(0))["up"], true);
     assert!(status["degraded_bytes"].as_u64().unwrap() > 0);
     assert!(status["degraded_unknown"].is_string());
+
+    let started = rig.sheaf("up .").output().unwrap();
+    mentions(&String::from_utf8_lossy(&started.stderr), &["CATALOG IS LOST", "sheaf recover"]);
+    mentions(&fails(&mut rig.sheaf("ls")), &["LOST OR ROLLED BACK"]);
+    assert!(rig.degraded_bytes() > 0);
 
     fs::remove_file(&rig.site().path).unwrap();
     mentions(&fails(&mut rig.sheaf("up .")), &["remains"]);

@@ -14,7 +14,7 @@ use sheaf_core::{Checkpoint, Status};
 use sheaf_local::{LocalCluster, Role, Shape};
 use sheaf_net::os::Runtime;
 
-use crate::image::whole;
+use crate::image::{Image, whole};
 use crate::rig::*;
 
 const FILLER: &str = "something-else";
@@ -149,5 +149,18 @@ fn the_embedded_catalog_waits_for_space_once_it_has_outgrown_what_it_set_aside()
         let items = runtime.block_on(catalog.read(&[Selector::Prefix("test/".into())])).unwrap();
         assert!(items.len() == stored + 1 && items.iter().all(|item| item.value == value));
         rig.expect("f", &image);
+    });
+}
+
+/// The guide asks for room for `keep + 1` checkpoints with their parity.
+#[test]
+fn saves_that_come_faster_than_the_keeper_reclaims_find_room() {
+    const SIZE: u64 = 128 * MIB;
+    on_tmpfs(3 * SIZE * 9 / 8 * 112 / 100, || {
+        let (rig, layout) = (Rig::new(), whole(SIZE, 4));
+        rig.job(4, |job, rank| {
+            (1..=15).for_each(|number| _ = write(job, "f", number, SIZE, &layout[rank]).unwrap())
+        });
+        rig.expect("f", &Image::default().updated(15, SIZE, &layout));
     });
 }

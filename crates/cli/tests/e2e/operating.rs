@@ -7,7 +7,7 @@ use std::path::Path;
 use std::thread;
 
 use sheaf_core::{Cluster, Status};
-use sheaf_local::{LocalCluster, Process, Role, Shape, Share};
+use sheaf_local::{Client, LocalCluster, Process, Role, Shape, Share};
 
 use crate::image::{Image, whole};
 use crate::rig::*;
@@ -43,12 +43,12 @@ fn with_two_parity_stripes_two_servers_may_be_lost_at_once() {
 }
 
 /// Replaces the cluster file in `dir` at once, as an operator should.
-fn publish(dir: &Path, cluster: &Cluster) {
+pub fn publish(dir: &Path, cluster: &Cluster) {
     fs::write(dir.join("draft"), cluster.to_toml()).unwrap();
     fs::rename(dir.join("draft"), dir.join("cluster.toml")).unwrap();
 }
 
-fn holds_objects(rig: &Rig, id: u16) -> bool {
+pub fn holds_objects(rig: &Rig, id: u16) -> bool {
     rig.files_of(server(id)).any(|path| path.extension() == Some("sealed".as_ref()))
 }
 
@@ -169,4 +169,30 @@ fn the_folders_of_0_2_are_refused_with_advice_and_left_as_they_are() {
     stamps
         .iter()
         .for_each(|(process, stamp)| assert_eq!(&fs::read(path(*process)).unwrap(), stamp));
+}
+
+#[test]
+fn maintenance_after_a_commit_does_not_read_the_other_files() {
+    const FILES: u64 = 300;
+    let (rig, pieces) = (Rig::shaped(Shape { keep: 1, ..Shape::default() }), whole(100, 1));
+    let client = Client::new(rig.site().clone(), 1).unwrap();
+    let requests = || -> u64 {
+        let healths = client.runtime.block_on(client.keeper.server_health());
+        healths.values().map(|health| health.counters.requests).sum()
+    };
+    let objects = || (0..10).flat_map(|id| rig.files_of(server(id))).count();
+    let costs = rig.job(1, |job, _| {
+        (0..FILES)
+            .for_each(|file| _ = write(job, &format!("f{file}"), 1, 100, &pieces[0]).unwrap());
+        let kept = objects();
+        let cost = |number| {
+            let before = requests();
+            write(job, "f0", number, 100, &pieces[0]).unwrap();
+            eventually("its predecessor is reclaimed", || objects() <= kept);
+            requests() - before
+        };
+        (2..8).map(cost).collect::<Vec<_>>()
+    });
+    // One of them may meet the routine check of everything, or the last check of the new files.
+    assert!(costs[0].iter().filter(|cost| **cost >= FILES / 4).count() <= 2, "{costs:?}");
 }

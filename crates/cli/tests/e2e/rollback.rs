@@ -1,67 +1,175 @@
-//! A catalog that has forgotten a commit is not believed.
+//! A catalog that has lost commits is not believed, and `sheaf recover` rebuilds it.
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::process::{Command, Stdio};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::{fs, thread};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use sheaf::Job;
 use sheaf_coordinator::Opening;
+use sheaf_core::cluster::CatalogKind;
 use sheaf_core::{FileName, Status};
-use sheaf_local::{Client, Role};
+use sheaf_local::{Client, LocalCluster, Process, Role, Shape};
 
-use crate::image::whole;
-use crate::rig::{MIB, Rig, eventually, fails, is_paused, mentions, refused, succeeds};
+use crate::image::{Image, whole};
+use crate::rig::*;
+
+fn with_role(rig: &Rig, role: Role) -> Vec<Process> {
+    rig.processes().into_iter().filter(|process| process.role == role).collect()
+}
+
+/// Copies the embedded catalog's folder to `name`.
+fn back_up(rig: &Rig, name: &str) -> PathBuf {
+    let (catalog, backup) = (Role::Catalog.number(0), rig.dir().join(name));
+    rig.kill(catalog).unwrap();
+    succeeds(Command::new("cp").arg("-a").args([&rig.folder(catalog), &backup]));
+    rig.up().unwrap();
+    backup
+}
+
+fn restore(rig: &Rig, backup: &PathBuf) {
+    let catalog = Role::Catalog.number(0);
+    rig.destroy(catalog);
+    fs::rename(backup, rig.folder(catalog)).unwrap();
+    rig.up().unwrap();
+}
+
+/// Copies the catalog, commits a checkpoint, and puts the copy back.
+fn lose_a_commit(rig: &Rig) -> Image {
+    let backup = back_up(rig, "old");
+    let lost = rig.save_whole("lost", 1, MIB);
+    restore(rig, &backup);
+    lost
+}
+
+fn checkpoints(rig: &Rig) -> Vec<(String, u64)> {
+    let listing = rig.json("ls");
+    let of_file = |file: &serde_json::Value| {
+        let (name, kept) =
+            (file["name"].as_str().unwrap(), file["checkpoints"].as_array().unwrap());
+        kept.iter()
+            .map(|one| (name.to_owned(), one["number"].as_u64().unwrap()))
+            .collect::<Vec<_>>()
+    };
+    listing["files"].as_array().unwrap().iter().flat_map(of_file).collect()
+}
 
 #[test]
 fn a_rolled_back_catalog_is_refused_loudly_and_nothing_is_reclaimed() {
-    let (rig, catalog) = (Rig::new(), Role::Catalog.number(0));
-    let (folder, old, newest) =
-        (rig.folder(catalog), rig.dir().join("old"), rig.dir().join("newest"));
-    let servers = || rig.processes().into_iter().filter(|process| process.role == Role::Server);
-    let stored = || servers().flat_map(|server| rig.files_of(server)).collect::<BTreeSet<_>>();
-    let swap = |out, into| {
-        rig.kill(catalog).unwrap();
-        fs::rename(&folder, out).and_then(|()| fs::rename(into, &folder)).unwrap();
-        rig.up().unwrap();
-    };
-    let first = rig.save_whole("f", 1, 9 * MIB);
-    rig.kill(catalog).unwrap();
-    succeeds(Command::new("cp").arg("-a").args([&folder, &old]));
-    rig.up().unwrap();
+    let rig = Rig::new();
+    let servers = with_role(&rig, Role::Server);
+    let stored =
+        || servers.iter().flat_map(|server| rig.files_of(*server)).collect::<BTreeSet<_>>();
+    rig.save_whole("f", 1, 9 * MIB);
+    let old = back_up(&rig, "old");
     let second = rig.save_whole("f", 2, 9 * MIB);
+    let newest = back_up(&rig, "newest");
 
     // The servers must remember on their disks.
-    servers().for_each(|server| rig.kill(server).unwrap());
-    swap(&newest, &old);
-    let (before, layout) = (stored(), whole(9 * MIB, 2));
-    for outcome in [rig.load("f", None, &layout, &first), rig.save("f", 2, 9 * MIB, &layout)] {
-        mentions(&refused(outcome, Status::Unavailable), &["ROLLED BACK"]);
+    servers.iter().for_each(|server| rig.kill(*server).unwrap());
+    restore(&rig, &old);
+    let before = stored();
+    for joined in rig.share(2).in_threads(|settings| Job::join_with(&settings).map(drop)) {
+        mentions(&refused(joined, Status::Unavailable), &["ROLLED BACK", "sheaf recover"]);
     }
     for command in ["ls", "rm f", "verify f"] {
         mentions(&fails(&mut rig.sheaf(command)), &["ROLLED BACK"]);
     }
-    let log = |server| fs::read_to_string(rig.log_file(server)).unwrap();
-    eventually("the keeper declined to reclaim", || {
-        servers().any(|server| log(server).contains("reclaiming must wait: THE CATALOG HAS BEEN"))
-    });
+    for command in ["status", "top --once"] {
+        mentions(&succeeds(&mut rig.sheaf(command)), &["ROLLED BACK"]);
+    }
+    let Client { keeper, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
+    mentions(&refused(runtime.block_on(keeper.reclaim()), Status::Unavailable), &["ROLLED BACK"]);
     assert_eq!(stored(), before);
 
-    swap(&old, &newest);
+    restore(&rig, &newest);
     rig.expect("f", &second);
 }
 
-/// Copies the catalog, commits a checkpoint, and puts the copy back.
-fn lose_a_commit(rig: &Rig) {
-    let catalog = Role::Catalog.number(0);
-    let (folder, old) = (rig.folder(catalog), rig.dir().join("old"));
-    rig.kill(catalog).unwrap();
-    succeeds(Command::new("cp").arg("-a").args([&folder, &old]));
+/// After the backup, if one is taken, there are commits, an expiry, a failed save and a removal.
+/// Then the catalog goes back or is lost, together with a server.
+fn recovers(rig: &Rig, has_backup: bool) {
+    let first = rig.save_whole("f", 1, 9 * MIB);
+    rig.save_whole("removed", 1, 9 * MIB);
+    let backup = has_backup.then(|| back_up(rig, "old"));
+    rig.kill(Role::Server.number(7)).unwrap();
+    let (some, overlapping) =
+        (vec![whole(9 * MIB, 3).remove(1)], [0, 0].map(|_| whole(MIB, 1).remove(0)));
+    rig.save("f", 2, 9 * MIB, &some).unwrap();
+    rig.save("f", 3, 9 * MIB, &some).unwrap();
+    refused(rig.save("f", 4, 9 * MIB, &overlapping.to_vec()), Status::Invalid);
+    succeeds(&mut rig.sheaf("rm removed"));
+    let new = rig.save_whole("new", 5, MIB);
+
+    LocalCluster::down(rig.dir()).unwrap();
+    rig.destroy(Role::Server.number(2));
+    with_role(rig, Role::Catalog).into_iter().for_each(|member| rig.destroy(member));
+    backup.inspect(|backup| fs::rename(backup, rig.folder(Role::Catalog.number(0))).unwrap());
+    succeeds(&mut rig.sheaf("up ."));
+    mentions(&succeeds(&mut rig.sheaf("recover")), &["Rebuilt the catalog", "Checkpoints: 3"]);
+
+    assert_eq!(checkpoints(rig), [("f".into(), 2), ("f".into(), 3), ("new".into(), 5)]);
+    rig.expect("f", &first.updated(3, 9 * MIB, &some));
+    rig.expect("new", &new);
+    refused(rig.load("f", Some(1), &some, &first), Status::Expired);
+    refused(rig.load("f", Some(4), &some, &first), Status::NotCommitted);
+    mentions(&succeeds(&mut rig.sheaf("recover")), &["lacks nothing"]);
+    eventually("the lost server is rebuilt", || rig.degraded_bytes() == 0);
+    rig.expect("f", &rig.save_whole("f", 4, 9 * MIB));
+}
+
+#[test]
+fn an_old_catalog_is_recovered_although_a_server_is_lost_too() {
+    recovers(&Rig::new(), true);
+}
+
+#[test]
+fn a_lost_catalog_is_recovered_although_a_server_is_lost_too() {
+    recovers(&Rig::new(), false);
+}
+
+#[test]
+fn three_lost_etcd_members_are_recovered_although_a_server_is_lost_too() {
+    recovers(&Rig::shaped(Shape { catalog: CatalogKind::Etcd, ..Shape::default() }), false);
+}
+
+#[test]
+fn a_recovery_is_refused_while_most_servers_are_away() {
+    let rig = Rig::new();
+    let lost = lose_a_commit(&rig);
+    with_role(&rig, Role::Server)[5..].iter().for_each(|server| rig.kill(*server).unwrap());
+    mentions(&fails(&mut rig.sheaf("recover")), &["only 5 of 10 servers"]);
+    rig.revive(&[Role::Server.number(5)]).unwrap();
+    mentions(&succeeds(&mut rig.sheaf("recover")), &["Server 9 did not answer"]);
     rig.up().unwrap();
-    rig.save_whole("lost", 1, MIB);
-    rig.kill(catalog).unwrap();
-    fs::remove_dir_all(&folder).and_then(|()| fs::rename(&old, &folder)).unwrap();
-    rig.up().unwrap();
+    rig.expect("lost", &lost);
+}
+
+/// Runs `work` while the catalog is outdated, and recovers the catalog once that has been noticed.
+fn while_recovering<T: Send>(rig: &Rig, work: impl FnOnce() -> T + Send) -> T {
+    thread::scope(|scope| {
+        let worker = scope.spawn(work);
+        mentions(&fails(&mut rig.sheaf("ls")), &["ROLLED BACK"]);
+        succeeds(&mut rig.sheaf("recover"));
+        worker.join().unwrap()
+    })
+}
+
+#[test]
+fn a_job_that_joined_after_the_backup_waits_for_the_recovery_and_goes_on() {
+    let rig = Rig::new();
+    rig.save_whole("f", 1, MIB);
+    let (backup, pieces) = (back_up(&rig, "old"), whole(MIB, 1));
+    rig.job(1, |job, _| {
+        write(job, "f", 2, MIB, &pieces[0]).unwrap();
+        restore(&rig, &backup);
+        let second = Image::default().updated(2, MIB, &pieces);
+        let report = while_recovering(&rig, || second.check(job, "f", None, &pieces[0]));
+        assert_eq!(report.unwrap().checkpoint.0, 2);
+        write(job, "f", 3, MIB, &pieces[0]).unwrap();
+    });
 }
 
 #[test]
@@ -71,17 +179,15 @@ fn a_draft_neither_believes_a_rolled_back_catalog_nor_makes_it_seem_whole() {
     let Client { keeper, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
     let file = FileName::new("f").unwrap();
     let draft = runtime.block_on(keeper.draft(&file, Opening::default())).unwrap();
-    lose_a_commit(&rig);
+    let lost = lose_a_commit(&rig);
     // For all that the draft's owner knows, the commit that was lost was a save to the draft.
-    let refusal = runtime.block_on(draft.commit(0)).unwrap_err();
-    mentions(&refusal.message, &["ROLLED BACK"]);
-    mentions(&fails(&mut rig.sheaf("ls")), &["ROLLED BACK"]);
+    while_recovering(&rig, || runtime.block_on(draft.commit(0))).unwrap_err();
+    assert_eq!(checkpoints(&rig), [("f".into(), 1), ("lost".into(), 1)]);
+    rig.expect("lost", &lost);
 }
 
-#[test]
-#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
-fn a_save_that_began_before_the_lost_commit_does_not_take_its_place() {
-    let rig = Rig::new();
+/// Starts an import, and waits until it has paused itself just before its commit.
+fn paused_import(rig: &Rig) -> Child {
     fs::write(rig.dir().join("flat"), vec![1; MIB as usize]).unwrap();
     let mut import = Command::new("sh");
     import.args(["-c", "echo stop > $$.Confirmed; exec \"$0\" import flat f"]);
@@ -89,9 +195,18 @@ fn a_save_that_began_before_the_lost_commit_does_not_take_its_place() {
     import.env("SHEAF_CLUSTER", &rig.site().path).env("SHEAF_TRAPS", rig.dir());
     let import = import.env("SHEAF_SILENCE", "600").spawn().unwrap();
     eventually("the save is about to commit, and is paused", || is_paused(&import));
-    lose_a_commit(&rig);
+    import
+}
+
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
+fn a_save_that_began_before_the_lost_commit_does_not_take_its_place() {
+    let rig = Rig::new();
+    let import = paused_import(&rig);
+    let lost = lose_a_commit(&rig);
     kill(Pid::from_raw(import.id().cast_signed()), Signal::SIGCONT).unwrap();
-    let output = import.wait_with_output().unwrap();
+    let output = while_recovering(&rig, || import.wait_with_output().unwrap());
     assert!(!output.status.success(), "{output:?}");
-    mentions(&fails(&mut rig.sheaf("ls")), &["ROLLED BACK"]);
+    assert_eq!(checkpoints(&rig), [("lost".into(), 1)]);
+    rig.expect("lost", &lost);
 }

@@ -9,13 +9,13 @@
 
 use futures::FutureExt;
 use sheaf_catalog::Snapshot;
+use sheaf_core::catalog_log::Policy;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, Failure, FileName, Report, RunId, Status};
 use sheaf_net::Task;
 
 use super::Keeper;
-use crate::Context;
 use crate::attempt::Attempt;
 use crate::hold::Hold;
 use crate::secure::Fallback;
@@ -35,6 +35,7 @@ pub struct Opening {
 pub struct Draft {
     keeper: Keeper,
     id: AttemptId,
+    policy: Policy,
     file: FileName,
     base: Option<Kept>,
     is_blank: bool,
@@ -48,13 +49,14 @@ const UNTOUCHED: Checkpoint = Checkpoint(1);
 impl Keeper {
     /// Begins a draft of the next checkpoint of `file`.
     pub async fn draft(&self, file: &FileName, opening: Opening) -> Result<Draft, Failure> {
-        let (Attempt { id, .. }, mut holds) = self.begin(file, Purpose::Draft).await?;
+        let (Attempt { id, policy, .. }, mut holds) = self.begin(file, Purpose::Draft).await?;
         let (keeper, base) = (self.clone(), holds.pop());
         let keep_lease =
             async move { keeper.resume(id).lease_holder().during(std::future::pending()).await };
         let mut draft = Draft {
             keeper: self.clone(),
             id,
+            policy,
             file: file.clone(),
             is_blank: base.is_none() || opening.truncate,
             base,
@@ -71,7 +73,7 @@ impl Keeper {
     pub(super) async fn remove_abandoned_drafts(&self, snapshot: &Snapshot) -> Result<(), Failure> {
         let is_gone = |owner| snapshot.open.iter().all(|open| open.id.run != owner);
         for name in snapshot.files.keys().filter(|name| name.draft_owner().is_some_and(is_gone)) {
-            self.persistently(|| self.context.ledger.remove(name, snapshot.commits)).await?;
+            self.persistently(|| self.context.ledger.remove(name)).await?;
         }
         Ok(())
     }
@@ -81,6 +83,11 @@ impl Draft {
     /// What others know the draft by.
     pub fn owner(&self) -> RunId {
         self.id.run
+    }
+
+    fn attempt(&self) -> Attempt<'_> {
+        let (policy, last_epoch) = (self.policy.clone(), self.last_epoch);
+        Attempt { policy, last_epoch, ..self.keeper.resume(self.id) }
     }
 
     async fn start(&mut self, opening: Opening) -> Result<(), Failure> {
@@ -94,7 +101,7 @@ impl Draft {
             }
             Some(base) if !self.is_blank => Kept { number: UNTOUCHED, ..base },
             _ => {
-                let mut attempt = self.keeper.resume(self.id);
+                let mut attempt = self.attempt();
                 let lease = attempt.lease_holder();
                 let root = lease.throughout(secure(&mut attempt, Manifest::default())).await?;
                 self.last_epoch = attempt.last_epoch;
@@ -102,7 +109,7 @@ impl Draft {
                 Kept { number, attempt: self.id, size, declared, time, report, root, arrays }
             }
         };
-        context.ledger.start_draft(self.id, file, &first, context.servers.roll_call().await).await
+        context.ledger.start_draft(self.id, file, &first).await
     }
 
     /// Commits the draft as the file's next checkpoint, unless nothing has changed it. The caller
@@ -110,8 +117,7 @@ impl Draft {
     pub async fn commit(mut self, declared: u64) -> Result<(), Failure> {
         // The saves may have used servers that were added after the draft began.
         self.keeper = self.keeper.up_to_date().await;
-        let attempt = Attempt { last_epoch: self.last_epoch, ..self.keeper.resume(self.id) };
-        let outcome = self.secure_and_commit(attempt, declared).await;
+        let outcome = self.secure_and_commit(self.attempt(), declared).await;
         self.discard().await;
         outcome
     }
@@ -122,7 +128,7 @@ impl Draft {
         declared: u64,
     ) -> Result<(), Failure> {
         let (file, context) = (&self.file, &self.keeper.context);
-        let newest = context.ledger.hold_draft(self.id, context.servers.roll_call().await).await?;
+        let newest = context.ledger.hold_draft(self.id).await?;
         if newest.number == UNTOUCHED && !self.is_blank {
             return Ok(());
         }
@@ -141,8 +147,7 @@ impl Draft {
 
     /// Ends the draft. Whatever the catalog does not take now, the keeper clears up later.
     pub async fn discard(self) {
-        let Context { ledger, servers, .. } = &self.keeper.context;
-        ledger.remove(&FileName::of_draft(self.id.run), servers.roll_call().await).await.ok();
+        self.keeper.context.ledger.remove(&FileName::of_draft(self.id.run)).await.ok();
         self.keeper.end(self.id, Ok(())).await.ok();
     }
 }

@@ -6,41 +6,64 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use sheaf_core::records::{Duty, OpenAttempt, Purpose};
-use sheaf_core::{AttemptId, Boot, Commits, Failure, ServerId};
+use sheaf_core::{Failure, ServerId};
 
 use super::Keeper;
+use super::reclaim::Reclaimer;
+use super::repair::Repairer;
 use crate::{Context, events};
 
 /// Ticks without a renewal after which another server takes the duty.
 const TAKE_OVER: u32 = 5;
-/// Ticks after which a round is made although nothing seems to have changed.
+/// Ticks for which a keeper with an old cluster file leaves the duty to the others.
+const STEP_ASIDE: u32 = 60;
+/// If the duty comes back to it, their files are no better, and it then serves for this many.
+const LONG_TURN: u32 = 600;
+/// Everything is checked again after this many ticks, although nothing seems to have changed.
 const ROUTINE: u32 = 60;
+/// Or, if that is longer, after one tick for this many files. So its cost a second is bounded.
+const FILES_A_TICK: usize = 10;
 
-/// All that can give the keeper new work. Comparing two is much cheaper than a round.
-#[derive(Default, PartialEq)]
-struct Scene {
-    commits: Commits,
-    open: Vec<AttemptId>,
-    /// Each server's boot, the damage that it has found, and the bytes that it has taken.
-    servers: BTreeMap<ServerId, (Boot, u64, u64)>,
+/// When a kind of round is next due to check everything, and to retry what it could not finish.
+#[derive(Default)]
+struct Timetable {
+    routine_at: Duration,
+    retry_at: Duration,
+    /// Rounds since the last that finished everything.
+    failures: u32,
+    /// How many files the last round knew of.
+    files: usize,
+}
+
+/// What a round is to do besides following the changes.
+#[derive(Clone, Copy)]
+struct Due {
+    routine: bool,
+    retry: bool,
+    began: Duration,
 }
 
 impl Keeper {
     /// Stands by in server `on`, and looks after the cluster whenever no other server does.
     pub async fn run(&self, on: ServerId) -> Infallible {
-        let busy = AtomicBool::new(false);
-        let reclaim = || self.reclaim_over(self.tick() * 2);
+        let (busy, mut least_turn) = (AtomicBool::new(false), 0);
         loop {
-            (self.tell)(None);
             self.stand_by(on).await;
             tracing::info!(event = "duty", server = on.0, "this server is now the keeper");
-            tokio::select! {
+            let has_old_file = tokio::select! {
                 biased;
-                () = self.hold_duty(on) => {}
+                () = self.hold_duty(on) => false,
                 never = self.end_abandoned_attempts(&busy) => match never {},
-                never = self.on_change("reclaiming", reclaim) => match never {},
-                never = self.repair_rounds(&busy) => match never {},
+                never = self.tend_log() => match never {},
+                never = self.reclaim_rounds() => match never {},
+                () = self.repair_rounds(&busy, least_turn) => true,
                 never = self.forget_old_runs() => match never {},
+            };
+            (self.tell)(None);
+            if has_old_file {
+                tracing::warn!("leaving maintenance to others: this cluster file is out of date");
+                self.context.host.sleep(self.tick() * STEP_ASIDE).await;
+                least_turn = LONG_TURN;
             }
         }
     }
@@ -75,11 +98,11 @@ impl Keeper {
     /// Declares lost any run whose lease has lapsed. Only time in which this process was awake and
     /// the catalog answered counts. Also notes whether any job is `busy` saving or reading.
     async fn end_abandoned_attempts(&self, busy: &AtomicBool) -> Infallible {
-        let Context { host, ledger, servers, .. } = &self.context;
+        let Context { host, ledger, .. } = &self.context;
         let mut ages = BTreeMap::new();
         loop {
             host.sleep(self.tick()).await;
-            let open = ledger.activity().await.map(|activity| activity.open).unwrap_or_default();
+            let open = ledger.open_attempts().await.unwrap_or_default();
             let key = |open: &OpenAttempt| (open.id, open.renewals);
             let age = |open| ages.get(&key(open)).map_or(Duration::ZERO, |age| *age + self.tick());
             ages = open.iter().map(|open| (key(open), age(open))).collect();
@@ -89,66 +112,79 @@ impl Keeper {
             busy.store(live.iter().any(|open| !is_idle(open.purpose)), Relaxed);
             for OpenAttempt { id, lease, .. } in lapsed {
                 let reason = format!("the coordinator of attempt {id} was silent for {lease:?}");
-                if ledger.give_up(id.run, &reason, servers.roll_call().await).await.is_ok() {
+                if ledger.give_up(*id, &reason).await.is_ok() {
                     events::lost(id.run, &reason);
                 }
             }
         }
     }
 
-    async fn repair_rounds(&self, busy: &AtomicBool) -> Infallible {
-        let Context { host, cluster, servers, .. } = &self.context;
-        let down_since = parking_lot::Mutex::new(BTreeMap::new());
-        let round = || {
-            let (now, mut down_since) = (host.now(), down_since.lock());
-            let since = |server| (server, down_since.get(&server).copied().unwrap_or(now));
-            *down_since = servers.down().into_iter().map(since).collect();
-            let is_recent = |since: &Duration| (now - *since).as_secs_f64() < cluster.repair_after;
-            let excused =
-                down_since.iter().filter(|(_, since)| is_recent(since)).map(|(server, _)| *server);
-            self.repair(excused.collect(), busy)
-        };
-        self.on_change("repair", round).await
-    }
-
-    /// Makes a `round` whenever the scene changes, or the last round said that it left something.
-    /// Rests in between for long enough that rounds take a fraction of the time.
-    async fn on_change<F: Future<Output = Result<bool, Failure>>>(
-        &self,
-        name: &str,
-        round: impl Fn() -> F,
-    ) -> Infallible {
-        let host = &self.context.host;
-        let (mut last, mut wait, mut failures) = (Scene::default(), 0, 0);
+    async fn tend_log(&self) -> Infallible {
         loop {
-            host.sleep(self.tick()).await;
-            let Some(scene) = self.scene().await else { continue };
-            if scene == last && wait > 0 {
-                wait -= 1;
-                continue;
-            }
-            let began = host.now();
-            let is_finished =
-                round().await.inspect_err(|why| tracing::warn!("{name} must wait: {why}"));
-            failures = if is_finished == Ok(true) { 0 } else { failures + 1 };
-            (last, wait) =
-                (scene, if failures == 0 { ROUTINE } else { (failures / 8).min(ROUTINE) });
-            host.sleep((host.now() - began).min(self.tick() * 4)).await;
+            self.context.host.sleep(self.tick()).await;
+            self.context.ledger.tend_log().await.ok();
         }
     }
 
-    async fn scene(&self) -> Option<Scene> {
-        let healths = self.context.servers.health().await;
-        let activity = self.context.ledger.activity().await.ok()?;
-        let open: Vec<_> = activity.open.iter().map(|open| open.id).collect();
-        // An attempt can come and go between two looks, and show only in what it wrote.
-        let counts_writes = u64::from(open.is_empty());
-        let servers = healths.into_iter().map(|(server, health)| {
-            (
-                server,
-                (health.boot, health.damage_found, health.counters.bytes_written * counts_writes),
-            )
-        });
-        Some(Scene { commits: activity.commits, servers: servers.collect(), open })
+    async fn reclaim_rounds(&self) -> Infallible {
+        let (mut reclaimer, mut timetable) = (Reclaimer::default(), Timetable::default());
+        loop {
+            let due = self.next_round(&timetable).await;
+            if due.routine {
+                reclaimer.forget_sweeps();
+            }
+            if due.retry {
+                reclaimer.retry();
+            }
+            let result = self.reclaim_over(&mut reclaimer, self.tick() * 2).await;
+            timetable.files = reclaimer.snapshot.files.len();
+            self.end_round("reclaiming", &mut timetable, due, result).await;
+        }
+    }
+
+    /// Ends only if this keeper's cluster file is out of date, and not before `least_turn` ticks.
+    async fn repair_rounds(&self, busy: &AtomicBool, least_turn: u32) {
+        let (mut repairer, mut timetable) = (Repairer::default(), Timetable::default());
+        let turn_ends = self.context.host.now() + self.tick() * least_turn;
+        while self.context.host.now() < turn_ends || !self.has_old_cluster_file(&repairer) {
+            let due = self.next_round(&timetable).await;
+            if due.routine {
+                repairer.forget_checks();
+            }
+            let result = self.repair(&mut repairer, busy, due.retry).await;
+            timetable.files = repairer.snapshot.files.len();
+            self.end_round("repair", &mut timetable, due, result).await;
+        }
+    }
+
+    async fn next_round(&self, timetable: &Timetable) -> Due {
+        self.context.host.sleep(self.tick()).await;
+        let now = self.context.host.now();
+        Due { routine: now >= timetable.routine_at, retry: now >= timetable.retry_at, began: now }
+    }
+
+    /// Takes a round's `result`, which says whether it left nothing to do. Then rests for long
+    /// enough that rounds take a fraction of the time.
+    async fn end_round(
+        &self,
+        name: &str,
+        timetable: &mut Timetable,
+        due: Due,
+        result: Result<bool, Failure>,
+    ) {
+        let (host, tick) = (&self.context.host, self.tick());
+        let (now, took) = (host.now(), host.now() - due.began);
+        if result.as_ref().inspect_err(|why| tracing::warn!("{name} must wait: {why}")) == Ok(&true)
+        {
+            (timetable.failures, timetable.retry_at) = (0, now);
+        } else if due.retry {
+            timetable.failures += 1;
+            timetable.retry_at = now + tick * (timetable.failures / 8).min(ROUTINE);
+        }
+        if due.routine {
+            timetable.routine_at =
+                now + tick * ROUTINE.max((timetable.files / FILES_A_TICK) as u32);
+        }
+        host.sleep(took.min(tick * 4)).await;
     }
 }

@@ -10,8 +10,8 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use sheaf_catalog::Unknown;
-use sheaf_core::RunId;
 use sheaf_core::records::Run;
+use sheaf_core::{AttemptId, Call, RunId};
 
 use super::Keeper;
 use crate::Context;
@@ -39,7 +39,7 @@ impl Watch {
 
 impl Keeper {
     pub(super) async fn forget_old_runs(&self) -> Infallible {
-        let Context { host, ledger, servers, .. } = &self.context;
+        let Context { host, ledger, .. } = &self.context;
         let mut watch = Watch::default();
         loop {
             host.sleep(self.tick() * EVERY).await;
@@ -49,7 +49,7 @@ impl Keeper {
                     ledger.forget_run(&run.job, id).await.ok();
                 } else {
                     let reason = "the job made no call for 90 days";
-                    ledger.give_up(id, reason, servers.roll_call().await).await.ok();
+                    ledger.give_up(AttemptId { run: id, call: Call(0) }, reason).await.ok();
                 }
             }
         }
@@ -57,7 +57,7 @@ impl Keeper {
 
     async fn resting_runs(&self) -> Result<Vec<(RunId, Run)>, Unknown> {
         let mut runs = self.context.ledger.runs().await?;
-        let open = self.context.ledger.activity().await?.open;
+        let open = self.context.ledger.open_attempts().await?;
         runs.retain(|(id, _)| open.iter().all(|open| open.id.run != *id));
         Ok(runs)
     }

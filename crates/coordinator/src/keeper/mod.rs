@@ -8,15 +8,20 @@ mod duty;
 mod extents;
 mod forget;
 mod reclaim;
+mod recover;
 mod repair;
 mod verify;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub use draft::{Draft, Opening};
-use sheaf_catalog::{Ledger, Snapshot, Unknown, refuse_rollback};
+pub use recover::Recovered;
+use sheaf_catalog::{Ledger, Snapshot, Unknown};
+use sheaf_core::catalog_log::Policy;
+use sheaf_core::image::{Part, Root};
 use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{AttemptId, Call, Cluster, Failure, FileName, RunId, Status};
 use sheaf_net::Host;
@@ -28,6 +33,27 @@ use crate::crew::Crew;
 
 /// The job name under which a keeper's own attempts are recorded.
 const JOB: &str = "(keeper)";
+/// Manifests are read side by side until there are this many, or they have this many bytes.
+const MANIFESTS_AT_ONCE: usize = 64;
+const MANIFEST_BYTES_AT_ONCE: u64 = 1 << 20;
+
+/// Groups items, each given with the size of its manifests, into those to read side by side.
+fn manifest_batches<T>(items: impl Iterator<Item = (T, u64)>) -> Vec<Vec<T>> {
+    let (mut batches, mut bytes) = (Vec::<Vec<T>>::new(), 0);
+    for (item, size) in items {
+        match batches.last_mut() {
+            Some(last) if last.len() < MANIFESTS_AT_ONCE && bytes < MANIFEST_BYTES_AT_ONCE => {
+                last.push(item);
+                bytes += size;
+            }
+            _ => {
+                batches.push(vec![item]);
+                bytes = size;
+            }
+        }
+    }
+    batches
+}
 
 /// Looks after a cluster, in the background or on command.
 #[derive(Clone)]
@@ -43,7 +69,7 @@ impl Keeper {
         Self::within(Context::new(host, cluster, ledger))
     }
 
-    fn within(context: Context) -> Self {
+    pub(crate) fn within(context: Context) -> Self {
         Self { crew: Arc::new(Crew::new(&context, Vec::new())), context, tell: Arc::new(|_| {}) }
     }
 
@@ -64,21 +90,38 @@ impl Keeper {
         Ok(files)
     }
 
+    /// A file's record, which is empty if there is no such file.
+    pub async fn file(&self, name: &FileName) -> Result<File, Failure> {
+        self.persistently(|| self.context.ledger.file(name)).await
+    }
+
     /// Removes a file, and frees the space that no attempt in progress still needs.
-    pub async fn remove(&self, file: &FileName) -> Result<(), Failure> {
-        if !self.files().await?.contains_key(file) {
-            return Err(Status::NotCommitted.because(format!("there is no file {file}")));
+    pub async fn remove(&self, name: &FileName) -> Result<(), Failure> {
+        let file = self.file(name).await?;
+        if file.kept.is_empty() {
+            return Err(Status::NotCommitted.because(format!("there is no file {name}")));
         }
-        let Context { ledger, servers, .. } = &self.context;
-        self.persistently(|| ledger.remove(file, servers.witnessed())).await?;
-        self.reclaim().await.map(drop)
+        self.persistently(|| self.context.ledger.remove(name)).await?;
+        self.reclaim_under(&file).await
+    }
+
+    /// The cluster's policy, after setting how many checkpoints to `keep` if that is given.
+    pub async fn policy(&self, keep: Option<NonZero<u32>>) -> Result<Policy, Failure> {
+        let change = |policy: Option<Policy>| {
+            policy.map(|policy| Policy { keep: keep.map_or(policy.keep, u32::from), ..policy })
+        };
+        let policy = self.persistently(|| self.context.ledger.change_policy(change)).await?;
+        policy.ok_or_else(|| Status::Unavailable.because("no server has started yet"))
     }
 
     /// The catalog's records, unless it has been rolled back.
     async fn snapshot(&self) -> Result<Snapshot, Failure> {
-        let witnessed = self.context.servers.roll_call().await;
-        let snapshot = self.persistently(|| self.context.ledger.snapshot()).await?;
-        refuse_rollback(snapshot.commits, witnessed).map(|()| snapshot)
+        self.persistently(|| self.context.ledger.snapshot()).await
+    }
+
+    /// The parts that the manifest at `root` names, unless it cannot be read.
+    async fn parts_under(&self, root: &Root) -> Option<BTreeSet<Part>> {
+        self.context.reader().manifest(root).await.ok().map(|manifest| manifest.parts())
     }
 
     /// Asks the catalog for long enough to outlast an election.
@@ -101,7 +144,7 @@ impl Keeper {
         purpose: Purpose,
     ) -> Result<(Attempt<'_>, Vec<Kept>), Failure> {
         let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
-        let (attempt, ledger) = (self.resume(id), &self.context.ledger);
+        let (mut attempt, ledger) = (self.resume(id), &self.context.ledger);
         // This stands for a job's joining, and so outwaits a hiccup as that does.
         let patience = attempt.patience.length(Status::Unavailable);
         ledger.ask_for(patience, || ledger.start_run(JOB, id.run, None)).await?;

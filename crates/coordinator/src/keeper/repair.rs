@@ -2,18 +2,27 @@
 //!
 //! A repair is an attempt like any other, that declares nothing: it secures the manifests of a
 //! file's checkpoints, and commits by pointing each checkpoint at its mended manifest.
+//!
+//! A file is checked when it changes. All files are checked when a server does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
+use futures::future::join_all;
+use sheaf_catalog::Snapshot;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::Health;
 use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{Failure, FileName, ServerId, Status};
+use sheaf_core::{Boot, Failure, FileName, ServerId, Status};
 
-use super::Keeper;
+use super::{Keeper, manifest_batches};
+use crate::Context;
 use crate::attempt::Attempt;
 use crate::secure::Fallback;
+
+/// Parts that are gathered before the servers are asked to confirm them.
+const PARTS_AT_ONCE: usize = 1 << 16;
 
 /// What a file lacks of its full redundancy.
 #[derive(Default)]
@@ -29,6 +38,31 @@ impl Damage {
     }
 }
 
+/// What is remembered of a file that lacks redundancy.
+struct Degraded {
+    bytes: u64,
+    /// The servers that do not vouch for their parts.
+    servers: BTreeSet<ServerId>,
+}
+
+/// What repairing remembers from round to round, so that a round costs only what has changed.
+#[derive(Default)]
+pub(super) struct Repairer {
+    pub snapshot: Snapshot,
+    /// The boot of each server that answered, and how much damage it had found, when all files
+    /// were last checked.
+    servers: Option<BTreeMap<ServerId, (Boot, u64)>>,
+    down_since: BTreeMap<ServerId, Duration>,
+    degraded: BTreeMap<FileName, Degraded>,
+}
+
+impl Repairer {
+    /// Has the next round check every file.
+    pub fn forget_checks(&mut self) {
+        self.servers = None;
+    }
+}
+
 impl Keeper {
     /// How each server is, of those that answer.
     pub async fn server_health(&self) -> BTreeMap<ServerId, Health> {
@@ -39,71 +73,139 @@ impl Keeper {
     pub async fn degraded_bytes(&self) -> Result<u64, Failure> {
         // The catalog may move on, and the reclaiming with it, while the servers are asked.
         const TRIES: usize = 3;
-        let (mut snapshot, mut bytes) = (self.snapshot().await?, 0);
-        for _ in 0..TRIES {
-            bytes = 0;
-            for file in snapshot.files.values() {
-                bytes += self.damage(file).await.bytes();
-            }
-            if bytes == 0 {
+        let mut snapshot = self.snapshot().await?;
+        let mut degraded =
+            self.check_files(&snapshot, snapshot.files.keys().cloned().collect()).await;
+        for _ in 1..TRIES {
+            if degraded.is_empty() {
                 break;
             }
-            let before = std::mem::replace(&mut snapshot, self.snapshot().await?);
-            if before.commits == snapshot.commits {
-                break;
-            }
+            let update = self.context.ledger.update(&mut snapshot).await?;
+            let is_stale = |name: &&FileName| update.is_whole || update.files.contains_key(*name);
+            let stale: BTreeSet<_> = degraded.keys().filter(is_stale).cloned().collect();
+            stale.iter().for_each(|name| _ = degraded.remove(name));
+            degraded.extend(self.check_files(&snapshot, stale).await);
         }
-        Ok(bytes)
+        Ok(degraded.values().map(|file| file.bytes).sum())
     }
 
-    async fn damage(&self, file: &File) -> Damage {
-        let (reader, mut damage) = (self.context.reader(), Damage::default());
+    /// Those of the files `names` that lack redundancy.
+    async fn check_files(
+        &self,
+        snapshot: &Snapshot,
+        names: BTreeSet<FileName>,
+    ) -> BTreeMap<FileName, Degraded> {
+        let files = names.iter().filter_map(|name| snapshot.files.get_key_value(name));
+        let weighed = files.map(|(name, file)| {
+            ((name, file), file.kept.iter().map(|kept| kept.root.blob.length()).sum())
+        });
+        let (mut degraded, mut unconfirmed, mut parts) = (BTreeMap::new(), Vec::new(), 0);
+        for batch in manifest_batches(weighed) {
+            let reads = batch.into_iter().map(|(name, file)| self.parts_of(name, file));
+            for (name, damage) in join_all(reads).await {
+                parts += damage.parts.len();
+                unconfirmed.push((name, damage));
+            }
+            if parts >= PARTS_AT_ONCE {
+                degraded.append(&mut self.confirm(std::mem::take(&mut unconfirmed)).await);
+                parts = 0;
+            }
+        }
+        degraded.append(&mut self.confirm(unconfirmed).await);
+        degraded
+    }
+
+    /// All the parts of a file, none of them confirmed yet.
+    async fn parts_of(&self, name: &FileName, file: &File) -> (FileName, Damage) {
+        let mut damage = Damage::default();
         for Kept { root, declared, .. } in &file.kept {
             damage.parts.extend(&root.parts);
-            match reader.manifest(root).await {
-                Ok(manifest) => damage.parts.extend(manifest.parts()),
-                Err(_) => damage.unknown_bytes += declared.max(&1),
+            match self.parts_under(root).await {
+                Some(parts) => damage.parts.extend(parts),
+                None => damage.unknown_bytes += declared.max(&1),
             }
         }
-        let lacking = self.context.servers.confirm(damage.parts.iter().copied()).await;
-        damage.parts.retain(|part| {
-            self.context.is_retired(part.server)
-                || lacking.contains_key(&(part.server, part.object))
-        });
-        damage
+        (name.clone(), damage)
     }
 
-    /// Repairs every file that lacks anything on a server that is not `excused`, yielding to other
-    /// jobs while they are `busy`. Says whether there was nothing to do.
+    /// Asks the servers for the parts of all these files at once, and gives those that lack any.
+    async fn confirm(&self, files: Vec<(FileName, Damage)>) -> BTreeMap<FileName, Degraded> {
+        let parts: Vec<_> = files.iter().flat_map(|(_, damage)| damage.parts.clone()).collect();
+        let lacking = self.context.servers.confirm(parts.into_iter()).await;
+        let summarise = |(name, mut damage): (FileName, Damage)| {
+            damage.parts.retain(|part| {
+                self.context.is_retired(part.server)
+                    || lacking.contains_key(&(part.server, part.object))
+            });
+            let (bytes, servers) = (damage.bytes(), damage.parts.iter().map(|part| part.server));
+            (bytes > 0).then(|| (name, Degraded { bytes, servers: servers.collect() }))
+        };
+        files.into_iter().filter_map(summarise).collect()
+    }
+
+    /// One round: checks the files that may have changed, and repairs those that are due, yielding
+    /// to other jobs while they are `busy`. Those that failed before are left unless it `may_retry`.
+    /// Says whether every file is whole.
     pub(super) async fn repair(
         &self,
-        excused: BTreeSet<ServerId>,
+        repairer: &mut Repairer,
         busy: &AtomicBool,
+        may_retry: bool,
     ) -> Result<bool, Failure> {
-        let (mut result, mut degraded) = (Ok(true), 0);
-        let down_before = self.context.servers.down();
-        for (name, file) in self.snapshot().await?.files {
-            let damage = self.damage(&file).await;
-            degraded += damage.bytes();
-            let lacking = damage.parts;
-            if let Err(failure) = self.require_listed(&name, &lacking) {
-                result = Err(failure);
-                continue;
-            }
-            let just_went_down =
-                |id| self.context.servers.is_down(id) && !down_before.contains(&id);
-            if lacking
-                .iter()
-                .any(|part| !excused.contains(&part.server) && !just_went_down(part.server))
-            {
-                (self.tell)(Some(degraded));
-                tracing::info!(event = "degraded", file = %name, parts = lacking.len(), "repairing");
-                result = self.repair_file(&name, busy).await.and(result);
-            }
-            result = result.map(|nothing_to_do| nothing_to_do && lacking.is_empty());
+        let mut fresh = self.recheck(repairer, may_retry).await?;
+        (self.tell)(Some(repairer.degraded.values().map(|file| file.bytes).sum()));
+        let excused = self.recently_down(&mut repairer.down_since);
+        fresh.retain(|name| {
+            repairer.degraded.get(name).is_some_and(|file| !file.servers.is_subset(&excused))
+        });
+        let mut result = Ok(repairer.degraded.is_empty());
+        for name in fresh {
+            let servers = &repairer.degraded[&name].servers;
+            let repaired = match self.require_listed(&name, servers) {
+                Ok(()) => {
+                    tracing::info!(event = "degraded", file = %name, ?servers, "repairing");
+                    self.repair_file(&name, busy).await
+                }
+                unlisted => unlisted,
+            };
+            result = repaired.and(result);
         }
-        (self.tell)(Some(degraded));
         result
+    }
+
+    /// Checks the files that may have gained or lost redundancy, and gives their names.
+    async fn recheck(
+        &self,
+        repairer: &mut Repairer,
+        may_retry: bool,
+    ) -> Result<Vec<FileName>, Failure> {
+        let healths = self.context.servers.health().await.into_iter();
+        let healths = healths.filter(|(server, _)| !self.context.servers.is_down(*server));
+        let servers = healths.map(|(server, health)| (server, (health.boot, health.damage_found)));
+        let servers = Some(servers.collect());
+        let update = self.context.ledger.update(&mut repairer.snapshot).await?;
+        let mut names: BTreeSet<_> = update.files.into_keys().collect();
+        let is_whole = update.is_whole || servers != repairer.servers;
+        if is_whole {
+            names.extend(repairer.snapshot.files.keys().cloned());
+        }
+        if is_whole || may_retry {
+            names.extend(repairer.degraded.keys().cloned());
+        }
+        repairer.degraded.retain(|name, _| !names.contains(name));
+        repairer.degraded.extend(self.check_files(&repairer.snapshot, names.clone()).await);
+        repairer.servers = servers;
+        Ok(names.into_iter().collect())
+    }
+
+    /// The servers that have been down for too short a time to be rebuilt elsewhere.
+    fn recently_down(&self, down_since: &mut BTreeMap<ServerId, Duration>) -> BTreeSet<ServerId> {
+        let Context { host, cluster, servers, .. } = &self.context;
+        let now = host.now();
+        let since = |server| (server, down_since.get(&server).copied().unwrap_or(now));
+        *down_since = servers.down().into_iter().map(since).collect();
+        let is_recent = |since: &Duration| (now - *since).as_secs_f64() < cluster.repair_after;
+        down_since.iter().filter(|(_, since)| is_recent(since)).map(|(server, _)| *server).collect()
     }
 
     async fn repair_file(&self, name: &FileName, busy: &AtomicBool) -> Result<(), Failure> {
@@ -114,14 +216,21 @@ impl Keeper {
     }
 
     /// A server that is not in this keeper's list is not lost: the list may be out of date.
-    fn require_listed(&self, name: &FileName, parts: &BTreeSet<Part>) -> Result<(), Failure> {
-        match parts.iter().find(|part| self.context.cluster.server(part.server).is_none()) {
-            Some(Part { server, .. }) => Err(Status::Invalid.because(format!(
+    fn require_listed(&self, name: &FileName, servers: &BTreeSet<ServerId>) -> Result<(), Failure> {
+        match servers.iter().find(|server| self.context.cluster.server(**server).is_none()) {
+            Some(server) => Err(Status::Invalid.because(format!(
                 "{name} has parts on server {server}, which is not in this host's cluster file. \
                  Bring the file up to date; if the server is gone for good, list it as retired"
             ))),
             None => Ok(()),
         }
+    }
+
+    /// Whether the last round showed this keeper's cluster file to be out of date.
+    pub(super) fn has_old_cluster_file(&self, repairer: &Repairer) -> bool {
+        let is_unlisted = |server: &ServerId| self.context.cluster.server(*server).is_none();
+        repairer.degraded.values().flat_map(|file| &file.servers).any(is_unlisted)
+            || self.context.servers.any_misidentified()
     }
 }
 
@@ -149,7 +258,7 @@ async fn secure_and_repoint(
         attempt.secure(manifests, Fallback::Leave).await
     };
     let roots = lease.during(secured).await?;
-    let repoint = |file: &mut File| {
+    let repoint = |file: &mut File, _keep| {
         readable.iter().zip(&roots).for_each(|(kept, root)| file.repair(kept, root));
         Ok(())
     };

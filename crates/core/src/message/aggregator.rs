@@ -24,6 +24,7 @@ pub struct Introduce(#[serde(deserialize_with = "at_most::<MAX_NODES, _, _>")] p
 
 /// A grant of work. Withdrawing the request stops it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Task {
     /// The attempt that it is for.
     pub attempt: AttemptId,
@@ -31,10 +32,20 @@ pub struct Task {
     pub epoch: Epoch,
     /// Servers that the coordinator could not get to confirm anything, and that must get nothing.
     pub avoid: BTreeSet<ServerId>,
+    /// Parity stripes in each group that it writes, whatever the aggregator's cluster file says.
+    pub parity: u8,
+    /// Whether full servers may be worked around with narrower groups, which take more space.
+    /// Otherwise the task fails, and the coordinator first frees what it can.
+    pub may_narrow: bool,
     /// The work.
     pub work: Arc<Work>,
     /// The bytes that the attempt has for work of this kind, in all. Only ever shown.
     pub goal: u64,
+}
+
+checked! {
+    /// Its parity is one that a group can have.
+    task: Task => matches!(task.parity, 1 | 2)
 }
 
 /// Something that any aggregator can do, any number of times.

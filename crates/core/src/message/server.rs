@@ -7,11 +7,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog_log::{History, LogPosition, Policy};
+use crate::cluster::{Cluster, Server};
 use crate::codec::at_most;
 use crate::image::Part;
-use crate::{AttemptId, Boot, Cluster, Commits, Epoch, ObjectId, requests};
+use crate::{AttemptId, Boot, Epoch, ObjectId, ServerId, requests};
 
 /// The most objects or parts that one message names.
 pub const MAX_BATCH: usize = 16_384;
@@ -66,25 +69,80 @@ pub struct Fence {
     pub epochs: BTreeSet<Epoch>,
 }
 
-/// Remembers on disk how far the catalog has come, so that a rolled-back one is noticed.
+/// The first request on every link: who the caller's cluster file says is at this address.
+///
+/// An address may have been given to another server since that file was written.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Witness {
-    /// The server keeps the highest that it has been told.
-    pub commits: Commits,
-    /// An attempt that has its outcome, and so may write no more.
-    pub decided: Option<AttemptId>,
+pub struct Hello {
+    /// The cluster's id.
+    pub cluster: String,
+    /// The server's number.
+    pub server: ServerId,
+    /// Its failure domain.
+    pub failure_domain: Option<String>,
+}
+
+impl Hello {
+    /// The greeting for one of the servers of `cluster`.
+    pub fn to(server: &Server, cluster: &Cluster) -> Self {
+        let failure_domain = server.failure_domain.clone();
+        Self { cluster: cluster.id.clone(), server: server.id, failure_domain }
+    }
+}
+
+/// Brings the server's copy of the catalog up to date, and succeeds if that copy is then durable
+/// and includes `position`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Replicate {
+    /// A state of the catalog that the caller is about to act on.
+    pub position: LogPosition,
+    /// The keys that its last change wrote, if the caller knows. They save the server a read.
+    #[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")]
+    pub keys: Vec<String>,
+}
+
+/// Asks for the history of the server's copy of the catalog, once any update of it has ended.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DescribeCopy;
+
+/// Asks for the next records in the server's copy of the catalog.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FetchCopy {
+    /// The last key of the previous page.
+    pub after: Option<String>,
+}
+
+/// Some of a server's copy of the catalog.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CopyPage {
+    /// The state of the whole copy.
+    pub position: LogPosition,
+    /// The policy in that state.
+    pub policy: Option<Policy>,
+    /// Keys and values, in order. There are none after the last page.
+    #[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")]
+    pub records: Vec<(String, Bytes)>,
 }
 
 /// Lists up to [`MAX_BATCH`] objects, open or sealed, in order.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Inventory {
+    /// Only the objects of these attempts or, if there are none, all.
+    #[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")]
+    pub attempts: Vec<AttemptId>,
     /// The last of the previous batch.
     pub after: Option<ObjectId>,
 }
 
 /// Removes objects, and answers once their space is free.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Delete(#[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<ObjectId>);
+pub struct Delete {
+    /// The objects.
+    #[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")]
+    pub objects: Vec<ObjectId>,
+    /// The state of the catalog in which nothing needs them. The server's own copy must include it.
+    pub position: LogPosition,
+}
 
 /// Asks how the server is. Answered at once, however busy the disk.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -95,8 +153,8 @@ pub struct Probe;
 pub struct Health {
     /// This life of its process.
     pub boot: Boot,
-    /// The highest that it has witnessed.
-    pub commits: Commits,
+    /// How far its copy of the catalog has come.
+    pub position: LogPosition,
     /// How many times it has found an object damaged or gone since it started.
     pub damage_found: u64,
     /// How long its disk has failed to finish the oldest job in progress.
@@ -169,8 +227,11 @@ requests! {
     19: Confirm => Refused;
     20: Scrub => Refused;
     21: Fence => ();
-    22: Witness => Result<(), Refusal>;
+    22: Replicate => Result<(), Refusal>;
     23: Inventory => Result<Vec<ObjectId>, Refusal>;
     24: Delete => Result<(), Refusal>;
     25: Probe => Health;
+    26: Hello => Result<(), String>;
+    27: DescribeCopy => Result<History, Refusal>;
+    28: FetchCopy => Result<CopyPage, Refusal>;
 }

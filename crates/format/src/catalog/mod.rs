@@ -2,14 +2,15 @@
 
 mod attempt;
 mod file;
+mod log;
 
 use prost::Message;
+use sheaf_core::RunId;
 use sheaf_core::codec::Malformed;
 use sheaf_core::records::{Duty, Fate, Rendezvous, Run};
-use sheaf_core::{Commits, RunId};
 
 use crate::Stored;
-use crate::fields::{optional, required};
+use crate::fields::optional;
 use crate::ids::server_id;
 use crate::outcome::DecisionSchema;
 
@@ -83,26 +84,5 @@ impl Stored for Duty {
 
     fn from_schema(duty: DutySchema) -> Result<Self, Malformed> {
         Ok(Self { keeper: server_id(duty.server)?, renewals: duty.renewals })
-    }
-}
-
-#[derive(Message)]
-pub struct CommitsSchema {
-    /// Required, and of a fixed length, so that a server can overwrite its copy in place.
-    #[prost(fixed64, optional, tag = 1)]
-    count: Option<u64>,
-}
-
-impl Stored for Commits {
-    const NAME: &str = "commit count";
-    const KIND: u8 = b'C';
-    type Schema = CommitsSchema;
-
-    fn to_schema(&self) -> CommitsSchema {
-        CommitsSchema { count: Some(self.0) }
-    }
-
-    fn from_schema(commits: CommitsSchema) -> Result<Self, Malformed> {
-        required(commits.count, "count").map(Self)
     }
 }

@@ -3,11 +3,12 @@
 //! | file | contents |
 //! | --- | --- |
 //! | `stamp` | whose folder it is: the same [`Stamp`] twice |
-//! | `witness` | the highest commit count seen: two records, overwritten in turn |
+//! | `catalog.0`, `catalog.1` | its copy of the catalog: [`CopyRecord`]s, in the file with the higher serial |
 //! | `OBJECT.open` | stripes, each at its slot times the stripe size; removed at a restart |
 //! | `OBJECT.sealed` | the same, and then a [`Trailer`] |
 //! | `OBJECT.damaged` | nothing: it marks the sealed file beside it |
 
+mod copy;
 mod name;
 pub mod record;
 mod schema;
@@ -15,6 +16,7 @@ mod trailer;
 
 use sheaf_core::ServerId;
 
+pub use copy::CopyRecord;
 pub use name::Kind;
 pub use record::Unreadable;
 pub use trailer::{Checksums, Geometry, Trailer};

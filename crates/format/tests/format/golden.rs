@@ -7,9 +7,10 @@ use std::fmt::Debug;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Policy};
 use sheaf_core::records::{Duty, Purpose, Rendezvous};
-use sheaf_core::{Checkpoint, Commits, RunId, ServerId, Status};
-use sheaf_format::server::{Stamp, Trailer, record};
+use sheaf_core::{Checkpoint, RunId, ServerId, Status};
+use sheaf_format::server::{CopyRecord, Stamp, Trailer, record};
 use sheaf_format::{FormatError, Stored};
 
 use crate::samples::{self, GEOMETRY};
@@ -83,6 +84,28 @@ impl Golden {
         }
     }
 
+    fn check_log(&mut self) {
+        let position = LogPosition { generation: 2, index: 70_000, nonce: u64::MAX - 5 };
+        let policy = Some(Policy { cluster: "c0ffee".into(), keep: 10, parity: 2 });
+        let outdated = Some("why".into());
+        self.check(
+            "head",
+            Head { position, trimmed: 69_000, copied: 69_999, policy: policy.clone(), outdated },
+        );
+        let (keys, ended) =
+            (vec!["files/f".into(), "runs/7".into()], samples::file().kept[0].attempt);
+        self.check("log-entry", LogEntry { nonce: 1 << 60, keys, ended: Some(ended) });
+
+        let history = History { generation: 2, index: 70_002, nonces: [3, 1 << 63].into() };
+        let records = [("files/f".into(), Some(vec![1, 2, 3])), ("runs/7".into(), None)].into();
+        let changes = Changes { since: Some(position), history, policy, records };
+        let copy = CopyRecord { serial: 9, changes };
+        let stored = self.read("copy-framed", &copy.frame(GEOMETRY.alignment));
+        let found: Vec<_> = CopyRecord::unframe(&stored, GEOMETRY.alignment).collect();
+        assert_eq!(found, [Ok(copy.clone())]);
+        self.check("copy", copy);
+    }
+
     fn check_server_files(&mut self) {
         let (stamp, trailer) = (samples::stamp(), samples::trailer());
         let stored = self.read("stamp-file", &stamp.to_file());
@@ -102,7 +125,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check("file", samples::file());
     golden.check("job", Rendezvous { run: RunId(u64::MAX - 1), address: "n0:7000".into() });
     golden.check("duty", Duty { keeper: ServerId(300), renewals: 1 << 33 });
-    golden.check("commits", Commits(123_456));
+    golden.check_log();
     golden.check_runs();
     golden.check_attempts();
     golden.check_server_files();

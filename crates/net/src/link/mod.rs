@@ -45,6 +45,9 @@ pub enum LinkError {
     /// The other end still answers pings, but the caller has given up on it, for this reason.
     #[error("{0}")]
     Overdue(String),
+    /// Another process is at the address than the cluster file says.
+    #[error("{0}")]
+    WrongPeer(String),
     /// The connection could not be made, or broke.
     #[error("{0}")]
     Broken(String),

@@ -209,10 +209,32 @@ impl File {
         self.dirty.get(&offset).or(self.durable.get(&offset)).map_or(&[], |bytes| bytes)
     }
 
+    /// Cuts `range` where earlier writes begin and end. Gives each part, and the offset of the write
+    /// that it lies in, or of the new one that it makes.
+    fn split(&self, range: ByteRange) -> Vec<(ByteRange, u64)> {
+        let earlier = self.writes().filter_map(|(old, _)| Some((old.intersect(range)?, old.start)));
+        let mut parts: Vec<_> = earlier.collect();
+        parts.sort_unstable();
+        let starts = [range.start].into_iter().chain(parts.iter().map(|(part, _)| part.end));
+        let ends = parts.iter().map(|(part, _)| part.start).chain([range.end]);
+        let fresh = starts.zip(ends).map(|(start, end)| (ByteRange::new(start, end), start));
+        let fresh: Vec<_> = fresh.filter(|(part, _)| !part.is_empty()).collect();
+        [parts, fresh].concat()
+    }
+
+    /// How many bytes a write to `range` adds.
+    fn growth(&self, range: ByteRange) -> u64 {
+        let old = self.writes().filter_map(|(old, _)| old.intersect(range));
+        range.len() - old.map(ByteRange::len).sum::<u64>()
+    }
+
     fn write(&mut self, offset: u64, bytes: &[u8]) {
-        let rest = self.written_at(offset).get(bytes.len()..).unwrap_or_default();
-        if !bytes.is_empty() {
-            self.dirty.insert(offset, [bytes, rest].concat().into());
+        for (part, start) in self.split(ByteRange::at(offset, bytes.len() as u64)) {
+            let mut whole = self.written_at(start).to_vec();
+            whole.resize(whole.len().max((part.end - start) as usize), 0);
+            whole[part.relative_to(start).indices()]
+                .copy_from_slice(&bytes[part.relative_to(offset).indices()]);
+            self.dirty.insert(start, whole.into());
         }
     }
 
@@ -304,8 +326,7 @@ impl Disk for Mount {
         let device = &mut *self.device()?;
         let room = device.capacity.map(|capacity| capacity.saturating_sub(device.folder.used()));
         let file = device.folder.file(name)?;
-        let growth = bytes.len().saturating_sub(file.written_at(offset).len());
-        if room.is_some_and(|room| growth as u64 > room) {
+        if room.is_some_and(|room| file.growth(ByteRange::at(offset, bytes.len() as u64)) > room) {
             return Err(ErrorKind::StorageFull.into());
         }
         let outcome = strikes(&mut device.failing_writes);

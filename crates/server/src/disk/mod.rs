@@ -14,8 +14,7 @@ pub use sharing::Sharing;
 
 /// A folder. Every call blocks, and looks its file up afresh by name.
 ///
-/// Offsets are multiples of [`Self::alignment`]. Two writes to one file either start at the same
-/// offset, and are not concurrent, or do not overlap.
+/// Offsets are multiples of [`Self::alignment`]. Concurrent writes do not overlap.
 ///
 /// Once the folder has been removed or replaced, every call fails with `NotFound`.
 pub trait Disk: Send + Sync + 'static {

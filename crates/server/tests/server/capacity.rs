@@ -1,7 +1,7 @@
 //! A server takes more than it can keep track of in memory.
 
 use futures::future::join_all;
-use sheaf_core::message::server::{Confirm, Delete, MAX_BATCH, Refusal, Scrub, Seal};
+use sheaf_core::message::server::{Confirm, MAX_BATCH, Refusal, Scrub, Seal};
 use sheaf_server::format::Kind;
 use tokio::time::sleep;
 
@@ -46,7 +46,7 @@ async fn an_object_that_is_not_in_memory_is_found_on_the_disk() {
         assert_eq!(rig.inventory().await.len(), parts.len());
         rig = rig.restart().await;
     }
-    rig.ask(Delete((0..MANY).map(object).collect())).await.unwrap();
+    rig.delete(Vec::from_iter((0..MANY).map(object))).await.unwrap();
     assert_eq!(rig.inventory().await, []);
     assert_eq!(rig.ask(Confirm(parts)).await.0.len(), MANY as usize);
 }

@@ -1,9 +1,10 @@
 //! Power fails at every operation of the disk, and what was promised must still be there.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use futures::future::join_all;
-use sheaf_core::Commits;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::{Confirm, Delete, Scrub, Seal, Witness};
+use sheaf_core::message::server::{Confirm, Scrub, Seal};
 
 use crate::rig::{Life, STRIPE, Site, object};
 
@@ -15,11 +16,12 @@ const SEEDS: u64 = 24;
 struct Promises {
     sealed: Vec<Part>,
     deleted: Vec<Part>,
-    commits: Commits,
+    /// How many changes of the catalog the server has copied.
+    copied: u64,
 }
 
 impl Promises {
-    async fn save(&mut self, life: &Life, serials: [u32; 2], commits: u64) {
+    async fn save(&mut self, life: &Life, serials: [u32; 2]) {
         let writes =
             serials.map(|serial| STRIPES.map(|(slot, length)| life.put(serial, slot, length)));
         if join_all(writes.into_iter().flatten()).await.iter().all(Result::is_ok) {
@@ -28,14 +30,14 @@ impl Promises {
             let is_sealed = |part: &Part| refused.iter().all(|(id, _)| *id != part.object);
             self.sealed.extend(parts.into_iter().filter(is_sealed));
         }
-        if life.ask(Witness { commits: Commits(commits), decided: None }).await.is_ok() {
-            self.commits = Commits(commits);
+        if let Ok(position) = life.copy_a_change().await {
+            self.copied = position.index;
         }
     }
 
     async fn reclaim(&mut self, life: &Life) {
         if let Some(part) = self.sealed.pop()
-            && life.ask(Delete(vec![part.object])).await.is_ok()
+            && life.delete([part.object]).await.is_ok()
         {
             self.deleted.push(part);
         }
@@ -49,7 +51,7 @@ impl Promises {
         join_all(stripes).await.iter().all(Result::is_ok)
             && life.ask(Confirm(self.sealed.clone())).await.0.is_empty()
             && self.deleted.iter().all(|part| !listed.contains(&part.object))
-            && life.health().await.commits >= self.commits
+            && life.health().await.position.index >= self.copied
             // Nor may a crash leave anything that passes for sealed and is not whole.
             && life.ask(Scrub(listed)).await.0.is_empty()
     }
@@ -61,10 +63,10 @@ async fn survives(site: &Site, operations: u64, seed: u64) -> (bool, bool) {
     let (disk, mut promises) = (site.disk.mount(), Promises::default());
     site.disk.stop_after(operations);
     if let Ok(life) = site.start_on(disk).await {
-        promises.save(&life, [0, 1], 1).await;
-        promises.save(&life, [2, 3], 2).await;
+        promises.save(&life, [0, 1]).await;
+        promises.save(&life, [2, 3]).await;
         promises.reclaim(&life).await;
-        promises.save(&life, [4, 5], 3).await;
+        promises.save(&life, [4, 5]).await;
     }
     let cut_short = site.disk.operations() == operations;
     if seed.is_multiple_of(2) {
@@ -74,9 +76,11 @@ async fn survives(site: &Site, operations: u64, seed: u64) -> (bool, bool) {
         let found = (0..6).filter(|serial| listed.contains(&object(*serial)));
         let boot = promises.sealed.first().map(|part| part.boot);
         promises.sealed.extend(found.filter_map(|n| Some(Part { boot: boot?, ..life.part(n, 1) })));
-        promises.commits = promises.commits.max(life.health().await.commits);
+        promises.copied = promises.copied.max(life.health().await.position.index);
     }
     site.disk.crash(seed);
+    // Or the server would fetch again what it has lost.
+    site.catalog.down.store(true, Relaxed);
     (promises.are_kept_by(&site.start().await).await, cut_short)
 }
 

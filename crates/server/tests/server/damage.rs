@@ -1,6 +1,6 @@
 //! Files that rot, or are changed behind the server's back.
 
-use sheaf_core::message::server::{Confirm, Delete, Read, Refusal, Scrub, Seal, Write};
+use sheaf_core::message::server::{Confirm, Read, Refusal, Scrub, Seal, Write};
 use sheaf_server::format::Kind;
 
 use crate::rig::{Rig, STRIPE, Site, content, object, seconds};
@@ -42,8 +42,8 @@ async fn damage_is_counted_once_and_remembered_and_spares_good_stripes() {
     let rig = rig.restart().await;
     assert_eq!(rig.ask(Confirm(vec![part])).await.0, damaged);
     assert_eq!(rig.get(0, 1, STRIPE).await, Ok(()));
-    rig.ask(Delete(vec![object(0)])).await.unwrap();
-    assert_eq!(rig.site.disk.names(), ["stamp", "witness"]);
+    rig.delete([object(0)]).await.unwrap();
+    assert_eq!(rig.site.disk.names(), ["catalog.0", "catalog.1", "stamp"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use sheaf_core::message::server::{Fence, Refusal, Witness, Write};
-use sheaf_core::{AttemptId, Call, Commits, Epoch, ObjectId};
+use sheaf_core::message::server::{Fence, Refusal, Write};
+use sheaf_core::{AttemptId, Call, Epoch, ObjectId};
 
-use crate::rig::{ATTEMPT, EPOCH, Rig, content, object, seconds};
+use crate::rig::{ATTEMPT, EPOCH, Rig, Site, content, object, seconds};
 
 async fn fence(rig: &Rig) {
     rig.site.fence_in_catalog().await;
@@ -89,7 +89,9 @@ async fn an_attempt_that_is_not_open_may_not_write() {
     let unknown = ObjectId { attempt: AttemptId { call: Call(2), ..ATTEMPT }, ..object(0) };
     assert_eq!(put(&rig, unknown).await, Err(Refusal::Fenced));
     rig.put(0, 0, 1).await.unwrap();
-    rig.ask(Witness { commits: Commits(1), decided: Some(ATTEMPT) }).await.unwrap();
+    let Site { catalog, host, .. } = &rig.site;
+    catalog.ledger(host).close(ATTEMPT, Ok(Default::default())).await.unwrap();
+    rig.ask(catalog.latest(host).await).await.unwrap();
     assert_eq!(rig.put(0, 1, 1).await, Err(Refusal::Fenced));
 }
 

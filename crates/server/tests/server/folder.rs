@@ -1,8 +1,7 @@
-//! Whose folder it is, and what it has witnessed.
+//! Whose folder it is.
 
-use futures::future::join_all;
-use sheaf_core::message::server::{Confirm, Refusal, Witness};
-use sheaf_core::{Commits, ServerId, Status};
+use sheaf_core::message::server::{Confirm, Refusal};
+use sheaf_core::{ServerId, Status};
 
 use crate::rig::{Life, Rig, STRIPE, Site, object};
 
@@ -49,17 +48,4 @@ async fn a_life_ends_with_its_disk_and_the_next_claims_only_what_it_has() {
     assert_eq!(life.serving.await.status, Status::Unavailable);
     let confirmed = site.start().await.ask(Confirm(vec![old, new])).await.0;
     assert_eq!(confirmed, [(object(1), Refusal::Missing)]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_highest_count_is_kept_through_failed_writes_and_syncs() {
-    let rig = Rig::new().await;
-    let witness = |commits| rig.ask(Witness { commits: Commits(commits), decided: None });
-    assert!(join_all([3, 900, 7].map(witness)).await.iter().all(Result::is_ok));
-    rig.site.disk.fail_writes(1);
-    assert!(witness(901).await.is_err());
-    rig.site.disk.fail_syncs(1);
-    assert!(witness(902).await.is_err());
-    rig.site.disk.crash(0);
-    assert_eq!(rig.restart().await.health().await.commits, Commits(900));
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod capacity;
+mod copy;
 mod crashes;
 mod damage;
 mod fences;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use sheaf_core::cluster::{Catalog, CatalogMember};
 use sheaf_core::message::Identify;
-use sheaf_core::message::server::{Confirm, Delete, Refusal, Scrub, Seal, Witness, Write};
-use sheaf_core::{Cluster, Commits, ServerId};
+use sheaf_core::message::server::{Confirm, Refusal, Scrub, Seal, Write};
+use sheaf_core::{Cluster, ServerId};
 use sheaf_net::os::{Keys, Runtime, Site};
 use sheaf_server::OsDisk;
 use sheaf_server::format::Kind;
@@ -22,6 +22,7 @@ const STRIPE: u64 = 1 << 20;
 struct Machine {
     site: Site,
     dir: PathBuf,
+    catalog: tokio::sync::OnceCell<Arc<Faraway>>,
     _root: TempDir,
 }
 
@@ -38,7 +39,7 @@ impl Machine {
             Cluster { id: "test".into(), catalog, suspect_after: 20.0, ..Cluster::default() };
         let (path, keys) = (root.path().join("cluster.toml"), Keys::load(&secret).unwrap());
         let site = Site { path, cluster: Arc::new(cluster), keys };
-        Self { site, dir: root.path().join("servers/0"), _root: root }
+        Self { site, dir: root.path().join("servers/0"), catalog: Default::default(), _root: root }
     }
 
     fn new() -> Self {
@@ -50,7 +51,7 @@ impl Machine {
         let runtime = Runtime::new(&self.site, 2).unwrap();
         let (host, disk) = (runtime.host(), Arc::new(OsDisk::open(&self.dir).unwrap()));
         runtime.block_on(async {
-            let catalog = Faraway::open(&host).await;
+            let catalog = self.catalog.get_or_init(|| Faraway::open(&host)).await.clone();
             let life = Life::begin(&host, &self.site.cluster, ServerId(0), disk, catalog).await;
             story(life.unwrap()).await
         })
@@ -63,21 +64,21 @@ impl Machine {
 
 fn saves_and_restarts(machine: &Machine) {
     let stripes = [(4, 100_001), (0, STRIPE), (1, 1), (2, 64 << 10)];
-    let part = machine.live(async |life| {
+    let (part, position) = machine.live(async |life| {
         let written = join_all(stripes.map(|(slot, length)| life.put(0, slot, length))).await;
         assert!(written.iter().all(Result::is_ok));
         let part = life.part(0, stripes.iter().map(|(_, length)| length).sum());
         assert_eq!(life.ask(Seal(vec![part])).await.0, []);
         life.put(1, 0, 5).await.unwrap();
-        life.ask(Witness { commits: Commits(4), decided: None }).await.unwrap();
+        let position = life.copy_a_change().await.unwrap();
         assert_eq!(life.ask(Identify).await.pid, std::process::id());
-        part
+        (part, position)
     });
     assert_eq!(fs::metadata(machine.sealed(0)).unwrap().len(), 4 * STRIPE + 26 * 4096);
     machine.live(async |life| {
         assert_eq!(
-            (life.inventory().await, life.health().await.commits),
-            (vec![object(0)], Commits(4))
+            (life.inventory().await, life.health().await.position),
+            (vec![object(0)], position)
         );
         assert_eq!(life.ask(Confirm(vec![part])).await.0, []);
         for (slot, length) in stripes {
@@ -85,7 +86,7 @@ fn saves_and_restarts(machine: &Machine) {
         }
         let middle = content(0, 4, 100_001).slice(65_000..99_000);
         assert_eq!(life.read_at(0, 4 * STRIPE + 65_000, 34_000).await, Ok(middle));
-        life.ask(Delete(vec![object(0)])).await.unwrap();
+        life.delete([object(0)]).await.unwrap();
     });
     assert!(!machine.sealed(0).exists());
 }
@@ -168,8 +169,8 @@ fn markers_make_the_disk_fail() {
         assert_eq!(life.put(1, 0, 9).await, Err(Refusal::NoSpace));
     });
     machine.live(async |life| {
-        assert_eq!(life.ask(Witness { commits: Commits(1), decided: None }).await, Ok(()));
-        assert_eq!(life.ask(Delete(vec![object(0)])).await, Ok(()));
+        life.copy_a_change().await.unwrap();
+        assert_eq!(life.delete([object(0)]).await, Ok(()));
         fs::remove_file(machine.dir.join("fault.full")).unwrap();
         mark("fault.fsync");
         life.put(2, 0, 9).await.unwrap();

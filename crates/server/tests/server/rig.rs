@@ -9,14 +9,16 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use sheaf_catalog::{Catalog, Item, Ledger, Memory, Selector, Swap, Unknown};
+use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::codec::{checksum, scramble};
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
-use sheaf_core::message::server::{Health, Inventory, Probe, Read, Refusal, Seal, Write};
+use sheaf_core::message::server::{
+    Delete, Health, Inventory, Probe, Read, Refusal, Replicate, Seal, Write,
+};
 use sheaf_core::records::Purpose;
 use sheaf_core::{
-    AttemptId, Boot, Call, Checkpoint, Cluster, Commits, Epoch, Failure, FileName, ObjectId, RunId,
-    ServerId,
+    AttemptId, Boot, Call, Checkpoint, Cluster, Epoch, Failure, FileName, ObjectId, RunId, ServerId,
 };
 use sheaf_net::testing::Bench;
 use sheaf_net::{Host, Link, Service, Task};
@@ -51,7 +53,8 @@ pub struct Faraway {
 #[async_trait]
 impl Catalog for Faraway {
     async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
-        self.reads.fetch_add(1, Relaxed);
+        let is_for_fences = |one: &Selector| one.matches(&format!("open/{}", ATTEMPT.run));
+        self.reads.fetch_add(selectors.iter().any(is_for_fences).into(), Relaxed);
         let answer = self.memory.read(selectors).await;
         tokio::time::sleep(Duration::from_millis(self.delay_ms.load(Relaxed))).await;
         if self.down.load(Relaxed) { Err(Unknown::Unreachable("down".into())) } else { answer }
@@ -69,8 +72,20 @@ impl Faraway {
         let (ledger, file) = (catalog.ledger(host), FileName::new("file").unwrap());
         ledger.start_run("job", ATTEMPT.run, None).await.unwrap();
         let purpose = Purpose::Save(Checkpoint(1));
-        ledger.open(ATTEMPT, &file, purpose, seconds(20.0), Commits(0)).await.unwrap();
+        ledger.open(ATTEMPT, &file, purpose, seconds(20.0)).await.unwrap();
         catalog
+    }
+
+    /// Makes a change that servers must copy, and gives the request that has them do so.
+    pub async fn change(&self, host: &Host) -> Replicate {
+        self.ledger(host).start_run("other", RunId(host.random()), None).await.unwrap();
+        self.latest(host).await
+    }
+
+    /// The request that has a server copy all that the catalog has now.
+    pub async fn latest(&self, host: &Host) -> Replicate {
+        let position = self.ledger(host).snapshot().await.unwrap().head.position;
+        Replicate { position, keys: Vec::new() }
     }
 
     /// The coordinator's view, which is never late.
@@ -85,6 +100,8 @@ pub struct Life {
     pub boot: Boot,
     pub serving: Task<Failure>,
     stripe: u64,
+    host: Host,
+    catalog: Arc<Faraway>,
 }
 
 impl Life {
@@ -95,14 +112,14 @@ impl Life {
         disk: Arc<dyn Disk>,
         catalog: Arc<Faraway>,
     ) -> Result<Self, Failure> {
-        let ledger = Ledger::new(host, catalog);
+        let ledger = Ledger::new(host, catalog.clone());
         let server = Server::start(host, Arc::new(cluster.clone()), id, disk, ledger).await?;
         let listener = host.listen_anywhere().unwrap();
         let address = listener.address();
         let serving = host.task(server.serve(listener));
         let link = Link::dial(host, &address, Service::default(), seconds(600.0)).await.unwrap();
         let boot = link.call(&Probe).await.unwrap().boot;
-        Ok(Self { link, boot, serving, stripe: cluster.stripe })
+        Ok(Self { link, boot, serving, stripe: cluster.stripe, host: host.clone(), catalog })
     }
 
     pub async fn ask<R: Request>(&self, request: R) -> R::Reply {
@@ -113,8 +130,18 @@ impl Life {
         self.ask(Probe).await
     }
 
+    /// Changes the catalog, and has the server copy that.
+    pub async fn copy_a_change(&self) -> Result<LogPosition, Refusal> {
+        let request = self.catalog.change(&self.host).await;
+        self.ask(request.clone()).await.map(|()| request.position)
+    }
+
+    pub async fn delete(&self, objects: impl Into<Vec<ObjectId>>) -> Result<(), Refusal> {
+        self.ask(Delete { objects: objects.into(), position: Default::default() }).await
+    }
+
     pub async fn inventory(&self) -> Vec<ObjectId> {
-        self.ask(Inventory { after: None }).await.unwrap()
+        self.ask(Inventory::default()).await.unwrap()
     }
 
     pub async fn write(&self, write: Write, bytes: Bytes) -> Result<Boot, Refusal> {
@@ -212,7 +239,10 @@ impl Rig {
 
     pub async fn on(site: Site) -> Self {
         let files = site.disk.mount();
-        Self { life: site.start_on(files.clone()).await.unwrap(), files, site }
+        let life = site.start_on(files.clone()).await.unwrap();
+        // Its first copy of the catalog takes room and disk operations, which tests count.
+        life.ask(Replicate::default()).await.ok();
+        Self { life, files, site }
     }
 
     pub async fn restart(self) -> Self {

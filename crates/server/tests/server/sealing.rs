@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use sheaf_core::Commits;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::{Confirm, Delete, Inventory, Refusal, Seal, Witness};
+use sheaf_core::message::server::{Confirm, Inventory, Refusal, Seal};
+use sheaf_core::{AttemptId, Call};
 use sheaf_server::format::Kind;
 
 use crate::rig::{Rig, STRIPE, Site, object, seconds};
@@ -98,7 +98,7 @@ async fn a_delete_wins_against_writes_and_seals_in_any_order() {
         };
         let deletes = join_all((0..2).map(async |_| {
             dawdle().await;
-            assert_eq!(rig.ask(Delete(vec![object(0)])).await, Ok(()));
+            assert_eq!(rig.delete([object(0)]).await, Ok(()));
             assert_eq!(rig.site.disk.used(), empty);
         }));
         tokio::join!(writes, seal, deletes);
@@ -157,12 +157,12 @@ async fn a_failed_write_drops_its_object_for_good() {
     assert!(rig.put(0, 1, STRIPE).await.is_err());
     assert_eq!(rig.ask(Seal(vec![rig.part(0, STRIPE)])).await.0.len(), 1);
     assert_eq!(rig.inventory().await, [object(0)]);
-    rig.ask(Delete(vec![object(0)])).await.unwrap();
+    rig.delete([object(0)]).await.unwrap();
     assert!(rig.put(0, 1, STRIPE).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_full_disk_can_start_witness_and_delete() {
+async fn a_full_disk_can_start_copy_the_catalog_and_delete() {
     let rig = Rig::new().await;
     rig.store(0, &[STRIPE; 4]).await;
     rig.put(1, 0, 1).await.unwrap();
@@ -172,8 +172,10 @@ async fn a_full_disk_can_start_witness_and_delete() {
 
     rig.site.disk.limit(Some(rig.site.disk.used()));
     let rig = rig.restart().await;
-    assert_eq!(rig.ask(Witness { commits: Commits(u64::MAX), decided: None }).await, Ok(()));
-    assert_eq!(rig.ask(Delete(vec![object(0)])).await, Ok(()));
+    for _ in 0..20 {
+        rig.copy_a_change().await.unwrap();
+    }
+    assert_eq!(rig.delete([object(0)]).await, Ok(()));
     rig.store(3, &[STRIPE; 3]).await;
 }
 
@@ -198,7 +200,11 @@ async fn the_inventory_is_in_order_and_can_be_continued() {
     rig.put(9, 0, 1).await.unwrap();
     rig.store(100, &[1]).await;
     assert_eq!(rig.inventory().await, [9, 10, 100].map(object));
-    assert_eq!(rig.ask(Inventory { after: Some(object(10)) }).await, Ok(vec![object(100)]));
+    let (ours, other) = (object(0).attempt, AttemptId { call: Call(2), ..object(0).attempt });
+    for (attempts, found) in [(vec![], 1), (vec![ours, other], 1), (vec![other], 0)] {
+        let listed = rig.ask(Inventory { attempts, after: Some(object(10)) }).await;
+        assert_eq!(listed, Ok(vec![object(100); found]));
+    }
 }
 
 /// The folder's sync has failed, and the server has died before it could remove the file. The next

@@ -107,8 +107,7 @@ impl Session {
 
     /// The newest revision of a draft.
     pub fn revision(&self, draft: RunId) -> Result<Revision, Failure> {
-        let witnessed = self.wait(self.context.servers.roll_call());
-        let newest = self.wait(self.context.ledger.draft(draft, witnessed))?;
+        let newest = self.wait(self.context.ledger.draft(draft))?;
         Ok(Revision { number: newest.number.0, size: newest.size })
     }
 

@@ -114,10 +114,11 @@ impl Leader {
         let nodes = vec![(self.node.clone(), self.tree_address.clone())];
         let roll = Roll { size: self.settings.size, nodes, arrived: BTreeSet::new(), flaw: None };
         self.state.update(|state| state.roll = Some(roll));
-        self.ask_catalog(|| {
-            self.context.ledger.start_run(&self.settings.job, run, Some(&self.tree_address))
-        })
-        .await?;
+        // Links to the servers of its own, which close again: the other nodes need descriptors first.
+        let Context { host, cluster, ledger, .. } = &self.context;
+        let Context { ledger, .. } = Context::new(host, cluster.clone(), ledger.clone());
+        self.ask_catalog(|| ledger.start_run(&self.settings.job, run, Some(&self.tree_address)))
+            .await?;
         Ok(run)
     }
 

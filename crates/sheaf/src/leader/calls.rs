@@ -132,9 +132,10 @@ impl Leader {
             self.state.read(|state| state.leaders()).iter().for_each(Link::close);
             std::future::pending::<Infallible>().await
         };
+        let id = AttemptId { run, call: self.state.read(|state| state.call) };
         tokio::select! {
             biased;
-            fate = self.context.give_up(run, reason) => {
+            fate = self.context.give_up(id, reason) => {
                 self.state.update(|state| state.fate = fate);
             }
             never = pass_it_on => match never {},

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_coordinator::{Keeper, Verdict};
+use sheaf_core::Checkpoint;
 use sheaf_core::message::server::Scrub;
-use sheaf_core::{Checkpoint, Status};
 use sheaf_net::Host;
 use sheaf_server::format::Kind;
 use sheaf_store::{Reader, Servers};
@@ -15,6 +15,7 @@ use super::check_durability;
 use crate::Promise;
 use crate::job::{Job, Script};
 use crate::pattern::{File, Plan, Verb};
+use crate::scripted::recovery::recover;
 use crate::world::World;
 
 /// How long the cluster has to put itself right.
@@ -39,7 +40,7 @@ pub async fn check_aftermath(world: &Arc<World>, host: &Host, files: &[File]) {
     };
     Job::start(world, LANE, Script::Fixed(images.iter().map(read).collect())).ended().await;
     if !is_ruined && world.dice.one_in(16) {
-        roll_back(world, &files[0]).await;
+        roll_back(world, host, &files[0]).await;
     }
 }
 
@@ -102,8 +103,8 @@ async fn examine(
     Ok(())
 }
 
-/// A catalog that has forgotten a commit is refused, and does no harm while it is there.
-async fn roll_back(world: &Arc<World>, file: &File) {
+/// A catalog that has forgotten a commit lets no job join, and does no harm while it is there.
+async fn roll_back(world: &Arc<World>, host: &Host, file: &File) {
     let newest = world.history.kept(&file.name).pop().map_or(0, |image| image.number.0);
     let save = Verb::Save { number: Checkpoint(newest + 1), inherit: true };
     let run = async |verbs: &[Verb]| {
@@ -121,11 +122,16 @@ async fn roll_back(world: &Arc<World>, file: &File) {
     world.history.blind(true);
     world.records.restore(&old);
     let statuses = run(&[save, Verb::Load(None)]).await;
-    if statuses != [Some(Err(Status::Unavailable)); 2] {
+    if !statuses.is_empty() {
         world.violate(Promise::NoMixing, format!("a rolled-back catalog gave {statuses:?}"));
     }
     world.sleep(2 * world.cluster.suspicion()).await;
-    world.records.restore(&new);
+    if world.dice.one_in(2) {
+        world.records.restore(&new);
+        world.sleep(world.cluster.suspicion()).await;
+    }
+    recover(world, host).await;
     world.history.blind(false);
+    world.history.require_reported(world, &world.records.snapshot(host));
     run(&[Verb::Load(None)]).await;
 }

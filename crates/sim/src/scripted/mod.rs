@@ -2,6 +2,7 @@
 //! and the order of events.
 
 pub mod bystander;
+pub mod recovery;
 pub mod relapse;
 pub mod relay;
 pub mod stampede;

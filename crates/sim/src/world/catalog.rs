@@ -52,9 +52,12 @@ impl Records {
         backup.iter().for_each(|swap| _ = self.apply(swap));
     }
 
-    /// What it holds, seen from outside the world.
+    /// What it holds, seen from outside the world. That is nothing while it is marked as outdated.
     pub fn snapshot(&self, host: &Host) -> Snapshot {
-        at_once(Ledger::new(host, self.memory()).snapshot())
+        match Ledger::new(host, self.memory()).snapshot().now_or_never() {
+            Some(Err(Unknown::Outdated(_))) => Snapshot::default(),
+            answer => at_once(std::future::ready(answer.expect("memory answers at once"))),
+        }
     }
 }
 

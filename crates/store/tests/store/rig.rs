@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sheaf_core::cluster::Server;
 use sheaf_core::image::{Blob, Part};
-use sheaf_core::message::server::{Health, Probe, Read, Refused, Seal, Write};
+use sheaf_core::message::server::{Health, Hello, Probe, Read, Refused, Seal, Write};
 use sheaf_core::{AttemptId, Boot, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
 use sheaf_net::testing::Bench;
 use sheaf_net::{Address, Answer, Budget, Host, Incoming, Router, Service, Task, Watched};
@@ -90,6 +90,7 @@ impl Disk {
                 let range = ByteRange::at(start, request.length.into());
                 Answer::with_bulk(Ok(()), stripe.slice(range.indices()))
             })
+            .on(|_, _: Incoming<Hello>| std::future::ready(Ok(())))
             .on(|disk, _: Incoming<Seal>| disk.sync())
             .on(|disk, _: Incoming<Probe>| std::future::ready(disk.health()))
             .build()

@@ -149,9 +149,31 @@ impl History {
         model.files.get(file).and_then(|states| states.last()).map_or(vec![], |s| s.kept.clone())
     }
 
-    /// Has the model ignore the catalog, or heed it again.
+    /// Has the model ignore the catalog and go by what ranks are told, or heed the catalog again.
     pub fn blind(&self, is_blind: bool) {
         self.0.lock().is_blind = is_blind;
+    }
+
+    pub fn is_blind(&self) -> bool {
+        self.0.lock().is_blind
+    }
+
+    /// Notes a removal that the model could not see.
+    pub fn removed(&self, world: &World, file: &File) {
+        world.count("removed files");
+        self.0.lock().files.entry(file.name.clone()).or_default().push(State::default());
+    }
+
+    /// The catalog must have exactly the checkpoints that ranks were told of.
+    pub fn require_reported(&self, world: &World, snapshot: &Snapshot) {
+        for (name, states) in &self.0.lock().files {
+            let record = snapshot.files.iter().find(|(other, _)| other.as_str() == name);
+            let kept = record.iter().flat_map(|(_, file)| &file.kept).map(|kept| kept.attempt);
+            let (found, due): (Vec<_>, _) = (kept.collect(), states.last().map(State::attempts));
+            if Some(&found) != due.as_ref() {
+                world.violate(Promise::Recoverable, format!("{name} has {found:?}, not {due:?}"));
+            }
+        }
     }
 
     /// Follows one change to the catalog.
@@ -177,7 +199,10 @@ impl History {
         outcome: &Outcome,
         buffer: &[u8],
     ) {
-        let (model, told) = (self.0.lock(), outcome.clone().map_err(|failure| failure.status));
+        let (mut model, told) = (self.0.lock(), outcome.clone().map_err(|failure| failure.status));
+        if model.is_blind && told.is_ok() && call.status().is_none() {
+            model.believe(world, call);
+        }
         let first = call.told.lock().get_or_insert(told.clone()).clone();
         let verdict = match (outcome, call.plan.verb) {
             _ if first != told => {
@@ -256,6 +281,17 @@ impl Model {
         Ok(())
     }
 
+    /// Commits a call that a rank has seen succeed, if it is a save.
+    fn believe(&mut self, world: &World, call: &Call) {
+        let (name, Verb::Save { .. }) = (&call.plan.file.name, call.plan.verb) else { return };
+        let mut next = self.files[name].last().expect("a file starts with a state").clone();
+        match self.commit(name, &next, call.attempt) {
+            Ok(image) => next.push(image, world.cluster.keep),
+            Err((promise, story)) => world.violate(promise, story),
+        }
+        self.files.entry(name.clone()).or_default().push(next);
+    }
+
     /// The image that `attempt` adds to the file `name`, which is in `state`.
     fn commit(&mut self, name: &str, state: &State, attempt: AttemptId) -> Verdict<Image> {
         if self.drafts.contains_key(&attempt.run) {
@@ -307,7 +343,8 @@ impl Model {
         if self.committed.contains(&call.attempt) {
             return Err((Promise::SameOutcome, format!("{failure:?}, but it is committed")));
         }
-        if self.is_deserved(call, failure.status) {
+        let is_interrupted = self.is_blind && failure.message.contains("restored or recovered");
+        if is_interrupted || self.is_deserved(call, failure.status) {
             Ok(())
         } else {
             excuse(world, failure, call.span)
@@ -318,7 +355,6 @@ impl Model {
     fn is_deserved(&self, call: &Call, status: Status) -> bool {
         let (plan, states) = (&call.plan, self.states_during(call));
         match (plan.verb, status) {
-            (_, Status::Unavailable) => self.is_blind,
             (_, Status::PeerLost) => states.iter().any(|state| state.is_gone),
             (Verb::Save { .. }, Status::Invalid) => plan.defect.is_some(),
             (Verb::Save { number, .. }, Status::Conflict) => {

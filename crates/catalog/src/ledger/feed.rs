@@ -1,0 +1,199 @@
+//! Reading only what has changed in the catalog: for the servers' copies, and for maintenance.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use sheaf_core::catalog_log::{
+    Changes, Copies, Head, History, KEPT_CHANGES, LogEntry, LogPosition,
+};
+use sheaf_core::records::{File, OpenAttempt};
+use sheaf_core::{AttemptId, FileName};
+
+use super::Ledger;
+use super::transaction::{Key, Transaction, file_of, is_replicated};
+use crate::{Selector, Unknown};
+
+/// How many entries past the known end of the log are asked for, in case it has grown.
+const READ_AHEAD: u64 = 4;
+
+/// Every file and every open attempt, at one moment. The default has yet to be read.
+#[derive(Debug, Clone, Default)]
+pub struct Snapshot {
+    /// How far the catalog had come.
+    pub head: Head,
+    /// The files.
+    pub files: BTreeMap<FileName, File>,
+    /// The attempts in progress.
+    pub open: Vec<OpenAttempt>,
+}
+
+/// How a [`Snapshot`] has changed.
+#[derive(Debug, Default)]
+pub struct Update {
+    /// Whether it had to be read whole. Then anything may have changed, and the rest is incomplete.
+    pub is_whole: bool,
+    /// The files that changed, as they were before. One that is new was empty.
+    pub files: BTreeMap<FileName, File>,
+    /// The attempts that were open before.
+    pub open: Vec<OpenAttempt>,
+    /// The attempts that have ended, and may have written objects.
+    pub ended: Vec<AttemptId>,
+}
+
+/// One read of the catalog that has every record which changed after some position.
+struct Reading {
+    found: Transaction,
+    head: Head,
+    /// The log's entries after that position or, if `is_whole`, its newest.
+    entries: Vec<LogEntry>,
+    is_whole: bool,
+}
+
+impl Reading {
+    fn keys(&self) -> BTreeSet<String> {
+        self.entries.iter().flat_map(|entry| entry.keys.clone()).collect()
+    }
+
+    fn ended(&self) -> Vec<AttemptId> {
+        self.entries.iter().filter_map(|entry| entry.ended).collect()
+    }
+
+    fn into_changes(self, since: LogPosition) -> (Changes, Vec<AttemptId>) {
+        let (mut keys, ended) = (self.keys(), self.ended());
+        let Self { mut found, head, entries, is_whole } = self;
+        if is_whole {
+            keys = found.values.keys().filter(|key| is_replicated(key)).cloned().collect();
+        }
+        let records =
+            keys.into_iter().map(|key| (key.clone(), found.values.remove(&key))).collect();
+        let LogPosition { generation, index, .. } = head.position;
+        let nonces = entries.iter().map(|entry| entry.nonce).collect();
+        let (since, history) =
+            ((!is_whole).then_some(since), History { generation, index, nonces });
+        (Changes { since, history, policy: head.policy, records }, ended)
+    }
+}
+
+fn entries(found: &Transaction, after: u64, last: u64) -> Result<Vec<LogEntry>, Unknown> {
+    let missing = |index| Unknown::Unreachable(format!("its log lacks entry {index}"));
+    let entry = |index| found.get(&Key::log(index))?.ok_or_else(|| missing(index));
+    (after..last).map(|before| entry(before + 1)).collect()
+}
+
+impl Ledger {
+    /// What a server's copy at `since` lacks, and the attempts that have ended meanwhile.
+    /// `keys` are records that have probably changed.
+    ///
+    /// # Errors
+    /// [`Unknown::Outdated`] if the catalog has lost changes that the copy has.
+    pub async fn changes_since(
+        &self,
+        since: LogPosition,
+        keys: Vec<String>,
+    ) -> Result<(Changes, Vec<AttemptId>), Unknown> {
+        let whole = [Key::all_files(), Key::all_runs()];
+        let reading = self.read_since(since, keys, (&[], &whole), is_replicated).await?;
+        Ok(reading.into_changes(since))
+    }
+
+    /// As [`Self::changes_since`], for a copy that has lost its records.
+    pub async fn whole_copy(
+        &self,
+        since: LogPosition,
+    ) -> Result<(Changes, Vec<AttemptId>), Unknown> {
+        Ok(self.read_whole(since, &[Key::all_files(), Key::all_runs()]).await?.into_changes(since))
+    }
+
+    /// Every file and every open attempt, checked against the servers that answer.
+    pub async fn snapshot(&self) -> Result<Snapshot, Unknown> {
+        let found = self.look(&[Key::all_open(), Key::all_files()]).await?;
+        let snapshot = Snapshot { head: found.head()?, files: found.files()?, open: found.open()? };
+        self.replicate(&snapshot.head, Vec::new(), Copies::Few).await.map(|_| snapshot)
+    }
+
+    /// Brings `snapshot` up to date, at a cost that depends only on what has changed. The servers
+    /// are not asked: see [`Self::make_redundant`].
+    pub async fn update(&self, snapshot: &mut Snapshot) -> Result<Update, Unknown> {
+        let (since, selectors) = (snapshot.head.position, [[Key::all_open()], [Key::all_files()]]);
+        let is_file = |key: &str| file_of(key).is_some();
+        let read = |at| self.read_since(at, Vec::new(), (&selectors[0], &selectors[1]), is_file);
+        let reading = match read(since).await {
+            // It is the snapshot that is from a catalog which has since been replaced.
+            Err(Unknown::Outdated(_)) => read(LogPosition::default()).await?,
+            reading => reading?,
+        };
+        let (mut files, open) = (reading.found.files()?, reading.found.open()?);
+        let mut update =
+            Update { is_whole: reading.is_whole, ended: reading.ended(), ..Update::default() };
+        if reading.is_whole {
+            snapshot.files = files;
+        } else {
+            for name in reading.keys().iter().filter_map(|key| file_of(key)) {
+                let before = match files.remove(&name) {
+                    Some(file) => snapshot.files.insert(name.clone(), file),
+                    None => snapshot.files.remove(&name),
+                };
+                update.files.insert(name, before.unwrap_or_default());
+            }
+        }
+        (update.open, snapshot.head) = (std::mem::replace(&mut snapshot.open, open), reading.head);
+        Ok(update)
+    }
+
+    /// Makes sure that no recovery can go back to a state before `snapshot`.
+    pub async fn make_redundant(&self, snapshot: &Snapshot) -> Result<(), Unknown> {
+        self.replicate(&snapshot.head, Vec::new(), Copies::Redundant).await.map(drop)
+    }
+
+    /// Reads the records that `always` selects, and those that `is_wanted` and changed after
+    /// `since`. If the log cannot say which those are, reads what `whole` selects instead.
+    async fn read_since(
+        &self,
+        since: LogPosition,
+        keys: Vec<String>,
+        (always, whole): (&[Selector], &[Selector]),
+        is_wanted: fn(&str) -> bool,
+    ) -> Result<Reading, Unknown> {
+        let (mut keys, mut last) = (BTreeSet::from_iter(keys), since.index + READ_AHEAD);
+        // Each read names more keys than the last, until one has all that changed before it.
+        loop {
+            let log = (since.index..=last).map(|index| Key::log(index).into());
+            let records = keys.iter().cloned().map(Selector::Key);
+            let selectors: Vec<_> = log.chain(records).chain(always.to_vec()).collect();
+            let (found, head) = self.look_beyond(since, &selectors).await?;
+            let LogPosition { generation, index, .. } = head.position;
+            if generation != since.generation
+                || since.index <= head.trimmed
+                || index - since.index > KEPT_CHANGES as u64
+            {
+                return self.read_whole(since, &[always, whole].concat()).await;
+            }
+            let entries = entries(&found, since.index, index.min(last))?;
+            let (reading, known) = (Reading { found, head, entries, is_whole: false }, keys.len());
+            keys.extend(reading.keys().into_iter().filter(|key| is_wanted(key)));
+            if index <= last && keys.len() == known {
+                return Ok(reading);
+            }
+            last = index + READ_AHEAD;
+        }
+    }
+
+    async fn read_whole(&self, since: LogPosition, all: &[Selector]) -> Result<Reading, Unknown> {
+        let (found, head) = self.look_beyond(since, &[&[Key::all_log()], all].concat()).await?;
+        let index = head.position.index;
+        let after = head.trimmed.max(index.saturating_sub(KEPT_CHANGES as u64));
+        Ok(Reading { entries: entries(&found, after, index)?, found, head, is_whole: true })
+    }
+
+    /// Reads from a catalog that continues `since`. The `selectors` include that position's entry.
+    async fn look_beyond(
+        &self,
+        since: LogPosition,
+        selectors: &[Selector],
+    ) -> Result<(Transaction, Head), Unknown> {
+        let found = self.look(selectors).await?;
+        if !found.continues(since)? {
+            return Err(Unknown::Outdated(format!("it lacks change {}", since.index)));
+        }
+        found.head().map(|head| (found, head))
+    }
+}

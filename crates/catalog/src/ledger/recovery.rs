@@ -1,0 +1,106 @@
+//! Replacing the catalog's records with a server's copy of them.
+//!
+//! The catalog stays marked as outdated from the first step to the last, so nobody uses it half
+//! filled, and no server's copy moves. A recovery that stops halfway can simply be run again.
+
+use sheaf_core::catalog_log::{Head, History, LogEntry, LogPosition, Policy};
+
+use super::Ledger;
+use super::transaction::{Key, Transaction, is_replicated};
+use crate::Unknown;
+
+/// The most keys that are removed in one swap.
+const BATCH: usize = 4096;
+
+/// A recovery in progress. If another begins, every further step of this one fails.
+pub struct Recovery<'a> {
+    ledger: &'a Ledger,
+    /// The reason that the head gives for being outdated, which no other recovery gives.
+    mark: String,
+}
+
+impl Ledger {
+    /// Whether the catalog of `cluster` is in use, and every copy at these `positions` can follow it.
+    pub async fn is_current(
+        &self,
+        cluster: &str,
+        positions: &[LogPosition],
+    ) -> Result<bool, Unknown> {
+        let found = self.read(&[Key::all_log()]).await?;
+        found.head()?.require_cluster(cluster).map_err(Unknown::Foreign)?;
+        let is_in_use = found.head()?.outdated.is_none();
+        positions.iter().try_fold(is_in_use, |so_far, at| Ok(so_far && found.continues(*at)?))
+    }
+
+    /// Stops all use of the catalog, in order to recover it.
+    pub async fn begin_recovery(&self) -> Result<Recovery<'_>, Unknown> {
+        let mark = format!("recovery {:016x} has begun and not finished", self.host.random());
+        loop {
+            let mut transaction = self.read(&[]).await?;
+            let head = Head { outdated: Some(mark.clone()), ..transaction.head()? };
+            transaction.put(&Key::head(), &head);
+            if self.swap_with_head(transaction).await? {
+                return Ok(Recovery { ledger: self, mark });
+            }
+        }
+    }
+
+    async fn swap_with_head(&self, transaction: Transaction) -> Result<bool, Unknown> {
+        self.catalog.swap(&transaction.into_swap(&[Key::head().into()])).await
+    }
+}
+
+impl Recovery<'_> {
+    /// Applies `change`, provided that the catalog still has this recovery's mark.
+    async fn step(&self, change: impl Fn(&mut Transaction)) -> Result<(), Unknown> {
+        loop {
+            let mut transaction = self.ledger.read(&[]).await?;
+            if transaction.head()?.outdated.as_ref() != Some(&self.mark) {
+                return Err(Unknown::Unreachable("it was changed during the recovery".into()));
+            }
+            change(&mut transaction);
+            if self.ledger.swap_with_head(transaction).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Removes every file, run, open attempt and log entry. The attempts are not brought back: they
+    /// fail, since their fences and holds are lost.
+    pub async fn clear(&self) -> Result<(), Unknown> {
+        let all = [Key::all_files(), Key::all_runs(), Key::all_open(), Key::all_log()];
+        let items = self.ledger.catalog.read(&all).await?;
+        for batch in items.chunks(BATCH) {
+            let removals = || batch.iter().map(|item| (item.key.clone(), None));
+            self.step(|transaction| transaction.changed.extend(removals())).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes one page of a server's copy.
+    pub async fn restore(&self, records: &[(String, bytes::Bytes)]) -> Result<(), Unknown> {
+        let records = records.iter().filter(|(key, _)| is_replicated(key));
+        let writes = || records.clone().map(|(key, value)| (key.clone(), Some(value.to_vec())));
+        self.step(|transaction| transaction.changed.extend(writes())).await
+    }
+
+    /// Continues the copy's `history` in a generation after `newest`, and puts the catalog back in
+    /// use.
+    pub async fn finish(
+        &self,
+        history: &History,
+        policy: Option<Policy>,
+        newest: u64,
+    ) -> Result<(), Unknown> {
+        let position = LogPosition { generation: newest + 1, ..history.position() };
+        let trimmed = history.index - history.nonces.len() as u64;
+        self.step(|transaction| {
+            for (index, nonce) in history.changes() {
+                transaction.put(&Key::log(index), &LogEntry { nonce, ..LogEntry::default() });
+            }
+            let mut head = Head { position, trimmed, policy: policy.clone(), ..Head::default() };
+            self.ledger.append(transaction, &mut head, LogEntry::default());
+        })
+        .await
+    }
+}

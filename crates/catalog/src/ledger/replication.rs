@@ -1,0 +1,148 @@
+//! Having the servers copy a state of the catalog before anyone acts on it.
+//!
+//! This is the only check for a catalog that was lost or rolled back. It comes after the read or
+//! the swap that it vouches for, so a pause in between cannot make it stale.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use sheaf_core::catalog_log::{Copies, Head, KEPT_CHANGES, LogPosition};
+use sheaf_core::message::server::Replicate;
+use sheaf_net::Flaw;
+
+use super::Ledger;
+use super::transaction::Key;
+use crate::Unknown;
+
+/// How often a caller that reaches too few servers looks whether the catalog knows of more copies.
+const LOOKS: u32 = 8;
+
+/// The servers that keep copies of the catalog.
+#[async_trait]
+pub trait Replicas: Send + Sync {
+    /// The id of their cluster.
+    fn cluster(&self) -> &str;
+
+    /// Sends `request` to all of them, and waits for a quorum or for all that can answer. Once
+    /// `limit` has passed, the `needed` copies will do. If there is no quorum, also says where
+    /// the copies are of the servers that answer but did not vouch for the request.
+    async fn replicate(
+        &self,
+        request: Replicate,
+        parity: Option<u8>,
+        needed: Copies,
+        limit: Duration,
+    ) -> (Copies, Vec<LogPosition>);
+}
+
+impl Ledger {
+    /// The same ledger, checked against `replicas`, whose stragglers it waits `limit` for.
+    pub fn replicated_to(&self, replicas: Arc<dyn Replicas>, limit: Duration) -> Self {
+        Self { replicas: Some((replicas, limit)), ..self.clone() }
+    }
+
+    /// Has the servers copy the state that ends in `head`, in which `keys` changed last. Fails if
+    /// they come to fewer copies than `needed`, or if that state turns out to be outdated.
+    pub(super) async fn replicate(
+        &self,
+        head: &Head,
+        keys: Vec<String>,
+        needed: Copies,
+    ) -> Result<Copies, Unknown> {
+        let replicas = self.replicas.as_ref().filter(|_| !self.host.flawed(Flaw::NoReplication));
+        let Some((replicas, limit)) = replicas else { return Ok(Copies::Quorum) };
+        head.require_cluster(replicas.cluster()).map_err(Unknown::Foreign)?;
+        let (position, parity) = (head.position, head.policy.as_ref().map(|policy| policy.parity));
+        let request = Replicate { position, keys };
+        let (copies, others) = replicas.replicate(request, parity, needed, *limit).await;
+        if copies == Copies::Quorum {
+            return Ok(copies);
+        }
+        // This process may be cut off from servers that have their copies all the same.
+        for _ in 0..LOOKS {
+            let now = self.check_without_quorum(position, &others).await?;
+            if copies >= needed || (needed == Copies::Redundant && now.copied >= position.index) {
+                return Ok(copies.max(needed));
+            }
+            self.host.sleep(*limit / LOOKS).await;
+        }
+        Err(Unknown::Unreachable("too few servers can take a copy of it".into()))
+    }
+
+    /// Checks that the catalog still includes `ours`, and all that the `others` have. A server that
+    /// cannot reach the catalog thus gets a say through this process. One that this process cannot
+    /// reach has its say by marking the catalog.
+    async fn check_without_quorum(
+        &self,
+        ours: LogPosition,
+        others: &[LogPosition],
+    ) -> Result<Head, Unknown> {
+        let indexes: BTreeSet<_> = others.iter().chain([&ours]).map(|at| at.index).collect();
+        let entries: Vec<_> = indexes.into_iter().map(|index| Key::log(index).into()).collect();
+        let found = self.look(&entries).await?;
+        if found.head()?.position.generation != ours.generation || !found.continues(ours)? {
+            return Err(Unknown::Unreachable("it was restored or recovered just now".into()));
+        }
+        for &other in others {
+            if !found.continues(other)? {
+                let why = format!("it lacks change {}, which a server has", other.index);
+                return Err(Unknown::Outdated(why));
+            }
+        }
+        found.head()
+    }
+
+    /// Stops all use of the catalog of `cluster`, unless a copy at `position` can follow it after
+    /// all. Says whether it did.
+    pub async fn mark_outdated(
+        &self,
+        cluster: &str,
+        position: LogPosition,
+        why: &str,
+    ) -> Result<bool, Unknown> {
+        let keys = [Key::head().into(), Key::log(position.index).into()];
+        self.try_change(&keys, |transaction| {
+            let head = transaction.head()?;
+            let is_outdated =
+                head.require_cluster(cluster).is_ok() && !transaction.continues(position)?;
+            if is_outdated {
+                transaction.put(&Key::head(), &Head { outdated: Some(why.to_owned()), ..head });
+            }
+            Ok(is_outdated)
+        })
+        .await
+    }
+
+    /// Records how far the servers have copied the log, for callers that cannot reach them. Also
+    /// removes old entries, if there are many.
+    ///
+    /// A server whose position has been trimmed away accepts the catalog unchecked. So trimming
+    /// needs a quorum: a catalog that was rolled back must never get that far.
+    pub async fn tend_log(&self) -> Result<(), Unknown> {
+        /// The most entries that are removed at a time.
+        const BATCH: u64 = 4096;
+        let (seen, kept) = (self.look(&[]).await?.head()?, KEPT_CHANGES as u64);
+        let (position, mut trim_to) = (seen.position, 0);
+        if seen.copied == position.index {
+            return Ok(());
+        }
+        let copies = self.replicate(&seen, Vec::new(), Copies::Redundant).await?;
+        if copies == Copies::Quorum && position.index >= seen.trimmed + 2 * kept {
+            trim_to = (position.index - kept).min(seen.trimmed + BATCH);
+        }
+        let keys = [Key::head().into(), Key::log(position.index).into()];
+        self.try_change(&keys, |transaction| {
+            let (head, entry) = (transaction.head()?, transaction.get(&Key::log(position.index))?);
+            if entry.is_some_and(|entry| entry.nonce == position.nonce) {
+                (head.trimmed + 1..=trim_to).for_each(|old| transaction.erase(&Key::log(old)));
+                let (trimmed, copied) =
+                    (head.trimmed.max(trim_to), head.copied.max(position.index));
+                transaction.put(&Key::head(), &Head { trimmed, copied, ..head });
+            }
+            Ok(())
+        })
+        .await
+    }
+}

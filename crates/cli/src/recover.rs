@@ -1,0 +1,68 @@
+//! `sheaf recover` and `sheaf keep`: what is the whole cluster's, and no copy of its file's.
+
+use std::num::NonZero;
+
+use anyhow::Result;
+use serde_json::json;
+use sheaf_coordinator::Recovered;
+use sheaf_local::options::ClusterOption;
+
+use crate::output::Output;
+use crate::show;
+
+/// Rebuild a lost or outdated catalog from the servers
+///
+/// Every server keeps a copy of the catalog. This puts the right one back, and changes nothing if
+/// the catalog lacks nothing. The catalog must be running, even if it is empty: `sheaf up DIR` sees
+/// to that on one machine, and `sheaf catalog --format` elsewhere. Running jobs wait meanwhile.
+/// A call that was in progress fails with SHEAF_UNAVAILABLE, and can be made again.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  sheaf up /tmp/cluster && sheaf recover")]
+pub struct Recover {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Recover {
+    pub fn run(self) -> Result<()> {
+        let (client, spinner) = (self.cluster.connect()?, show::spinner("Recovering"));
+        let Recovered { source, missing } = client.runtime.block_on(client.keeper.recover())?;
+        let files = client.runtime.block_on(client.keeper.files())?;
+        let checkpoints: usize = files.values().map(|file| file.kept.len()).sum();
+        drop(spinner);
+        let done = match source {
+            Some(server) => format!("Rebuilt the catalog from the copy on server {server}"),
+            None => "The catalog lacks nothing".to_owned(),
+        };
+        let mut text = format!("{done}. Files: {}. Checkpoints: {checkpoints}.", files.len());
+        for server in &missing {
+            text += &format!("\nServer {server} did not answer.");
+        }
+        let findings = json!({
+            "source": source, "missing": missing, "files": files.len(), "checkpoints": checkpoints,
+        });
+        self.output.print(&findings, text)
+    }
+}
+
+/// Show or change how many checkpoints of each file the cluster keeps
+///
+/// A lower number takes effect at each file's next save. The `keep` in a cluster file counts only
+/// when the cluster first starts.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  sheaf keep 10")]
+pub struct Keep {
+    /// The new number
+    count: Option<NonZero<u32>>,
+    #[command(flatten)]
+    cluster: ClusterOption,
+}
+
+impl Keep {
+    pub fn run(self) -> Result<()> {
+        let client = self.cluster.connect()?;
+        show::line(client.runtime.block_on(client.keeper.policy(self.count))?.keep)
+    }
+}

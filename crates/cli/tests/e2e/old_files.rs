@@ -1,0 +1,176 @@
+//! An old or wrong cluster file may get a process refused, but loses and weakens nothing.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use sheaf::{Job, Rank, Settings};
+use sheaf_core::cluster::Server;
+use sheaf_core::{Cluster, ServerId, Status};
+use sheaf_local::{Client, LocalCluster, Process, Role, Shape, Share};
+use sheaf_net::os::Site;
+
+use crate::image::whole;
+use crate::operating::{holds_objects, publish};
+use crate::rig::*;
+
+const SIZE: u64 = 40 * MIB + 11;
+
+fn server(id: u16) -> Process {
+    Role::Server.number(id)
+}
+
+/// Writes `cluster` as another host's cluster file, and gives its path.
+fn other_host(rig: &Rig, cluster: &Cluster) -> PathBuf {
+    let dir = rig.dir().join("other");
+    fs::create_dir(&dir).unwrap();
+    std::os::unix::fs::symlink(rig.site().secret_dir(), dir.join("secret")).unwrap();
+    let mut cluster = cluster.clone();
+    cluster.servers.iter_mut().for_each(|server| server.dir = rig.dir().join(&server.dir));
+    publish(&dir, &cluster);
+    dir.join("cluster.toml")
+}
+
+fn save_from(file: &Path, name: &str, number: u64, size: u64) -> sheaf_core::Outcome {
+    let (layout, share) = (whole(size, 2), Share::whole(file, 2, 2));
+    agreed(play(&share, |job, rank| write(job, name, number, size, &layout[rank])))
+}
+
+/// Retires servers 8 and 9, and brings their addresses back as servers 10 and 11. Gives the file
+/// from before.
+fn renumber(rig: &Rig) -> PathBuf {
+    let mut cluster = Cluster::clone(&rig.site().cluster);
+    let old = other_host(rig, &cluster);
+    cluster.servers[8..].iter_mut().for_each(|server| server.retired = true);
+    publish(rig.dir(), &cluster);
+    eventually("the retired servers are empty", || !(8..10).any(|id| holds_objects(rig, id)));
+    LocalCluster::down(rig.dir()).unwrap();
+    for server in &mut cluster.servers[8..] {
+        let id = ServerId(server.id.0 + 2);
+        let dir = format!("data/server-{id}").into();
+        *server = Server { id, dir, retired: false, ..server.clone() };
+    }
+    publish(rig.dir(), &cluster);
+    succeeds(&mut rig.sheaf("up ."));
+    old
+}
+
+#[test]
+fn a_removal_from_a_host_with_the_old_file_spares_servers_that_have_new_numbers() {
+    let rig = Rig::new();
+    let old = renumber(&rig);
+    let image = rig.save_whole("kept", 1, SIZE);
+    rig.save_whole("scratch", 1, SIZE);
+    succeeds(rig.sheaf("rm scratch --cluster").arg(&old));
+    let Client { keeper, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
+    runtime.block_on(keeper.reclaim()).unwrap();
+    rig.expect("kept", &image);
+    succeeds(&mut rig.sheaf("verify kept"));
+
+    save_from(&old, "new", 1, SIZE).unwrap();
+    succeeds(&mut rig.sheaf("verify new"));
+    let status = succeeds(rig.sheaf("status --cluster").arg(&old));
+    mentions(&status, &["server-8: ", "server 10 of cluster", "out of date"]);
+}
+
+#[test]
+fn a_keeper_with_the_old_file_deletes_nothing_and_leaves_repair_to_another() {
+    let rig = Rig::new();
+    let old = renumber(&rig);
+    let image = rig.save_whole("kept", 1, SIZE);
+    LocalCluster::down(rig.dir()).unwrap();
+
+    // Server 0 has the old file, and takes the duty while no other server runs.
+    let current = LocalCluster::open(rig.dir()).unwrap();
+    let current = current.launching_with(|_| Command::new(SHEAF));
+    current.revive(&[Role::Catalog.number(0)]).unwrap();
+    let outdated = LocalCluster::open(old.parent().unwrap()).unwrap();
+    let outdated = Stopped(outdated.launching_with(|_| Command::new(SHEAF)));
+    outdated.0.revive(&[server(0)]).unwrap();
+    let log = || fs::read_to_string(outdated.0.log_file(server(0))).unwrap();
+    eventually("it is the keeper", || log().contains("now the keeper"));
+    let mut others = current.processes();
+    others.retain(|process| *process != server(0));
+    fs::remove_dir_all(rig.folder(server(3))).unwrap();
+    current.revive(&others).unwrap();
+
+    eventually("the lost server is rebuilt", || rig.degraded_bytes() == 0);
+    mentions(&log(), &["leaving maintenance to others"]);
+    rig.expect("kept", &image);
+    succeeds(&mut rig.sheaf("verify kept"));
+}
+
+/// Stops a cluster's processes when it is dropped.
+struct Stopped(LocalCluster);
+
+impl Drop for Stopped {
+    fn drop(&mut self) {
+        LocalCluster::down(self.0.dir()).ok();
+    }
+}
+
+#[test]
+fn parity_is_the_clusters_whatever_the_files_of_a_job_and_its_aggregators_say() {
+    let rig = Rig::shaped(Shape { servers: 12, parity: 2, ..Shape::default() });
+    let weaker = Cluster { parity: 1, ..Cluster::clone(&rig.site().cluster) };
+    LocalCluster::down(rig.dir()).unwrap();
+    publish(rig.dir(), &weaker);
+    succeeds(&mut rig.sheaf("up ."));
+    let image = rig.save_whole("f", 1, SIZE);
+    for pair in [[0, 1], [4, 9], [2, 11]] {
+        pair.into_iter().for_each(|id| rig.kill(server(id)).unwrap());
+        rig.expect("f", &image);
+        rig.up().unwrap();
+    }
+}
+
+#[test]
+fn keep_is_the_clusters_whatever_a_jobs_file_says() {
+    let rig = Rig::shaped(Shape { keep: 10, ..Shape::default() });
+    let old = other_host(&rig, &Cluster { keep: 2, ..Cluster::clone(&rig.site().cluster) });
+    (1..=10).for_each(|number| _ = rig.save_whole("f", number, MIB));
+    save_from(&old, "f", 11, MIB).unwrap();
+    let kept = || rig.json("ls f")["files"][0]["checkpoints"].as_array().unwrap().len();
+    assert_eq!((kept(), succeeds(&mut rig.sheaf("keep")).trim()), (10, "10"));
+
+    succeeds(&mut rig.sheaf("keep 4"));
+    save_from(&old, "f", 12, MIB).unwrap();
+    assert_eq!(kept(), 4);
+    succeeds(&mut rig.sheaf("up . --keep 5"));
+    (13..=15).for_each(|number| _ = save_from(&old, "f", number, MIB).unwrap());
+    assert_eq!(kept(), 5);
+}
+
+#[test]
+fn a_file_that_does_not_know_the_failure_domains_is_refused() {
+    let rig = Rig::new();
+    let mut cluster = Cluster::clone(&rig.site().cluster);
+    let old = other_host(&rig, &cluster);
+    for server in &mut cluster.servers {
+        server.failure_domain = Some(format!("rack {}", server.id.0 / 2));
+    }
+    LocalCluster::down(rig.dir()).unwrap();
+    publish(rig.dir(), &cluster);
+    succeeds(&mut rig.sheaf("up ."));
+    mentions(&refused(save_from(&old, "f", 1, MIB), Status::Unavailable), &["failure domain"]);
+    rig.save_whole("f", 1, MIB);
+}
+
+#[test]
+fn a_file_with_another_clusters_catalog_deletes_nothing() {
+    let (rig, stranger) = (Rig::new(), Rig::new());
+    let image = rig.save_whole("f", 1, SIZE);
+    LocalCluster::down(stranger.dir()).unwrap();
+    fs::remove_dir_all(stranger.site().secret_dir()).unwrap();
+    std::os::unix::fs::symlink(rig.site().secret_dir(), stranger.site().secret_dir()).unwrap();
+    succeeds(&mut stranger.sheaf("up ."));
+
+    let catalog = stranger.site().cluster.catalog.clone();
+    let mixed = other_host(&rig, &Cluster { catalog, ..Cluster::clone(&rig.site().cluster) });
+    let Client { keeper, runtime, .. } = &Client::new(Site::load(&mixed).unwrap(), 1).unwrap();
+    runtime.block_on(keeper.reclaim()).unwrap_err();
+    refused(Job::join_with(&Settings::new(&mixed, "job", Rank(0), 1)).map(drop), Status::Invalid);
+    mentions(&fails(rig.sheaf("recover --cluster").arg(&mixed)), &["belongs to cluster"]);
+    rig.expect("f", &image);
+    succeeds(&mut stranger.sheaf("ls"));
+}

@@ -1,0 +1,61 @@
+//! What a save does when a server is full: it frees what is garbage, and tries again.
+//!
+//! The keeper reclaims within seconds, but a save may come sooner than that. And only the save
+//! itself can free what its revoked grants wrote, since its attempt is still open.
+
+use std::collections::BTreeSet;
+use std::future::pending;
+
+use sheaf_core::{AttemptId, Epoch};
+use sheaf_net::Task;
+
+use crate::{Context, Keeper};
+
+/// One attempt's efforts to free space.
+pub struct Cleanup {
+    context: Context,
+    attempt: AttemptId,
+    /// The epochs whose objects no manifest will name.
+    revoked: BTreeSet<Epoch>,
+    running: Option<Task<()>>,
+    has_run: bool,
+}
+
+impl Cleanup {
+    pub fn new(context: &Context, attempt: AttemptId) -> Self {
+        let (revoked, running, has_run) = Default::default();
+        Self { context: context.clone(), attempt, revoked, running, has_run }
+    }
+
+    pub fn note_revoked(&mut self, epoch: Epoch) {
+        self.revoked.insert(epoch);
+    }
+
+    /// Starts to free space, unless that is under way.
+    pub fn start(&mut self) {
+        let (keeper, attempt) = (Keeper::within(self.context.clone()), self.attempt);
+        let revoked = self.revoked.clone();
+        let free = async move {
+            if let Err(why) = keeper.make_room(attempt, &revoked).await {
+                tracing::warn!(%attempt, "cannot free space: {why}");
+            }
+        };
+        self.running.get_or_insert_with(|| self.context.host.task(free));
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    /// Whether a server that is full now is not just waiting for the keeper.
+    pub fn has_run(&self) -> bool {
+        self.has_run
+    }
+
+    /// Waits until space has been freed. Nothing is lost if the wait is given up.
+    pub async fn finished(&mut self) {
+        let Some(running) = &mut self.running else { return pending().await };
+        running.await;
+        (self.running, self.has_run) = (None, true);
+    }
+}

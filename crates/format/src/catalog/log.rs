@@ -1,0 +1,187 @@
+//! The catalog's log of changes, and the servers' copies of the catalog.
+
+use prost::Message;
+use sheaf_core::catalog_log::{
+    Changes, Head, History, KEPT_CHANGES, LogEntry, LogPosition, Policy,
+};
+use sheaf_core::codec::Malformed;
+
+use crate::Stored;
+use crate::fields::{UNLIMITED, checked, decode_list, encode_list, optional};
+use crate::ids::AttemptSchema;
+use crate::server::CopyRecord;
+
+#[derive(Clone, Copy, Message)]
+pub struct PositionSchema {
+    #[prost(uint64, tag = 1)]
+    generation: u64,
+    #[prost(uint64, tag = 2)]
+    index: u64,
+    #[prost(fixed64, tag = 3)]
+    nonce: u64,
+}
+
+impl From<LogPosition> for PositionSchema {
+    fn from(LogPosition { generation, index, nonce }: LogPosition) -> Self {
+        Self { generation, index, nonce }
+    }
+}
+
+impl TryFrom<PositionSchema> for LogPosition {
+    type Error = Malformed;
+
+    fn try_from(position: PositionSchema) -> Result<Self, Malformed> {
+        let PositionSchema { generation, index, nonce } = position;
+        checked(History { generation, index, ..History::default() })?;
+        Ok(Self { generation, index, nonce })
+    }
+}
+
+#[derive(Message)]
+pub struct PolicySchema {
+    #[prost(string, tag = 1)]
+    cluster: String,
+    #[prost(uint32, tag = 2)]
+    keep: u32,
+    #[prost(uint32, tag = 3)]
+    parity: u32,
+}
+
+impl From<&Policy> for PolicySchema {
+    fn from(policy: &Policy) -> Self {
+        Self { cluster: policy.cluster.clone(), keep: policy.keep, parity: policy.parity.into() }
+    }
+}
+
+impl TryFrom<PolicySchema> for Policy {
+    type Error = Malformed;
+
+    fn try_from(PolicySchema { cluster, keep, parity }: PolicySchema) -> Result<Self, Malformed> {
+        checked(Self { cluster, keep, parity: parity.try_into().map_err(|_| Malformed("parity"))? })
+    }
+}
+
+#[derive(Message)]
+pub struct HeadSchema {
+    #[prost(message, optional, tag = 1)]
+    position: Option<PositionSchema>,
+    #[prost(uint64, tag = 2)]
+    trimmed: u64,
+    #[prost(message, optional, tag = 3)]
+    policy: Option<PolicySchema>,
+    #[prost(string, optional, tag = 4)]
+    outdated_because: Option<String>,
+    #[prost(uint64, tag = 5)]
+    copied: u64,
+}
+
+impl Stored for Head {
+    const NAME: &str = "catalog's head record";
+    const KIND: u8 = b'H';
+    type Schema = HeadSchema;
+
+    fn to_schema(&self) -> HeadSchema {
+        HeadSchema {
+            position: Some(self.position.into()),
+            trimmed: self.trimmed,
+            copied: self.copied,
+            policy: self.policy.as_ref().map(Into::into),
+            outdated_because: self.outdated.clone(),
+        }
+    }
+
+    fn from_schema(head: HeadSchema) -> Result<Self, Malformed> {
+        let position: LogPosition = crate::fields::required(head.position, "position")?;
+        if head.trimmed.max(head.copied) > position.index {
+            return Err(Malformed("start of the log"));
+        }
+        let (policy, outdated) = (optional(head.policy, "policy")?, head.outdated_because);
+        Ok(Self { position, trimmed: head.trimmed, copied: head.copied, policy, outdated })
+    }
+}
+
+#[derive(Message)]
+pub struct LogEntrySchema {
+    #[prost(fixed64, tag = 1)]
+    nonce: u64,
+    #[prost(string, repeated, tag = 2)]
+    keys: Vec<String>,
+    #[prost(message, optional, tag = 3)]
+    ended: Option<AttemptSchema>,
+}
+
+impl Stored for LogEntry {
+    const NAME: &str = "log entry";
+    const KIND: u8 = b'L';
+    type Schema = LogEntrySchema;
+
+    fn to_schema(&self) -> LogEntrySchema {
+        let (nonce, keys, ended) = (self.nonce, self.keys.clone(), self.ended.map(Into::into));
+        LogEntrySchema { nonce, keys, ended }
+    }
+
+    fn from_schema(entry: LogEntrySchema) -> Result<Self, Malformed> {
+        Ok(Self { nonce: entry.nonce, keys: entry.keys, ended: optional(entry.ended, "attempt")? })
+    }
+}
+
+#[derive(Message)]
+struct KeyValueSchema {
+    #[prost(string, tag = 1)]
+    key: String,
+    /// Absent if the record was removed.
+    #[prost(bytes, optional, tag = 2)]
+    value: Option<Vec<u8>>,
+}
+
+#[derive(Message)]
+pub struct CopyRecordSchema {
+    #[prost(uint64, tag = 1)]
+    serial: u64,
+    #[prost(message, optional, tag = 2)]
+    since: Option<PositionSchema>,
+    #[prost(uint64, tag = 3)]
+    generation: u64,
+    #[prost(uint64, tag = 4)]
+    index: u64,
+    #[prost(fixed64, repeated, tag = 5)]
+    nonces: Vec<u64>,
+    #[prost(message, optional, tag = 6)]
+    policy: Option<PolicySchema>,
+    /// A list of [`KeyValueSchema`].
+    #[prost(bytes, tag = 7)]
+    records: Vec<u8>,
+}
+
+impl Stored for CopyRecord {
+    const NAME: &str = "copy of the catalog";
+    const KIND: u8 = b'C';
+    type Schema = CopyRecordSchema;
+
+    fn to_schema(&self) -> CopyRecordSchema {
+        let Changes { since, history, policy, records } = &self.changes;
+        let records = records.clone().into_iter().map(|(key, value)| KeyValueSchema { key, value });
+        CopyRecordSchema {
+            serial: self.serial,
+            since: since.map(Into::into),
+            generation: history.generation,
+            index: history.index,
+            nonces: history.nonces.iter().copied().collect(),
+            policy: policy.as_ref().map(Into::into),
+            records: encode_list(records),
+        }
+    }
+
+    fn from_schema(copy: CopyRecordSchema) -> Result<Self, Malformed> {
+        let CopyRecordSchema { serial, since, generation, index, nonces, policy, records } = copy;
+        let nonces = nonces[nonces.len().saturating_sub(KEPT_CHANGES)..].iter().copied().collect();
+        let pair = |KeyValueSchema { key, value }| Ok((key, value));
+        let changes = Changes {
+            since: optional(since, "position")?,
+            history: checked(History { generation, index, nonces })?,
+            policy: optional(policy, "policy")?,
+            records: decode_list(&records, UNLIMITED, pair)?.into_iter().collect(),
+        };
+        (serial < u64::MAX / 2).then_some(Self { serial, changes }).ok_or(Malformed("serial"))
+    }
+}

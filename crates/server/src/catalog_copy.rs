@@ -1,0 +1,200 @@
+//! The server's copy of the catalog. [`sheaf_core::catalog_log`] has the rules.
+//!
+//! - The server reads changes from the catalog itself. So a coordinator that was paused cannot hand
+//!   it a commit that the catalog has since lost.
+//! - One update runs at a time, from its read of the catalog to its sync. A recovery that asks for
+//!   the copy waits its turn, so no update that began earlier can end later.
+
+use std::convert::Infallible;
+use std::io;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use sheaf_catalog::{Ledger, Unknown};
+use sheaf_core::catalog_log::{Changes, History, LogPosition, Policy};
+use sheaf_core::message::server::{CopyPage, MAX_BATCH, Refusal, Replicate};
+use sheaf_net::DiskAccess;
+use tokio::sync::OwnedMutexGuard;
+
+use crate::copy_files::CopyFiles;
+use crate::damage::refusal;
+use crate::disk::Disk;
+use crate::server::Server;
+
+/// A page ends before the record that would take it past this many bytes, unless that is its first.
+const PAGE_BYTES: usize = 2 << 20;
+
+pub struct CatalogCopy {
+    ledger: Ledger,
+    /// What is durable. Only the holder of `files` changes it.
+    history: Mutex<History>,
+    files: Arc<tokio::sync::Mutex<Files>>,
+    updates_begun: AtomicU64,
+}
+
+struct Files {
+    files: CopyFiles,
+    /// Whether the copy on the disk is damaged, so that the next update must store a whole one.
+    is_damaged: bool,
+    /// The number of the last update that ran to its end, and how it went.
+    last_update: (u64, Result<(), Refusal>),
+}
+
+impl CatalogCopy {
+    /// Reads the copy that an earlier process left. Blocks.
+    pub fn open(disk: &dyn Disk, ledger: Ledger) -> io::Result<Self> {
+        let (files, catalog) = CopyFiles::open(disk)?;
+        let files = Files { files, is_damaged: false, last_update: (0, Ok(())) };
+        Ok(Self {
+            ledger,
+            history: Mutex::new(catalog.history),
+            files: Arc::new(files.into()),
+            updates_begun: AtomicU64::new(0),
+        })
+    }
+
+    pub fn position(&self) -> LogPosition {
+        self.history.lock().position()
+    }
+}
+
+impl Server {
+    /// Keeps the copy up to date when nobody asks, and so notices soon if the catalog goes back.
+    pub(crate) async fn follow_catalog(self: &Arc<Self>) -> Infallible {
+        loop {
+            if let Err(refusal) = self.update_copy(Vec::new()).await {
+                tracing::debug!(server = %self.id, "cannot copy the catalog: {refusal}");
+            }
+            self.host.sleep(self.cluster.suspicion() / 4).await;
+        }
+    }
+
+    pub(crate) async fn replicate(self: Arc<Self>, request: Replicate) -> Result<(), Refusal> {
+        let Replicate { position, keys } = request;
+        if self.copy.position() == position && position != LogPosition::default() {
+            return Ok(());
+        }
+        // Also for a position that is older than the copy: the catalog may have gone back to it.
+        self.update_copy(keys).await?;
+        let unknown = || Refusal::Failed("the server's catalog has no such change".into());
+        self.copy.history.lock().includes(position).then_some(()).ok_or_else(unknown)
+    }
+
+    /// Makes sure that the copy includes `position`, which may be old.
+    pub(crate) async fn reach(self: &Arc<Self>, position: LogPosition) -> Result<(), Refusal> {
+        if self.copy.history.lock().includes(position) {
+            return Ok(());
+        }
+        self.clone().replicate(Replicate { position, keys: Vec::new() }).await
+    }
+
+    /// The result of an update that began after this call did. Callers that wait together share one.
+    async fn update_copy(self: &Arc<Self>, keys: Vec<String>) -> Result<(), Refusal> {
+        let (begun, server) = (self.copy.updates_begun.load(SeqCst), self.clone());
+        let files = self.copy.files.clone().lock_owned().await;
+        if files.last_update.0 > begun {
+            return files.last_update.1.clone();
+        }
+        // In a task of its own, so that callers who give up cannot keep it from ever finishing.
+        let (sender, result) = tokio::sync::oneshot::channel();
+        let update = async move {
+            let number = server.copy.updates_begun.fetch_add(1, SeqCst) + 1;
+            let (mut files, result) = match server.fetch_changes(files.is_damaged, keys).await {
+                Ok(changes) => server.store_changes(files, changes).await,
+                Err(refusal) => (files, Err(refusal)),
+            };
+            files.last_update = (number, result.clone());
+            sender.send(result)
+        };
+        self.host.task(update).detach();
+        result.await.unwrap_or(Err(Refusal::OutOfTouch))
+    }
+
+    /// What the copy lacks or, if it `is_damaged`, the whole catalog.
+    async fn fetch_changes(&self, is_damaged: bool, keys: Vec<String>) -> Result<Changes, Refusal> {
+        let (ledger, position) = (&self.copy.ledger, self.copy.position());
+        let read = || match is_damaged {
+            true => futures::future::Either::Left(ledger.whole_copy(position)),
+            false => futures::future::Either::Right(ledger.changes_since(position, keys.clone())),
+        };
+        let mut found = read().await;
+        if found.as_ref().is_ok_and(|(changes, _)| changes.policy.is_none()) {
+            let ours = Policy::of(&self.cluster);
+            ledger.change_policy(|policy| policy.or(Some(ours.clone()))).await.ok();
+            found = read().await;
+        }
+        let (changes, ended) = match found {
+            Ok(found) => found,
+            Err(Unknown::Outdated(_)) => return Err(self.report_outdated(position).await),
+            Err(_) => return Err(Refusal::OutOfTouch),
+        };
+        if let Some(policy) = changes.policy.as_ref().filter(|p| p.cluster != self.cluster.id) {
+            return Err(Refusal::Failed(format!("the catalog is cluster {}'s", policy.cluster)));
+        }
+        ended.into_iter().for_each(|attempt| self.fences.close(attempt));
+        Ok(changes)
+    }
+
+    /// Stops all use of a catalog that has lost changes, unless it is another cluster's.
+    async fn report_outdated(&self, position: LogPosition) -> Refusal {
+        let why = format!("it lacks change {}, which server {} has", position.index, self.id);
+        if self.copy.ledger.mark_outdated(&self.cluster.id, position, &why).await == Ok(true) {
+            let reason = Unknown::Outdated(why);
+            tracing::error!(event = "catalog_outdated", server = self.id.0, "{reason}");
+        }
+        Refusal::OutOfTouch
+    }
+
+    async fn store_changes(
+        self: &Arc<Self>,
+        mut files: OwnedMutexGuard<Files>,
+        changes: Changes,
+    ) -> (OwnedMutexGuard<Files>, Result<(), Refusal>) {
+        if changes.history.position() == self.copy.position() && !files.is_damaged {
+            return (files, Ok(()));
+        }
+        self.on_disk_to(DiskAccess::Sync, move |server| {
+            let mut history =
+                changes.since.map(|_| server.copy.history.lock().clone()).unwrap_or_default();
+            history.extend(&changes.history);
+            let stored = files.files.store(&*server.disk, changes);
+            match &stored {
+                Ok(()) => (*server.copy.history.lock(), files.is_damaged) = (history, false),
+                Err(error) => files.is_damaged |= error.kind() == io::ErrorKind::InvalidData,
+            }
+            (files, stored.map_err(|error| refusal(&error)))
+        })
+        .await
+    }
+
+    /// The copy as the disk has it, which is what a recovery can fetch.
+    async fn read_copy(self: &Arc<Self>) -> Result<Changes, Refusal> {
+        let files = self.copy.files.clone().lock_owned().await;
+        let read = self.on_disk(move |server| files.files.read(&*server.disk));
+        read.await.map_err(|error| refusal(&error))
+    }
+
+    pub(crate) async fn describe_copy(self: Arc<Self>) -> Result<History, Refusal> {
+        Ok(self.read_copy().await?.history)
+    }
+
+    pub(crate) async fn fetch_copy(
+        self: Arc<Self>,
+        after: Option<String>,
+    ) -> Result<CopyPage, Refusal> {
+        let Changes { history, policy, records: all, .. } = self.read_copy().await?;
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        for (key, value) in all.range((start, Bound::Unbounded)).take(MAX_BATCH) {
+            let Some(value) = value else { continue };
+            bytes += key.len() + value.len();
+            if bytes > PAGE_BYTES && !records.is_empty() {
+                break;
+            }
+            records.push((key.clone(), value.clone().into()));
+        }
+        Ok(CopyPage { position: history.position(), policy, records })
+    }
+}

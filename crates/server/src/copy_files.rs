@@ -1,0 +1,160 @@
+//! The two files that hold a server's copy of the catalog.
+//!
+//! ```text
+//! │ the whole catalog │ changes │ changes │ ... │ zeros, or records with an older serial │
+//! ```
+//!
+//! - Changes are appended to the current file, one write and one sync each. When that file is
+//!   full, the whole catalog is written over the other, under the next serial number.
+//! - Both files are made larger than they need be, so a full disk can still take changes.
+//! - Nothing is appended after a failed write or sync, or after a restart. The next change
+//!   rewrites the whole catalog instead, so no sync is ever a retry.
+
+use std::io;
+use std::ops::Range;
+
+use sheaf_core::catalog_log::{Changes, LogPosition};
+use sheaf_format::server::CopyRecord;
+
+use crate::damage::damage;
+use crate::disk::{Disk, if_present};
+
+const NAMES: [&str; 2] = ["catalog.0", "catalog.1"];
+/// A file has room for at least this many small changes after the whole catalog.
+const SPARE_BLOCKS: u64 = 16;
+/// The least that a block counts for in that, on a disk with a smaller alignment.
+const LEAST_BLOCK: u64 = 256;
+
+/// What is known of the two files. Every method blocks.
+#[derive(Default)]
+pub struct CopyFiles {
+    /// Which file has the newest copy.
+    current: usize,
+    /// The highest serial number that either file may have.
+    serial: u64,
+    /// Where the next record goes and where the file ends, if records may be appended.
+    room: Option<Range<u64>>,
+    /// Whether both files are known to have durable names.
+    are_created: bool,
+}
+
+/// What one file holds.
+#[derive(Default)]
+struct Contents {
+    serial: u64,
+    catalog: Changes,
+}
+
+impl CopyFiles {
+    /// Finds the newest copy, which is empty if there is none. The caller syncs the folder.
+    pub fn open(disk: &dyn Disk) -> io::Result<(Self, Changes)> {
+        let mut found = Vec::new();
+        for name in NAMES {
+            if if_present(disk.stat(name))?.is_none() {
+                disk.create(name)?;
+            }
+            // On a full disk there is nothing to copy yet, or the file was made large earlier.
+            grow(disk, name, capacity(disk, 0)).ok();
+            // An earlier process may have been killed between writing a record and syncing it.
+            disk.sync(name)?;
+            found.push(read(disk, name)?);
+        }
+        let current = usize::from(found[1].serial > found[0].serial);
+        let Contents { serial, catalog } = found.swap_remove(current);
+        Ok((Self { current, serial, room: None, are_created: true }, catalog))
+    }
+
+    /// The whole catalog, as the disk has it now.
+    pub fn read(&self, disk: &dyn Disk) -> io::Result<Changes> {
+        Ok(read(disk, NAMES[self.current])?.catalog)
+    }
+
+    /// Makes `changes` durable.
+    ///
+    /// # Errors
+    /// `InvalidData` if the copy that they apply to can no longer be read from the disk.
+    pub fn store(&mut self, disk: &dyn Disk, changes: Changes) -> io::Result<()> {
+        let Some(since) = changes.since else { return self.rewrite(disk, changes) };
+        let record = CopyRecord { serial: self.serial, changes };
+        let framed = record.frame(disk.alignment());
+        let end = |room: &Range<u64>| room.start + framed.len() as u64;
+        if let Some(room) = self.room.take().filter(|room| end(room) <= room.end) {
+            disk.write(NAMES[self.current], room.start, &framed)?;
+            disk.sync(NAMES[self.current])?;
+            self.room = Some(end(&room)..room.end);
+            return Ok(());
+        }
+        let mut catalog = read_until(disk, NAMES[self.current], Some(since))?.catalog;
+        if catalog.history.position() != since {
+            return Err(damage("the server's copy of the catalog is damaged"));
+        }
+        catalog.extend(record.changes);
+        self.rewrite(disk, catalog)
+    }
+
+    fn rewrite(&mut self, disk: &dyn Disk, catalog: Changes) -> io::Result<()> {
+        let (other, are_created) = (1 - self.current, std::mem::take(&mut self.are_created));
+        (self.serial, self.room) = (self.serial + 1, None);
+        let framed = CopyRecord { serial: self.serial, changes: catalog }.frame(disk.alignment());
+        let is_new = if_present(disk.stat(NAMES[other]))?.is_none();
+        if is_new {
+            disk.create(NAMES[other])?;
+        }
+        disk.write(NAMES[other], 0, &framed)?;
+        let length = framed.len() as u64;
+        let wanted = capacity(disk, length);
+        let end = grow(disk, NAMES[other], wanted).map_or(length, |()| wanted);
+        disk.sync(NAMES[other])?;
+        if is_new || !are_created {
+            disk.sync_folder()?;
+        }
+        // The next rewrite goes there, and by then the disk may be full.
+        grow(disk, NAMES[self.current], wanted).ok();
+        (self.current, self.room, self.are_created) = (other, Some(length..end), true);
+        Ok(())
+    }
+}
+
+/// The size of a file whose first record has `length` bytes. With as much again for changes,
+/// rewriting costs no more than appending does.
+fn capacity(disk: &dyn Disk, length: u64) -> u64 {
+    2 * length + SPARE_BLOCKS * disk.alignment().max(LEAST_BLOCK)
+}
+
+/// Pads a file with zeros until it has at least `length` bytes.
+fn grow(disk: &dyn Disk, name: &str, length: u64) -> io::Result<()> {
+    let end = disk.stat(name)?.length.next_multiple_of(disk.alignment());
+    if end < length { disk.write(name, end, &vec![0; (length - end) as usize]) } else { Ok(()) }
+}
+
+fn read(disk: &dyn Disk, name: &str) -> io::Result<Contents> {
+    read_until(disk, name, None)
+}
+
+/// Adds up a file's records, as far as they are whole and follow each other, or up to `last`.
+fn read_until(disk: &dyn Disk, name: &str, last: Option<LogPosition>) -> io::Result<Contents> {
+    let length = if_present(disk.stat(name))?.map_or(0, |stat| stat.length);
+    let file = match length - length % disk.alignment() {
+        0 => Default::default(),
+        length => match disk.read(name, 0, length) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Default::default(),
+            file => file?,
+        },
+    };
+    let mut records = CopyRecord::unframe(&file, disk.alignment());
+    let first = records.next().transpose().map_err(io::Error::other)?;
+    let Some(CopyRecord { serial, changes: mut catalog }) = first else {
+        return Ok(Contents::default());
+    };
+    for record in records {
+        let (record, position) = (record.map_err(io::Error::other)?, catalog.history.position());
+        if record.serial != serial
+            || record.changes.since != Some(position)
+            || last == Some(position)
+        {
+            break;
+        }
+        catalog.extend(record.changes);
+    }
+    Ok(Contents { serial, catalog })
+}

@@ -1,0 +1,110 @@
+//! The server's copy of the catalog.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use sheaf_catalog::Unknown;
+use sheaf_core::message::server::{Delete, DescribeCopy, FetchCopy, Hello, Refusal};
+use sheaf_core::{RunId, ServerId};
+
+use crate::rig::{Faraway, Life, Rig, STRIPE, Site, object};
+
+/// The keys in the copy that a recovery would fetch.
+async fn keys(life: &Life) -> Vec<String> {
+    let page = life.ask(FetchCopy { after: None }).await.unwrap();
+    page.records.into_iter().map(|(key, _)| key).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_copy_keeps_what_it_confirmed_through_failed_writes_and_syncs() {
+    for seed in 0..40 {
+        let rig = Rig::new().await;
+        let Site { catalog, host, disk, .. } = &rig.site;
+        let mut confirmed = Default::default();
+        // Enough changes that some of the failures strike a rewrite, and not only an append.
+        for _ in 0..=seed {
+            let request = catalog.change(host).await;
+            confirmed = request.position;
+            rig.ask(request).await.unwrap();
+        }
+        disk.fail_writes(1);
+        assert!(rig.ask(catalog.change(host).await).await.is_err());
+        disk.fail_syncs(1);
+        assert!(rig.ask(catalog.change(host).await).await.is_err());
+        catalog.down.store(true, Relaxed);
+        disk.crash(seed);
+        let rig = rig.restart().await;
+        assert!(rig.ask(DescribeCopy).await.unwrap().includes(confirmed));
+        assert!(keys(&rig).await.len() >= 2 + seed as usize);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_has_missed_many_changes_catches_up_and_drops_removed_records() {
+    let rig = Rig::new().await;
+    let Site { catalog, host, .. } = &rig.site;
+    let ledger = catalog.ledger(host);
+    for count in [3, 700] {
+        for run in 1000..1000 + count {
+            ledger.start_run("job", RunId(run), None).await.unwrap();
+            ledger.forget_run("job", RunId(run - 1)).await.unwrap();
+        }
+        ledger.tend_log().await.unwrap();
+        rig.ask(catalog.latest(host).await).await.unwrap();
+        assert_eq!(keys(&rig).await.len(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_has_rotted_is_fetched_again() {
+    let rig = Rig::new().await;
+    let Site { catalog, host, .. } = &rig.site;
+    rig.ask(catalog.change(host).await).await.unwrap();
+    ["catalog.0", "catalog.1"].iter().for_each(|name| rig.flip(name, 0, 20));
+    for _ in 0..100 {
+        rig.ask(catalog.change(host).await).await.ok();
+    }
+    rig.ask(catalog.latest(host).await).await.unwrap();
+    assert_eq!(keys(&rig).await.len(), 102);
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_history_is_marked_outdated_and_gets_nothing_deleted() {
+    let rig = Rig::new().await;
+    rig.store(0, &[STRIPE]).await;
+    let ours = rig.site.catalog.change(&rig.site.host).await;
+    rig.ask(ours.clone()).await.unwrap();
+
+    // It is longer than the server's own, so counting changes would not tell.
+    let (host, other) = (rig.site.host.clone(), Faraway::open(&rig.site.host).await);
+    for _ in 0..10 {
+        other.change(&host).await;
+    }
+    let theirs = other.latest(&host).await;
+    let site =
+        Site { catalog: Arc::clone(&other), disk: rig.site.disk.clone(), ..Site::new(1).await };
+    drop(rig);
+    let life = site.start().await;
+    let delete = Delete { objects: vec![object(0)], position: theirs.position };
+    assert_eq!(life.ask(theirs).await, Err(Refusal::OutOfTouch));
+    assert!(life.ask(delete).await.is_err());
+    assert_eq!(
+        (life.inventory().await, life.health().await.position),
+        (vec![object(0)], ours.position)
+    );
+    assert!(matches!(other.ledger(&host).snapshot().await, Err(Unknown::Outdated(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_expects_another_server_is_told_so() {
+    let rig = Rig::new().await;
+    let right = Hello { cluster: "test".into(), server: ServerId(0), failure_domain: None };
+    assert_eq!(rig.ask(right.clone()).await, Ok(()));
+    for wrong in [
+        Hello { cluster: "other".into(), ..right.clone() },
+        Hello { server: ServerId(1), ..right.clone() },
+        Hello { failure_domain: Some("rack".into()), ..right },
+    ] {
+        assert!(rig.ask(wrong).await.unwrap_err().contains("out of date"));
+    }
+}

@@ -1,0 +1,152 @@
+//! The catalog is put back from a backup, or lost, at any moment under running jobs. A while later
+//! an operator recovers it.
+//!
+//! The model cannot follow such a catalog, so it goes by what ranks are told. That is exact here,
+//! because each file has one job at a time, and some rank of each job survives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sheaf_coordinator::Keeper;
+use sheaf_core::Status;
+use sheaf_net::{Host, Step, Watched};
+
+use crate::Promise;
+use crate::check::check_aftermath;
+use crate::faults::{Nemesis, Phase};
+use crate::harm::Effect;
+use crate::job::{Job, Script};
+use crate::pattern::File;
+use crate::world::{Condition, Cue, Process, Site, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Longer than any disaster lasts, with its recovery.
+const OUTAGE: Duration = Duration::from_secs(1000);
+
+pub async fn tell(world: &Arc<World>, host: &Host) {
+    let names = &["climate", "ocean", "ice"][..=world.dice.below(3)];
+    let files: Vec<_> =
+        names.iter().map(|name| File::draw(&world.dice, name, world.cluster.stripe)).collect();
+    let (nemesis, jobs_are_over) = (Nemesis::gentle(world), Watched::new(false));
+    world.history.blind(true);
+    let jobs = async {
+        join_all(files.iter().enumerate().map(|(lane, file)| run_lane(world, host, lane, file)))
+            .await;
+        jobs_are_over.update(|over| *over = true);
+        nemesis.enter(Phase::Healing);
+    };
+    let disasters = async {
+        for _ in 0..world.dice.within(1..=3) {
+            disaster(world, host, &jobs_are_over).await;
+        }
+    };
+    tokio::join!(biased; nemesis.run(), jobs, disasters);
+    // A server that was away may have come back with a change that only it had seen.
+    host.sleep(3 * world.cluster.suspicion()).await;
+    recover(world, host).await;
+    world.history.blind(false);
+    world.history.require_reported(world, &world.records.snapshot(host));
+    check_aftermath(world, host, &files).await;
+}
+
+/// One job after another, and now and then the file is removed in between.
+async fn run_lane(world: &Arc<World>, host: &Host, lane: usize, file: &File) {
+    for _ in 0..world.dice.within(2..=4) {
+        let script = Script::Drawn(vec![file.clone()], 1 + world.dice.below(5), 5);
+        Job::start(world, lane, script).ended().await;
+        if world.dice.one_in(5) {
+            remove(world, host, file).await;
+        }
+    }
+}
+
+/// Tries until the file is known to be gone, since a removal that fails may have taken effect.
+async fn remove(world: &World, host: &Host, file: &File) {
+    loop {
+        let keeper = Keeper::new(host, world.cluster.clone(), world.ledger(host));
+        match keeper.remove(&file.key()).await {
+            Err(failure) if failure.status != Status::NotCommitted => host.sleep(SECOND).await,
+            _ => return world.history.removed(world, file),
+        }
+    }
+}
+
+async fn disaster(world: &Arc<World>, host: &Host, jobs_are_over: &Watched<bool>) {
+    let dice = &world.dice;
+    some_moment(world, jobs_are_over).await;
+    let backup = if dice.one_in(4) { Vec::new() } else { world.records.back_up() };
+    let witness = some_moment(world, jobs_are_over).await;
+    let restore = async {
+        host.sleep(dice.time(dice.pick(&[SECOND / 1000, SECOND / 10, 3 * SECOND]))).await;
+        tracing::info!("FAULT: the catalog goes back to its swap {}", backup.len());
+        world.count(if backup.is_empty() { "lost catalogs" } else { "restored catalogs" });
+        world.harms.add(Site::Catalog, Effect::Impaired, world.now(), OUTAGE);
+        world.switch_off(Site::Catalog);
+        world.records.restore(&backup);
+        host.sleep(dice.time(dice.pick(&[SECOND, 10 * SECOND, 60 * SECOND]))).await;
+        recover(world, host).await;
+    };
+    tokio::join!(biased; hinder(world, witness), restore);
+}
+
+/// Waits for a moment in some call, and gives the process that has reached it.
+async fn some_moment(world: &World, jobs_are_over: &Watched<bool>) -> Option<Arc<Process>> {
+    let dice = &world.dice;
+    let steps = [Step::Opened, Step::Confirmed, Step::Confirmed, Step::Decided, Step::Reclaiming];
+    let (cue, skip) = match dice.below(4) {
+        0 => (Cue::Success, 0),
+        1 => (Cue::Frame, dice.skewed(400)),
+        _ => (Cue::Step(dice.pick(&steps)), dice.skewed(2)),
+    };
+    tokio::select! {
+        biased;
+        () = jobs_are_over.wait_until(|over| *over) => None,
+        process = world.cues.wait_for(cue, skip) => process,
+    }
+}
+
+/// Pauses a rank, or cuts it off from the servers, just after it has passed a step. It may then be
+/// between a swap on the catalog and its check against the servers.
+async fn hinder(world: &World, process: Option<Arc<Process>>) {
+    let Some(process) = process.filter(|process| matches!(process.site, Site::Node { .. })) else {
+        return;
+    };
+    let (dice, site) = (&world.dice, process.site);
+    world.sleep(dice.time(SECOND / 100)).await;
+    let length = dice.time(dice.pick(&[5 * SECOND, 50 * SECOND]));
+    tracing::info!("FAULT: {} is hindered for {length:?}", process.name);
+    if dice.one_in(2) {
+        world.harms.add(site, Effect::Paused, world.now(), length);
+        process.pause();
+        world.sleep(length).await;
+        process.resume();
+    } else {
+        let cut = |server| {
+            world.harms.add_cut([site, server], world.now(), length);
+            world.conditions.impose(Condition::Cut(Some(site), Some(server)))
+        };
+        let _cuts: Vec<_> = world.servers().into_iter().map(cut).collect();
+        world.sleep(length).await;
+    }
+}
+
+/// What an operator does: runs the command until it succeeds.
+pub async fn recover(world: &World, host: &Host) {
+    let deadline = world.now() + OUTAGE;
+    while world.now() < deadline {
+        match Keeper::new(host, world.cluster.clone(), world.ledger(host)).recover().await {
+            Ok(recovered) => {
+                tracing::info!("{recovered:?}");
+                return world.count(match recovered.source {
+                    Some(_) if recovered.missing.is_empty() => "recoveries",
+                    Some(_) => "recoveries without a server",
+                    None => "needless recoveries",
+                });
+            }
+            Err(failure) => tracing::info!("the recovery fails: {failure}"),
+        }
+        host.sleep(SECOND).await;
+    }
+    world.violate(Promise::Recoverable, "no recovery succeeds");
+}
