@@ -60,3 +60,10 @@ fault at all, and it gave the bystander a fixed 0.5 s, which is too little when 
 
 A job that crawls, with some answer in every half second, is never preempted. Others still get their turn, first come
 first served, but only as its tasks end. Equal shares among running jobs would fix that.
+
+## A limit that the script's own load could pass
+
+Seed 407 of the `bystander` scenario later failed the general limit of 30 s for a call: a pause of 19 s, and then eight jobs of
+1.2 s each through one aggregator. That limit assumes that a call has the cluster nearly to itself. It now has the other stopped jobs'
+measured work added, in this scenario only. In exchange the script has a limit of its own, which is tighter on all but the slowest
+clusters: a resumed job must end within 6 s and twice the work that is queued.

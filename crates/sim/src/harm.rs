@@ -54,6 +54,8 @@ pub type Domain = Option<String>;
 pub struct Harms {
     cluster: Arc<Cluster>,
     all: Mutex<Vec<Harm>>,
+    /// How long a call may have to wait for other jobs' work. Most stories have next to none.
+    queue: Mutex<Duration>,
 }
 
 /// The time of one call of one job.
@@ -68,7 +70,11 @@ pub struct Span {
 
 impl Harms {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, all: Mutex::default() }
+        Self { cluster, all: Mutex::default(), queue: Mutex::default() }
+    }
+
+    pub fn add_queue(&self, work: Duration) {
+        *self.queue.lock() += work;
     }
 
     pub fn add(&self, site: Site, effect: Effect, from: Duration, length: Duration) {

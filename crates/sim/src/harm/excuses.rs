@@ -59,7 +59,7 @@ impl Harms {
             + self.total(since, |h| span.has(h.site) && !is_pause(h))
             + self.total(since, |h| is_stranded && h.lane == Some(span.lane));
         let may_fail = [Status::PeerLost, Status::Unavailable].map(|one| self.excuse(one, span));
-        (!may_fail.contains(&true)).then_some(working + waiting)
+        (!may_fail.contains(&true)).then_some(working + waiting + *self.queue.lock())
     }
 
     /// Whether nothing but deaths has come between the job's ranks and the catalog.

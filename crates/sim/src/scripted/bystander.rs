@@ -20,6 +20,9 @@ const PAUSE: Duration = Duration::from_secs(19);
 /// How much longer the bystander may take for each stalled job. An aggregator needs half a second
 /// to tell a stalled job from a busy one, and may meet them one after another.
 const FOR_EACH: Duration = Duration::from_millis(750);
+/// A dial that began just before a leader was resumed takes 4 s to fail, and the aggregator may then
+/// be rested for 2 s.
+const RECONNECTING: Duration = Duration::from_secs(6);
 const RANKS: usize = 4;
 
 /// Few and small aggregators, so that calls which fill them are short.
@@ -33,7 +36,9 @@ pub async fn tell(world: &Arc<World>, host: &Host, file: &File) {
     // More than all the aggregators have room for.
     let size = cluster.stripe * 48 * cluster.aggregators.len() as u64;
     let input = File::dense("input", size);
+    let began = world.now();
     save(world, &input, 1).await;
+    let one_call = world.now() - began;
     // More would keep the slowest clusters busy for longer than a call may take, with no fault.
     let most = 8 / cluster.aggregators.len();
     let lanes = 1..=dice.pick(&[1, 2, 2, 3, most]);
@@ -46,7 +51,11 @@ pub async fn tell(world: &Arc<World>, host: &Host, file: &File) {
         within(world, allowed, save(world, file, 1)).await;
         within(world, allowed, load(world, file)).await;
     };
-    let stalled = join_all(lanes.map(|lane| stall(world, host, lane, &input)));
+    // Once they are resumed, each of the stopped jobs may have to wait for the work of the others.
+    let queue = one_call * (*lanes.end() as u32 - 1);
+    world.harms.add_queue(queue);
+    let after_resuming = RECONNECTING + 2 * (one_call + queue);
+    let stalled = join_all(lanes.map(|lane| stall(world, host, lane, &input, after_resuming)));
     tokio::join!(biased; stalled, bystander);
 }
 
@@ -62,7 +71,7 @@ async fn within(world: &World, allowed: Duration, job: impl Future<Output = ()>)
 
 /// Runs a job that loads `input` or saves as much, and pauses one of its ranks once bytes move.
 /// Each node has two ranks, so the paused one is as likely to be a leader as not.
-async fn stall(world: &Arc<World>, host: &Host, lane: usize, input: &File) {
+async fn stall(world: &Arc<World>, host: &Host, lane: usize, input: &File, allowed: Duration) {
     let World { dice, cues, executor, harms, .. } = &**world;
     let is_its = |site| matches!(site, Site::Node { lane: other, .. } if other == lane);
     let job = Job::start(world, lane, Script::Fixed(vec![interleaved(world, lane, input)]));
@@ -75,7 +84,9 @@ async fn stall(world: &Arc<World>, host: &Host, lane: usize, input: &File) {
     victim.pause();
     host.sleep(PAUSE).await;
     victim.resume();
-    job.ended().await;
+    if host.timeout(allowed, job.ended()).await.is_none() {
+        world.violate(Promise::Progress, format!("a job is not done {allowed:?} after resuming"));
+    }
 }
 
 /// A call in which every window has bytes of every rank.
