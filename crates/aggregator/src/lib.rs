@@ -6,9 +6,13 @@
 //!
 //! Nothing is sent to it that it did not ask for, and it asks for nothing without room in its
 //! memory budgets. Jobs share those budgets, and one that stalls must give its part back ([`stall`]).
+//!
+//! It is a process of its own ([`run`]), or part of a leader or a server ([`hosted`]).
 
+mod hosted;
 mod listings;
 mod load;
+mod local;
 mod memory;
 mod meter;
 mod nodes;
@@ -29,7 +33,11 @@ use sheaf_core::{AggregatorId, Cluster, Failure, NodeId, ObjectId, Status, Traff
 use sheaf_net::{Address, Host, Incoming, Link, Permit, Router, Step};
 use sheaf_store::{Reader, Servers, Writer};
 
+pub use crate::hosted::{in_leader, in_server};
+use crate::local::Home;
+pub use crate::local::LocalNode;
 use crate::memory::Memory;
+pub use crate::memory::Size;
 use crate::meter::{ByteCounter, Meter};
 use crate::nodes::Nodes;
 use crate::stall::TaskGuard;
@@ -49,15 +57,10 @@ pub async fn run(
         Status::Unavailable
             .because(format!("aggregator {id} cannot listen on {}: {error}", settings.address))
     })?;
-    let aggregator = Aggregator {
-        host: host.clone(),
-        node: settings.node.clone(),
-        memory: Memory::within(settings.memory_mb, cluster.stripe),
-        servers: Servers::new(host, &cluster, position, cluster.aggregators.len()),
-        runs: Mutex::default(),
-        meter: Meter::new(host),
-        cluster: cluster.clone(),
-    };
+    let home = Home { name: settings.node.clone(), local: None };
+    let memory = Memory::within(settings.memory_mb, cluster.stripe);
+    let writer = (position, cluster.aggregators.len());
+    let aggregator = Aggregator::new(host, cluster.clone(), home, writer, memory, Meter::new(host));
     let service = Router::new(Arc::new(aggregator))
         .on(Aggregator::introduce)
         .on(Aggregator::task)
@@ -67,30 +70,62 @@ pub async fn run(
     Ok(sheaf_net::serve(host, listener, service, cluster.suspicion()).await)
 }
 
+/// Each coordinator's link, and the nodes of its run.
+type Runs = Vec<(Link, Arc<Nodes>)>;
+
+/// Its clones share their memory and their runs.
+#[derive(Clone)]
 struct Aggregator {
     host: Host,
     cluster: Arc<Cluster>,
-    /// The name of the node that it runs on.
-    node: String,
+    home: Home,
+    /// Which writer it is, of how many.
+    writer: (usize, usize),
     memory: Memory,
     servers: Arc<Servers>,
-    /// Each coordinator's link, and the nodes of its run.
-    runs: Mutex<Vec<(Link, Arc<Nodes>)>>,
+    runs: Arc<Mutex<Runs>>,
     meter: Meter,
 }
 
+fn not_introduced() -> Trouble {
+    Trouble::Node("the run was not introduced".into())
+}
+
 impl Aggregator {
+    fn new(
+        host: &Host,
+        cluster: Arc<Cluster>,
+        home: Home,
+        writer: (usize, usize),
+        memory: Memory,
+        meter: Meter,
+    ) -> Self {
+        let (servers, runs) = (Servers::new(host, &cluster, writer.0, writer.1), Arc::default());
+        Self { host: host.clone(), cluster, home, writer, memory, servers, runs, meter }
+    }
+
+    /// The same, with the servers that the cluster file has now. Running tasks keep the old ones.
+    async fn up_to_date(self: Arc<Self>) -> Arc<Self> {
+        match self.host.latest_cluster().await {
+            Some(cluster) if cluster.servers != self.cluster.servers => {
+                let servers = Servers::new(&self.host, &cluster, self.writer.0, self.writer.1);
+                Arc::new(Self { cluster, servers, ..Self::clone(&self) })
+            }
+            _ => self,
+        }
+    }
+
     async fn introduce(self: Arc<Self>, Incoming { request, link, .. }: Incoming<Introduce>) {
-        let nodes = Nodes::new(&self.host, &self.cluster, &request.0, &self.node);
+        let nodes = Nodes::new(&self.host, &self.cluster, &request.0, &self.home);
         let mut runs = self.runs.lock();
         if runs.iter().any(|(known, _)| *known == link) {
             return;
         }
         runs.push((link.clone(), Arc::new(nodes)));
-        let aggregator = self.clone();
+        let all = self.runs.clone();
         let forget = async move {
             link.closed().await;
-            aggregator.runs.lock().retain(|(known, _)| *known != link);
+            all.lock().retain(|(known, _)| *known != link);
         };
         self.host.spawn(forget.boxed());
     }
@@ -164,7 +199,7 @@ impl Aggregator {
     fn nodes_of(&self, link: &Link) -> Result<Arc<Nodes>, Trouble> {
         let runs = self.runs.lock();
         let nodes = runs.iter().find(|(known, _)| known == link).map(|(_, nodes)| nodes.clone());
-        nodes.ok_or_else(|| Trouble::Node("the run was not introduced".into()))
+        nodes.ok_or_else(not_introduced)
     }
 
     async fn mend(

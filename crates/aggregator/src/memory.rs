@@ -2,8 +2,19 @@
 //!
 //! Room is always taken in the order of the fields, so no two tasks can wait for each other.
 
+use sheaf_core::cluster::Aggregator;
 use sheaf_net::Budget;
 
+/// How much an aggregator may add to the process that hosts it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Size {
+    /// As much as a separate aggregator has by default.
+    Full,
+    /// A quarter of that, and nothing is kept between calls.
+    Small,
+}
+
+#[derive(Clone)]
 pub struct Memory {
     /// One unit for each task, which pays for its piece lists and indexes.
     pub tasks: Budget,
@@ -16,16 +27,27 @@ pub struct Memory {
 }
 
 impl Memory {
+    pub fn of(size: Size, stripe: u64) -> Self {
+        match size {
+            Size::Full => Self::within(Aggregator::default_memory_mb(), stripe),
+            // Three windows with their parity, or two groups that are being rebuilt.
+            Size::Small => Self::with(2, [32, 8, 0].map(|stripes| stripes * stripe as usize)),
+        }
+    }
+
     pub fn within(limit_mb: u64, stripe: u64) -> Self {
         // The shares are those of the default 256 MB, of which 64 are for the program and slack.
         let scaled = |share: u64| (share * (limit_mb - 64) / 192) as usize;
-        let (windows, transit) = (scaled(76) * stripe as usize, scaled(52) * stripe as usize);
+        Self::with(scaled(6), [76, 52, 20].map(|share| scaled(share) * stripe as usize))
+    }
+
+    fn with(tasks: usize, [windows, transit, listings]: [usize; 3]) -> Self {
         sheaf_net::retain_buffers(windows + transit);
         Self {
-            tasks: Budget::new(scaled(6)),
+            tasks: Budget::new(tasks),
             windows: Budget::new(windows),
             transit: Budget::new(transit),
-            listings: Budget::new(scaled(20) * stripe as usize),
+            listings: Budget::new(listings),
         }
     }
 

@@ -8,13 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{Trouble, Work};
-use sheaf_core::message::job::{List, Listed, Listing, Node, PingRanks, Stale};
+use sheaf_core::message::job::{List, Listed, Listing, Node, PingRanks};
 use sheaf_core::{AttemptId, ByteRange, Cluster, NodeId};
 use sheaf_net::{Budget, Host, Link, Peer};
 
 use crate::listings::Listings;
+use crate::local::{Home, LocalNode, NodeRequest};
 use crate::pipeline::few_at_a_time;
 use crate::stall::StallDetector;
 
@@ -29,17 +29,20 @@ pub struct Nodes {
 struct Leader {
     name: String,
     peer: Peer,
+    /// If the leader is in this process, it is asked directly, and `peer` is never dialled.
+    local: Option<Arc<dyn LocalNode>>,
     is_remote: bool,
     listings: Mutex<Listings>,
 }
 
 impl Nodes {
-    /// The `nodes`, as seen from the one called `here`.
-    pub fn new(host: &Host, cluster: &Cluster, nodes: &[Node], here: &str) -> Self {
-        let leader = |Node { name, address }: &Node| Leader {
+    /// The `nodes`, as seen from `home`.
+    pub fn new(host: &Host, cluster: &Cluster, nodes: &[Node], home: &Home) -> Self {
+        let leader = |node @ Node { name, address }: &Node| Leader {
             name: name.clone(),
             peer: Peer::new(host, address, cluster.suspicion()),
-            is_remote: name != here,
+            local: home.local_node(node),
+            is_remote: *name != home.name,
             listings: Mutex::default(),
         };
         Self {
@@ -111,32 +114,37 @@ impl Nodes {
 
     /// Closes the link to `node`, which frees a parcel that is stuck half sent.
     pub fn disconnect(&self, node: NodeId) {
-        let link = self.leader(node).ok().and_then(|leader| leader.peer.link().now_or_never());
+        let leader = self.leader(node).ok().filter(|leader| leader.local.is_none());
+        let link = leader.and_then(|leader| leader.peer.link().now_or_never());
         link.and_then(Result::ok).inspect(Link::close);
     }
 
     /// Asks a node's leader, on behalf of a task that holds memory meanwhile.
-    pub async fn ask<T, R: Request<Reply = Result<T, Stale>>>(
+    pub async fn ask<R: NodeRequest>(
         &self,
         node: NodeId,
         request: R,
         bulk: Vec<Bytes>,
-    ) -> Result<(T, Bytes), Trouble> {
+    ) -> Result<(R::Answer, Bytes), Trouble> {
         let (_unanswered, asked) = (self.stalls.count_request(node), self.host.now());
         let answer = self.exchange(node, request, bulk).await?;
         self.stalls.note_answer(self.host.now() - asked, self.suspicion);
         Ok(answer)
     }
 
-    async fn exchange<T, R: Request<Reply = Result<T, Stale>>>(
+    async fn exchange<R: NodeRequest>(
         &self,
         node: NodeId,
         request: R,
         bulk: Vec<Bytes>,
-    ) -> Result<(T, Bytes), Trouble> {
-        let Leader { name, peer, .. } = self.leader(node)?;
+    ) -> Result<(R::Answer, Bytes), Trouble> {
+        let Leader { name, peer, local, .. } = self.leader(node)?;
         let trouble =
             |why: String| Trouble::Node(format!("node {name} does not serve its pieces: {why}"));
+        if let Some(local) = local {
+            let answer = request.ask_directly(&**local, bulk).await;
+            return answer.map_err(|stale| trouble(stale.to_string()));
+        }
         let answer = peer.exchange(&request, bulk).await.inspect_err(|_| self.stalls.suspect(node));
         let (reply, bulk) = answer.map_err(|error| trouble(error.to_string()))?;
         Ok((reply.map_err(|stale| trouble(stale.to_string()))?, bulk))

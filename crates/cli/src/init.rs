@@ -16,7 +16,8 @@ use crate::show;
 /// one host are one failure domain.
 #[derive(clap::Args)]
 #[command(after_help = "\
-Example:
+Examples:
+  sheaf init /etc/sheaf --catalog c0,c1,c2 --servers s0,s1,s2,s3,s4
   sheaf init /etc/sheaf --catalog c0,c1,c2 --servers s0,s1,s2,s3,s4 --aggregators n0,n2")]
 pub struct Args {
     /// The folder for cluster.toml and secret/
@@ -27,8 +28,8 @@ pub struct Args {
     /// The hosts of the storage servers
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOSTS")]
     servers: Vec<String>,
-    /// The hosts of the aggregators, named as ranks name their nodes
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOSTS")]
+    /// The hosts of the aggregators, named as ranks name their nodes [default: jobs run their own]
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS")]
     aggregators: Vec<String>,
     /// Where each host keeps its data folders
     #[arg(long, default_value = "/var/lib/sheaf", value_name = "FOLDER")]
@@ -48,12 +49,16 @@ impl Args {
     pub fn run(self) -> Result<()> {
         write_site(&self.dir, &self.describe()?, |_| Ok(()))?;
         let file = std::path::absolute(self.dir.join(CLUSTER_FILE))?;
+        let aggregators = match self.aggregators.is_empty() {
+            true => "Jobs run their own aggregators, so compute nodes need no daemon.",
+            false => "  sheaf aggregator          on each aggregator host",
+        };
         show::line(format_args!(
             "Wrote {0}. Copy it, with secret/ beside it, to every host. Then:
   export SHEAF_CLUSTER={0}
   sheaf catalog --format    on each catalog host; ever after, without --format
   sheaf server              on each server host
-  sheaf aggregator          on each aggregator host",
+{aggregators}",
             file.display()
         ))
     }

@@ -115,8 +115,9 @@ async fn serve_storage(host: &Host, site: &Site, process: Process) -> Result<Inf
     let ledger = Ledger::new(host, sheaf_catalog::connect(host, site));
     let cluster = site.cluster.clone();
     let server = Server::start(host, cluster.clone(), id, Arc::new(disk), ledger.clone()).await?;
+    let rebuilding = sheaf_aggregator::in_server(host, cluster.clone(), id);
     let _keeping = host.task(keep(host.clone(), cluster, ledger, id, server.clone()));
-    Ok(sheaf_server::listen(server).await?)
+    Ok(sheaf_server::listen(server, &rebuilding).await?)
 }
 
 async fn keep(

@@ -25,7 +25,7 @@ pub struct Up {
     /// How many storage servers [default: 10]
     #[arg(long, value_name = "N")]
     servers: Option<u16>,
-    /// How many aggregators; the first is on node n0 [default: 4]
+    /// How many aggregators; the first is on node n0. With 0, jobs run their own [default: 4]
     #[arg(long, value_name = "N")]
     aggregators: Option<u16>,
     /// One process, or three etcd members [default: embedded]

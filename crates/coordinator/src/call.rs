@@ -44,6 +44,7 @@ pub struct Coordinator {
 impl Coordinator {
     /// The coordinator of a run on `nodes`, whose ranks may be silent for `silence`.
     pub fn new(context: Context, nodes: Vec<Node>, silence: Duration, domains: Domains) -> Self {
+        let context = context.or_with_aggregators(|cluster| cluster.with_aggregators_on(&nodes));
         let crew = Crew::new(&context, nodes);
         Self { context, crew, silence, domains }
     }
@@ -77,7 +78,7 @@ impl Coordinator {
     /// A call has one list of servers and aggregators throughout: that in the file as it begins.
     async fn follow_cluster_file(&mut self) {
         if let Some(context) = self.context.renewed().await {
-            (self.crew, self.context) = (Crew::new(&context, self.crew.nodes()), context);
+            *self = Self::new(context, self.crew.nodes(), self.silence, self.domains);
         }
     }
 }

@@ -1,5 +1,7 @@
 //! A coordinator's links to the aggregators.
 
+use std::collections::BTreeMap;
+
 use sheaf_core::NodeId;
 use sheaf_core::cluster::Aggregator;
 use sheaf_core::codec::encode;
@@ -14,7 +16,7 @@ use crate::Context;
 /// 600 MB.
 const INTRODUCING: usize = 8 << 20;
 
-/// Every aggregator of the cluster, in the order of the cluster file.
+/// Every aggregator of the cluster, in the order of the cluster file, or else of the run's nodes.
 pub struct Crew {
     pub workers: Vec<Worker>,
     introduction: Introduce,
@@ -40,10 +42,11 @@ pub enum Setback {
 
 impl Crew {
     pub fn new(context: &Context, nodes: Vec<Node>) -> Self {
-        let home = |name: &str| nodes.iter().position(|node| node.name == name);
+        let numbered = nodes.iter().enumerate().rev();
+        let places: BTreeMap<_, _> = numbered.map(|(place, node)| (&node.name, place)).collect();
         let worker = |aggregator: &Aggregator| Worker {
             peer: Peer::new(&context.host, &aggregator.address, context.cluster.suspicion()),
-            home: home(&aggregator.node).map(|place| NodeId(place as _)),
+            home: places.get(&aggregator.node).map(|place| NodeId(*place as _)),
             introduced_on: Mutex::default(),
         };
         let workers = context.cluster.aggregators.iter().map(worker).collect();

@@ -69,7 +69,7 @@ impl Attempt<'_> {
         domains: Domains,
     ) -> Result<Vec<ChoreResult>, Failure> {
         if self.crew.workers.is_empty() && !chores.is_empty() {
-            return Err(Status::Unavailable.because("the cluster file names no aggregator"));
+            return Err(Status::Unavailable.because("the cluster file has no server in service"));
         }
         let mut round = Round {
             schedule: self.schedule(chores, domains),

@@ -35,7 +35,7 @@ use crate::replicas::ServerReplicas;
 pub struct Context {
     /// The machine.
     pub host: Host,
-    /// The cluster file.
+    /// The cluster file, perhaps with aggregators that it does not list.
     pub cluster: Arc<Cluster>,
     /// The catalog, whose answers are checked against the servers.
     pub ledger: Ledger,
@@ -65,8 +65,17 @@ impl Context {
 
     /// The same with the cluster file as it is now, if that has changed.
     async fn renewed(&self) -> Option<Self> {
-        let latest = self.host.latest_cluster().await.filter(|latest| *latest != self.cluster)?;
+        let is_new = |latest: &Arc<Cluster>| **latest != *self.servers.cluster();
+        let latest = self.host.latest_cluster().await.filter(is_new)?;
         Some(Self::new(&self.host, latest, self.ledger.clone()))
+    }
+
+    /// The same with the aggregators that `add` finds, if the cluster file lists none.
+    fn or_with_aggregators(self, add: impl FnOnce(&Cluster) -> Cluster) -> Self {
+        match self.servers.cluster() {
+            file if file.aggregators.is_empty() => Self { cluster: Arc::new(add(file)), ..self },
+            _ => self,
+        }
     }
 
     fn is_retired(&self, server: ServerId) -> bool {

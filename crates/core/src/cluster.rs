@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::message::job::Node;
 use crate::{AggregatorId, Failure, ServerId, Status};
 
 /// The contents of `cluster.toml`. Addresses are `host:port`.
@@ -39,8 +40,12 @@ pub struct Cluster {
     pub catalog: Catalog,
     /// The storage servers.
     pub servers: Vec<Server>,
-    /// The aggregators.
+    /// The aggregators. If there are none, each job runs one on each of its nodes.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub aggregators: Vec<Aggregator>,
+    /// Whether those are the nodes of a run, in order. See [`Self::with_aggregators_on`].
+    #[serde(skip)]
+    pub aggregators_in_job: bool,
     /// Bytes in a stripe. Always 1 MiB, except in simulations, where smaller is quicker.
     #[serde(skip)]
     pub stripe: u64,
@@ -148,6 +153,11 @@ impl Aggregator {
     pub const fn default_memory_mb() -> u64 {
         256
     }
+
+    fn hosted(id: u16, address: &str, node: &str) -> Self {
+        let (address, node) = (address.to_owned(), node.to_owned());
+        Self { id: AggregatorId(id), address, node, memory_mb: Self::default_memory_mb() }
+    }
 }
 
 impl Default for Cluster {
@@ -165,6 +175,7 @@ impl Default for Cluster {
             catalog: Catalog::default(),
             servers: Vec::new(),
             aggregators: Vec::new(),
+            aggregators_in_job: false,
             stripe: Self::MAX_STRIPE,
         }
     }
@@ -220,6 +231,25 @@ impl Cluster {
     /// The aggregator with this number.
     pub fn aggregator(&self, id: AggregatorId) -> Option<&Aggregator> {
         self.aggregators.iter().find(|aggregator| aggregator.id == id)
+    }
+
+    /// The cluster as the coordinator of a run on `nodes` plans for it, if the file lists no
+    /// aggregator: with one in each node's leader. Their numbers are only ever shown.
+    pub fn with_aggregators_on(&self, nodes: &[Node]) -> Self {
+        let in_leader = |(number, Node { name, address }): (usize, &Node)| {
+            Aggregator::hosted(number as u16, address, name)
+        };
+        let aggregators = nodes.iter().enumerate().map(in_leader).collect();
+        Self { aggregators, aggregators_in_job: true, ..self.clone() }
+    }
+
+    /// The cluster as repair sees it, if the file lists no aggregator: with one in each server.
+    pub fn with_aggregators_in_servers(&self) -> Self {
+        let in_server = |server: &Server| {
+            Aggregator::hosted(server.id.0, &server.address, &format!("server {}", server.id))
+        };
+        let in_service = self.servers.iter().filter(|server| !server.retired);
+        Self { aggregators: in_service.map(in_server).collect(), ..self.clone() }
     }
 
     /// Data stripes in a full group: eight, or fewer if that would leave no failure domain spare.

@@ -117,7 +117,9 @@ async fn join(context: &Context, rank: Rank) -> Result<Member, Failure> {
     let (job, node, size) = ("job".into(), format!("n{}", rank.0 % 2), RANKS as u32);
     let (silence, lateness) = (Duration::from_secs(5), Duration::from_secs(10));
     let (cluster, domains) = (Default::default(), Domains::Contiguous);
-    let settings = Settings { cluster, job, rank, size, node, silence, lateness, domains };
+    let shares_memory = false;
+    let settings =
+        Settings { cluster, job, rank, size, node, silence, lateness, domains, shares_memory };
     Member::join(context.clone(), &settings, &[]).await
 }
 

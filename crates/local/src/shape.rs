@@ -13,7 +13,7 @@ use crate::{Process, Role, ports};
 pub struct Shape {
     /// How many storage servers.
     pub servers: u16,
-    /// How many aggregators.
+    /// How many aggregators. With none, jobs run their own.
     pub aggregators: u16,
     /// Which program the catalog is.
     pub catalog: CatalogKind,
@@ -60,7 +60,6 @@ impl Shape {
             self.servers > self.parity.into(),
             "a cluster needs more servers than parity stripes"
         );
-        ensure!(self.aggregators >= 1, "a cluster needs an aggregator");
         ensure!(self.keep >= 1, "a cluster must keep at least one checkpoint of each file");
         Ok(())
     }

@@ -52,7 +52,7 @@ impl<T> From<T> for Answer<T> {
 }
 
 pub(crate) type Answering = BoxFuture<'static, (Frame, Option<Permit>)>;
-type Handler = Box<dyn Fn(&[u8], Bytes, Link) -> Result<Answering, Malformed> + Send + Sync>;
+type Handler = Arc<dyn Fn(&[u8], Bytes, Link) -> Result<Answering, Malformed> + Send + Sync>;
 
 /// The requests that a process answers. The default answers none.
 #[derive(Clone, Default)]
@@ -106,7 +106,13 @@ impl<S: Send + Sync + 'static> Router<S> {
             });
             Ok(framed.boxed())
         };
-        self.handlers.insert(R::KIND, Box::new(handler));
+        self.handlers.insert(R::KIND, Arc::new(handler));
+        self
+    }
+
+    /// Also answers whatever `other` does.
+    pub fn including(mut self, other: &Service) -> Self {
+        self.handlers.extend(other.handlers.iter().map(|(kind, handler)| (*kind, handler.clone())));
         self
     }
 

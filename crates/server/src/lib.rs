@@ -37,7 +37,7 @@ use std::sync::Arc;
 
 use sheaf_catalog::Ledger;
 use sheaf_core::{Cluster, Failure, ServerId, Status};
-use sheaf_net::{Address, Host};
+use sheaf_net::{Address, Host, Service};
 
 pub use sheaf_format::server as format;
 
@@ -54,16 +54,16 @@ pub async fn run(
     disk: Arc<dyn Disk>,
     ledger: Ledger,
 ) -> Result<Infallible, Failure> {
-    listen(Server::start(host, cluster, id, disk, ledger).await?).await
+    listen(Server::start(host, cluster, id, disk, ledger).await?, &Service::default()).await
 }
 
-/// As [`run`], for a server that has already started.
-pub async fn listen(server: Arc<Server>) -> Result<Infallible, Failure> {
+/// As [`run`], for a server that has already started. Its listener also answers for `guest`.
+pub async fn listen(server: Arc<Server>, guest: &Service) -> Result<Infallible, Failure> {
     let Server { host, cluster, id, .. } = &*server;
     let unknown = || Status::Invalid.because(format!("the cluster file has no server {id}"));
     let address = Address::Network(cluster.server(*id).ok_or_else(unknown)?.address.clone());
     let listener = host.listen(&address).map_err(|error| {
         Status::Unavailable.because(format!("server {id} cannot listen on {address}: {error}"))
     })?;
-    Err(server.serve(listener).await)
+    Err(server.serve_with(listener, guest).await)
 }

@@ -120,8 +120,17 @@ impl Server {
     /// Answers and scrubs, until the folder is removed or replaced. What is there then is not the
     /// disk that this life vouched for, and only a new life can make sense of it.
     pub async fn serve(self: Arc<Self>, listener: Box<dyn Listener>) -> Failure {
+        self.serve_with(listener, &Service::default()).await
+    }
+
+    /// As [`Self::serve`], and also answers for a `guest` in the same process.
+    pub(crate) async fn serve_with(
+        self: Arc<Self>,
+        listener: Box<dyn Listener>,
+        guest: &Service,
+    ) -> Failure {
         let answer =
-            sheaf_net::serve(&self.host, listener, self.service(), self.cluster.suspicion());
+            sheaf_net::serve(&self.host, listener, self.service(guest), self.cluster.suspicion());
         tokio::select! {
             biased;
             error = self.folder_lost() => unusable(self.id, error.into()),
@@ -132,10 +141,11 @@ impl Server {
         }
     }
 
-    fn service(self: &Arc<Self>) -> Service {
+    fn service(self: &Arc<Self>, guest: &Service) -> Service {
         let stripe = self.geometry.stripe as usize;
         retain_buffers((INCOMING_STRIPES + OUTGOING_STRIPES) * stripe);
         Router::new(self.clone())
+            .including(guest)
             .identifying(&self.host)
             .admitting(Budget::new(INCOMING_STRIPES * stripe))
             .on(|server, Incoming::<Write> { request, bulk, .. }| server.write(request, bulk))

@@ -31,6 +31,9 @@ pub struct Settings {
     pub lateness: Duration,
     /// `SHEAF_DOMAINS`: how the file is split among aggregators. Rank zero's node decides.
     pub domains: Domains,
+    /// Whether several jobs share this node's limit on memory, as MPI-IO's do. If the job runs its
+    /// own aggregators, they are then smaller.
+    pub shares_memory: bool,
 }
 
 /// The variables that give a rank and a size, and those that together name the run. An MPI
@@ -73,6 +76,7 @@ impl Settings {
             silence: Duration::from_secs(20),
             lateness: Duration::from_secs(600),
             domains: Domains::default(),
+            shares_memory: false,
         }
     }
 

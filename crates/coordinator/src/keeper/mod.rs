@@ -70,6 +70,7 @@ impl Keeper {
     }
 
     pub(crate) fn within(context: Context) -> Self {
+        let context = context.or_with_aggregators(Cluster::with_aggregators_in_servers);
         Self { crew: Arc::new(Crew::new(&context, Vec::new())), context, tell: Arc::new(|_| {}) }
     }
 

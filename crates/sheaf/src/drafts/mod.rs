@@ -54,7 +54,7 @@ impl Session {
     /// program has a subscriber. The environment's rank and size are not used.
     pub fn from_env() -> Result<Self, Failure> {
         crate::log_to_stderr();
-        let settings = Settings::alone()?;
+        let settings = Settings { shares_memory: true, ..Settings::alone()? };
         let (site, runtime, context) = crate::job::connect(&settings.cluster)?;
         let keeper = Keeper::new(&context.host, site.cluster.clone(), context.ledger.clone());
         // If the launcher names its run, other runs on this node have places of their own.

@@ -13,7 +13,8 @@ use std::time::Duration;
 use futures::future::select_ok;
 use sheaf_net::{Address, Backoff, Host, Listener, Task, Watched};
 
-/// How many places a node has. That many leaders fit in its 128 MB.
+/// How many places a node has. That many leaders fit in its 128 MB, and that many small
+/// aggregators in the 256 MB of one.
 const PLACES: usize = 4;
 
 /// A node's places.

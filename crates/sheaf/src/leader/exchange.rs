@@ -1,13 +1,18 @@
 //! The node's side of the exchange. The leader holds its ranks' piece lists in compact form and
 //! answers for all of them in one message. Bytes it only passes on, as each rank packs them.
+//!
+//! The leader also hosts an aggregator, which is idle unless the cluster file lists none.
 
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
+use sheaf_aggregator::{LocalNode, Size};
+use sheaf_coordinator::Context;
 use sheaf_core::AttemptId;
 use sheaf_core::message::job::{Deliver, Describe, List, Listed, PingRanks, Pull, Share, Stale};
-use sheaf_net::{Answer, Buffer, Incoming, Link, Router, Service};
+use sheaf_net::{Answer, Buffer, Incoming, Link, Permit, Router, Service};
 
 use super::{Leader, State, ping_all};
 
@@ -22,8 +27,25 @@ impl State {
 
 impl Leader {
     pub(super) fn exchange_service(self: &Arc<Self>) -> Service {
-        let router = Router::new(self.clone()).on(Self::list).on(Self::pull).on(Self::deliver);
-        router.on(Self::ping_ranks).admitting(self.budget.clone()).build()
+        let Context { host, cluster, .. } = &self.context;
+        let size = if self.settings.shares_memory { Size::Small } else { Size::Full };
+        let aggregator = sheaf_aggregator::in_leader(
+            host,
+            cluster.clone(),
+            self.node.clone(),
+            self.clone(),
+            size,
+        );
+        Router::new(self.clone())
+            .on(async |leader, asked: Incoming<List>| leader.list(asked.request).await)
+            .on(Self::answer_pull)
+            .on(async |leader, asked: Incoming<Deliver>| {
+                leader.deliver(asked.request, asked.bulk).await
+            })
+            .on(async |leader, _: Incoming<PingRanks>| leader.ping_ranks().await)
+            .including(&aggregator)
+            .admitting(self.budget.clone())
+            .build()
     }
 
     pub(super) async fn describe(
@@ -38,24 +60,6 @@ impl Leader {
                 link.close();
             }
         });
-    }
-
-    async fn list(
-        self: Arc<Self>,
-        Incoming { request, .. }: Incoming<List>,
-    ) -> Result<Listed, Stale> {
-        let lists =
-            self.state.read(|state| state.is_in(request.attempt).then(|| state.lists.clone()));
-        let lists = lists.ok_or(Stale)?;
-        if request.known == Some(lists.edition()) {
-            return Ok(Listed::Unchanged);
-        }
-        let listing = lists.list(request.range, request.limit.min(MAX_LISTED) as usize);
-        Ok(Listed::Anew(lists.edition(), listing))
-    }
-
-    async fn ping_ranks(self: Arc<Self>, _: Incoming<PingRanks>) -> Result<(), Stale> {
-        ping_all(self.state.read(|state| state.ranks.values().cloned().collect())).await
     }
 
     /// The request for each of the ranks that `request` names, and the link to it.
@@ -73,38 +77,67 @@ impl Leader {
         })
     }
 
-    async fn pull(
+    /// Each rank's bytes, and the room that they take.
+    async fn pull_shares(&self, request: &Pull) -> Result<(Vec<Bytes>, Permit), Stale> {
+        let pulls = self.split(request)?;
+        let room = request.shares.iter().map(|share| Buffer::footprint(share.bytes as usize)).sum();
+        let permit = self.budget.reserve(room).await;
+        let pull = async |(link, pull): &(Link, Pull)| -> Result<Bytes, Stale> {
+            let (reply, bytes) = link.exchange(pull, Vec::new()).await.map_err(|_| Stale)?;
+            reply.map(|()| bytes)
+        };
+        Ok((try_join_all(pulls.iter().map(pull)).await?, permit))
+    }
+
+    async fn answer_pull(
         self: Arc<Self>,
         Incoming { request, .. }: Incoming<Pull>,
     ) -> Answer<Result<(), Stale>> {
-        let pulled = async {
-            let pulls = self.split(&request)?;
-            let room =
-                request.shares.iter().map(|share| Buffer::footprint(share.bytes as usize)).sum();
-            let permit = self.budget.reserve(room).await;
-            let pull = async |(link, pull): &(Link, Pull)| -> Result<Bytes, Stale> {
-                let (reply, bytes) = link.exchange(pull, Vec::new()).await.map_err(|_| Stale)?;
-                reply.map(|()| bytes)
-            };
-            Ok((try_join_all(pulls.iter().map(pull)).await?, permit))
-        };
-        match pulled.await {
+        match self.pull_shares(&request).await {
             Ok((bulk, permit)) => Answer { reply: Ok(()), bulk, permit: Some(permit) },
             Err(stale) => Err(stale).into(),
         }
     }
+}
 
-    async fn deliver(
-        self: Arc<Self>,
-        Incoming { request, mut bulk, .. }: Incoming<Deliver>,
-    ) -> Result<(), Stale> {
-        if request.0.length()? != bulk.len() {
+#[async_trait]
+impl LocalNode for Leader {
+    async fn list(&self, request: List) -> Result<Listed, Stale> {
+        let lists =
+            self.state.read(|state| state.is_in(request.attempt).then(|| state.lists.clone()));
+        let lists = lists.ok_or(Stale)?;
+        if request.known == Some(lists.edition()) {
+            return Ok(Listed::Unchanged);
+        }
+        let listing = lists.list(request.range, request.limit.min(MAX_LISTED) as usize);
+        Ok(Listed::Anew(lists.edition(), listing))
+    }
+
+    async fn pull(&self, request: Pull) -> Result<Bytes, Stale> {
+        let (shares, _room) = self.pull_shares(&request).await?;
+        if let [only] = &shares[..] {
+            return Ok(only.clone());
+        }
+        let mut parcel = Buffer::new(shares.iter().map(Bytes::len).sum());
+        shares.iter().fold(0, |start, share| {
+            parcel[start..][..share.len()].copy_from_slice(share);
+            start + share.len()
+        });
+        Ok(parcel.freeze())
+    }
+
+    async fn deliver(&self, Deliver(request): Deliver, mut bytes: Bytes) -> Result<(), Stale> {
+        if request.length()? != bytes.len() {
             return Err(Stale);
         }
-        let deliveries = self.split(&request.0)?.into_iter().map(|(link, pull)| {
-            let bytes = bulk.split_to(pull.shares[0].bytes as usize);
+        let deliveries = self.split(&request)?.into_iter().map(|(link, pull)| {
+            let bytes = bytes.split_to(pull.shares[0].bytes as usize);
             async move { link.exchange(&Deliver(pull), vec![bytes]).await.map_err(|_| Stale)?.0 }
         });
         try_join_all(deliveries).await.map(drop)
+    }
+
+    async fn ping_ranks(&self) -> Result<(), Stale> {
+        ping_all(self.state.read(|state| state.ranks.values().cloned().collect())).await
     }
 }

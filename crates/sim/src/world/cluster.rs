@@ -145,6 +145,8 @@ impl World {
         id: ServerId,
     ) -> Result<Infallible, Failure> {
         let disk = Arc::new(WatchedDisk { world: self.clone(), disk: self.disk(id).mount() });
-        sheaf_server::run(host, self.cluster.clone(), id, disk, self.ledger(host)).await
+        let (cluster, ledger) = (self.cluster.clone(), self.ledger(host));
+        let server = sheaf_server::Server::start(host, cluster.clone(), id, disk, ledger).await?;
+        sheaf_server::listen(server, &sheaf_aggregator::in_server(host, cluster, id)).await
     }
 }

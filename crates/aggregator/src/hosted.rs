@@ -1,0 +1,113 @@
+//! Aggregators that run in another role's process, because the cluster file lists none.
+//!
+//! A node's leader hosts one for its own job, and a storage server one that only rebuilds. Each
+//! answers on its host's listener, and is not made until a coordinator introduces itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble};
+use sheaf_core::message::job::Node;
+use sheaf_core::message::watch::{Activity, ProbeAggregator};
+use sheaf_core::{Cluster, ServerId};
+use sheaf_net::{Host, Incoming, Router, Service};
+use tokio::sync::Mutex;
+
+use crate::memory::{Memory, Size};
+use crate::meter::Meter;
+use crate::{Aggregator, Home, LocalNode};
+
+/// The aggregator of `node`, for its leader to serve beside the exchange.
+pub fn in_leader(
+    host: &Host,
+    cluster: Arc<Cluster>,
+    node: Node,
+    local: Arc<dyn LocalNode>,
+    size: Size,
+) -> Service {
+    let home = Home { name: node.name.clone(), local: Some((node, local)) };
+    Hosted::service(host, cluster, home, size, None)
+}
+
+/// The aggregator that rebuilds segments in server `id`.
+pub fn in_server(host: &Host, cluster: Arc<Cluster>, id: ServerId) -> Service {
+    let place = cluster.servers.iter().position(|server| server.id == id).unwrap_or(0);
+    let writer = (place, cluster.servers.len());
+    Hosted::service(host, cluster, Home::default(), Size::Small, Some(writer))
+}
+
+struct Hosted {
+    host: Host,
+    /// The cluster file as it was when the process read it.
+    cluster: Arc<Cluster>,
+    home: Home,
+    size: Size,
+    /// Which writer it is of how many, unless that depends on the run.
+    writer: Option<(usize, usize)>,
+    meter: Meter,
+    /// The aggregator, and when it last looked at the cluster file.
+    started: Mutex<Option<(Arc<Aggregator>, Duration)>>,
+}
+
+impl Hosted {
+    fn service(
+        host: &Host,
+        cluster: Arc<Cluster>,
+        home: Home,
+        size: Size,
+        writer: Option<(usize, usize)>,
+    ) -> Service {
+        let (meter, started) = (Meter::new(host), Mutex::default());
+        let hosted = Self { host: host.clone(), cluster, home, size, writer, meter, started };
+        Router::new(Arc::new(hosted)).on(Self::introduce).on(Self::task).on(Self::probe).build()
+    }
+
+    /// A coordinator makes new links when its cluster file changes, so this looks at its own.
+    async fn introduce(self: Arc<Self>, incoming: Incoming<Introduce>) {
+        let mut started = self.started.lock().await;
+        let aggregator = match &*started {
+            Some((aggregator, _)) => aggregator.clone(),
+            None => Arc::new(self.start(&incoming.request.0)),
+        };
+        let aggregator = aggregator.up_to_date().await;
+        *started = Some((aggregator.clone(), self.host.now()));
+        drop(started);
+        aggregator.introduce(incoming).await;
+    }
+
+    fn start(&self, nodes: &[Node]) -> Aggregator {
+        let writer = self.writer.unwrap_or_else(|| {
+            match nodes.iter().position(|node| self.home.local_node(node).is_some()) {
+                Some(place) if nodes.len() > 1 => (place, nodes.len()),
+                // Jobs of one node may be many, and should not all start at the same server.
+                _ => {
+                    let servers = self.cluster.servers.len().max(1);
+                    (self.host.random() as usize % servers, servers)
+                }
+            }
+        });
+        let memory = Memory::of(self.size, self.cluster.stripe);
+        let (home, meter) = (self.home.clone(), self.meter.clone());
+        Aggregator::new(&self.host, self.cluster.clone(), home, writer, memory, meter)
+    }
+
+    async fn task(self: Arc<Self>, incoming: Incoming<Task>) -> Result<Done, Trouble> {
+        let aggregator = self.current().await.ok_or_else(crate::not_introduced)?;
+        aggregator.task(incoming).await
+    }
+
+    /// The aggregator, with a cluster file that is no older than a separate aggregator's would be.
+    async fn current(&self) -> Option<Arc<Aggregator>> {
+        let mut started = self.started.lock().await;
+        let (aggregator, looked) = started.as_mut()?;
+        if self.host.now() > *looked + self.cluster.suspicion() / 2 {
+            *aggregator = aggregator.clone().up_to_date().await;
+            *looked = self.host.now();
+        }
+        Some(aggregator.clone())
+    }
+
+    async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {
+        self.meter.activity()
+    }
+}

@@ -1,0 +1,92 @@
+//! How an aggregator inside a job reaches the node that it runs on: by direct calls, with no socket.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use sheaf_core::message::Request;
+use sheaf_core::message::job::{Deliver, List, Listed, Node, PingRanks, Pull, Stale};
+
+/// The leader in whose process an aggregator runs. Each method answers as the request of its name
+/// does over a link, and may be dropped at any `await`. The caller has made room for the bytes.
+#[async_trait]
+pub trait LocalNode: Send + Sync {
+    /// The start of the ranks' piece lists in a range.
+    async fn list(&self, request: List) -> Result<Listed, Stale>;
+
+    /// The ranks' bytes, share after share.
+    async fn pull(&self, request: Pull) -> Result<Bytes, Stale>;
+
+    /// Gives the ranks `bytes`, share after share.
+    async fn deliver(&self, request: Deliver, bytes: Bytes) -> Result<(), Stale>;
+
+    /// Ends once every rank of the node has answered.
+    async fn ping_ranks(&self) -> Result<(), Stale>;
+}
+
+/// The node that an aggregator runs on.
+#[derive(Clone, Default)]
+pub struct Home {
+    pub name: String,
+    /// The leader in this process, if there is one, as its run lists it.
+    pub local: Option<(Node, Arc<dyn LocalNode>)>,
+}
+
+impl Home {
+    /// The leader of `node`, if it is in this process.
+    pub fn local_node(&self, node: &Node) -> Option<Arc<dyn LocalNode>> {
+        self.local.as_ref().filter(|(own, _)| own == node).map(|(_, local)| local.clone())
+    }
+}
+
+/// A request to a leader, that a [`LocalNode`] can answer too.
+pub trait NodeRequest: Request<Reply = Result<Self::Answer, Stale>> {
+    type Answer;
+
+    fn ask_directly(
+        self,
+        node: &dyn LocalNode,
+        bulk: Vec<Bytes>,
+    ) -> impl Future<Output = Result<(Self::Answer, Bytes), Stale>> + Send;
+}
+
+impl NodeRequest for List {
+    type Answer = Listed;
+
+    async fn ask_directly(
+        self,
+        node: &dyn LocalNode,
+        _: Vec<Bytes>,
+    ) -> Result<(Listed, Bytes), Stale> {
+        Ok((node.list(self).await?, Bytes::new()))
+    }
+}
+
+impl NodeRequest for Pull {
+    type Answer = ();
+
+    async fn ask_directly(self, node: &dyn LocalNode, _: Vec<Bytes>) -> Result<((), Bytes), Stale> {
+        Ok(((), node.pull(self).await?))
+    }
+}
+
+impl NodeRequest for Deliver {
+    type Answer = ();
+
+    async fn ask_directly(
+        self,
+        node: &dyn LocalNode,
+        bulk: Vec<Bytes>,
+    ) -> Result<((), Bytes), Stale> {
+        let bytes = <[_; 1]>::try_from(bulk).map_or_else(|all| all.concat().into(), |[one]| one);
+        Ok((node.deliver(self, bytes).await?, Bytes::new()))
+    }
+}
+
+impl NodeRequest for PingRanks {
+    type Answer = ();
+
+    async fn ask_directly(self, node: &dyn LocalNode, _: Vec<Bytes>) -> Result<((), Bytes), Stale> {
+        Ok((node.ping_ranks().await?, Bytes::new()))
+    }
+}
