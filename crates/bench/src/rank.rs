@@ -12,7 +12,7 @@ use memmap2::MmapMut;
 use sheaf::Job;
 use sheaf_core::{ByteRange, Checkpoint, Piece, Report};
 use sheaf_local::footprint::{RankFootprint, Sizes};
-use sheaf_net::os::processor_time;
+use sheaf_net::os::{Site, processor_time};
 
 use crate::load::{Reading, content};
 use crate::orders::{Call, Channel, Method, Order, Plan, Reply, Visit};
@@ -68,12 +68,13 @@ struct Application {
 
 impl Application {
     fn join(plan: Plan) -> Result<Self> {
+        let cluster = Site::load(&plan.cluster)?.cluster;
         let route = match plan.method {
             Method::TwoPhase => Route::Library(Box::new(Job::join()?)),
             _ => Route::Yardstick(Box::new(Yardstick::new(&plan)?)),
         };
         let (prepared, buffer) = (Sizes::now()?, Memory::new(0, None)?);
-        let carried = RankFootprint::of_joining(&prepared);
+        let carried = RankFootprint::of_joining(&prepared).using(&cluster);
         Ok(Self { plan, route, pieces: Vec::new(), holes: 0, buffer, prepared, carried })
     }
 
@@ -125,7 +126,8 @@ impl Application {
 
     fn footprint(&mut self, own: u64, pieces: u64) -> Result<RankFootprint> {
         let mut footprint = RankFootprint::between(&self.prepared, &Sizes::now()?, own, pieces);
-        let next = RankFootprint { pieces, ..RankFootprint::default() };
+        let has_aggregators = self.carried.has_aggregators;
+        let next = RankFootprint { pieces, has_aggregators, ..RankFootprint::default() };
         footprint.include(&mem::replace(&mut self.carried, next));
         Ok(footprint)
     }

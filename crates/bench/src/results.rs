@@ -251,6 +251,7 @@ mod tests {
                 resident: overhead,
                 mappings: [("code".into(), 1_000_000)].into(),
                 pieces: 1000,
+                has_aggregators: false,
             }),
             report: None,
         }

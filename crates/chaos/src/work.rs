@@ -57,7 +57,8 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let settings = Settings::from_env()?;
         let (rank, size, node) = (settings.rank, settings.size, settings.node.clone());
-        let keep = Site::load(&settings.cluster)?.cluster.keep;
+        let cluster = Site::load(&settings.cluster)?.cluster;
+        let keep = cluster.keep;
         let recorder = Recorder::create(&self.records, &format!("run-{}-rank-{rank}", self.run))?;
         recorder.note(Event::Started(Who { run: self.run, rank, size, node, keep }))?;
 
@@ -67,7 +68,7 @@ impl Args {
         recorder.note(Event::Returned(answer))?;
         if let Ok(job) = joined {
             let (buffers, sizes) = (Default::default(), Sizes::now()?);
-            recorder.note(Event::Library(RankFootprint::of_joining(&sizes)))?;
+            recorder.note(Event::Library(RankFootprint::of_joining(&sizes).using(&cluster)))?;
             let mut worker = Worker { job, recorder: &recorder, buffers, sizes, pieces: 0 };
             worker.follow(Script::new(&self, size))?;
             worker.job.leave();

@@ -10,6 +10,7 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use sheaf_core::Cluster;
 
 use crate::limits;
 
@@ -70,6 +71,9 @@ pub struct RankFootprint {
     pub mappings: Mappings,
     /// The most pieces that the rank gave the library.
     pub pieces: u64,
+    /// Whether the rank's job runs its own aggregators.
+    #[serde(default)]
+    pub has_aggregators: bool,
 }
 
 impl RankFootprint {
@@ -80,7 +84,7 @@ impl RankFootprint {
     pub fn between(start: &Sizes, end: &Sizes, own: u64, pieces: u64) -> Self {
         let resident = end.peak.saturating_sub(own);
         let private = resident.saturating_sub(start.shared.min(end.shared));
-        Self { private, resident, mappings: end.mappings.clone(), pieces }
+        Self { private, resident, mappings: end.mappings.clone(), pieces, has_aggregators: false }
     }
 
     /// Over this process's life up to `sizes`, which was taken just after joining.
@@ -88,11 +92,17 @@ impl RankFootprint {
         Self::between(sizes, sizes, 0, 0)
     }
 
+    /// The same, in a job that uses `cluster`.
+    pub fn using(self, cluster: &Cluster) -> Self {
+        Self { has_aggregators: cluster.aggregators.is_empty(), ..self }
+    }
+
     /// Widens this to cover another time in the same rank.
     pub fn include(&mut self, other: &Self) {
         self.private = self.private.max(other.private);
         self.resident = self.resident.max(other.resident);
         self.pieces = self.pieces.max(other.pieces);
+        self.has_aggregators |= other.has_aggregators;
         unite(&mut self.mappings, &other.mappings);
     }
 }
@@ -121,10 +131,11 @@ impl NodeFootprint {
         let mut mappings = Mappings::new();
         ranks.clone().for_each(|rank| unite(&mut mappings, &rank.mappings));
         let private: u64 = ranks.clone().map(|rank| rank.private).sum();
+        let has_aggregator = ranks.clone().any(|rank| rank.has_aggregators);
         Self {
             proportional: private + mappings.values().sum::<u64>(),
             resident: ranks.clone().map(|rank| rank.resident).sum(),
-            limit: limits::of_node(ranks.map(|rank| rank.pieces)),
+            limit: limits::of_node(ranks.map(|rank| rank.pieces), has_aggregator),
         }
     }
 }
@@ -152,6 +163,12 @@ mod tests {
         let NodeFootprint { proportional, resident, limit } = NodeFootprint::of(ranks.iter());
         assert_eq!(proportional, (3 * 80 + 64 + 2 * 4) * KIB);
         assert_eq!((resident, limit), (300 * KIB, 140_000_000));
+    }
+
+    #[test]
+    fn an_aggregator_in_the_job_adds_its_limit_to_its_node_once() {
+        let rank = RankFootprint::default().using(&Cluster::default());
+        assert_eq!(NodeFootprint::of([&rank, &rank].into_iter()).limit, 392_000_000);
     }
 
     #[test]

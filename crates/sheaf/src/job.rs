@@ -26,6 +26,16 @@ pub struct Job {
     pub(crate) member: Arc<Mutex<Member>>,
     pub(crate) runtime: Arc<Runtime>,
     settings: Settings,
+    _buffers: ReleaseBuffers,
+}
+
+/// Gives the idle buffers back to the kernel when it is dropped, so that a job leaves none behind.
+struct ReleaseBuffers;
+
+impl Drop for ReleaseBuffers {
+    fn drop(&mut self) {
+        sheaf_net::release_buffers();
+    }
 }
 
 impl Job {
@@ -39,7 +49,8 @@ impl Job {
         let (site, runtime, context) = connect(&settings.cluster)?;
         let member = block_on(&runtime, Member::join(context, settings, site.keys.authority()))?;
         let (member, runtime) = (Arc::new(Mutex::new(member)), Arc::new(runtime));
-        Ok(Self { background: Background::default(), member, runtime, settings: settings.clone() })
+        let (background, settings) = (Background::default(), settings.clone());
+        Ok(Self { background, member, runtime, settings, _buffers: ReleaseBuffers })
     }
 
     /// This rank.

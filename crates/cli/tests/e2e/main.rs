@@ -17,6 +17,7 @@ mod etcd;
 mod full_disk;
 mod hung_disks;
 mod image;
+mod in_job;
 mod launcher;
 mod old_files;
 mod operating;

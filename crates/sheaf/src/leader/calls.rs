@@ -7,10 +7,11 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use sheaf_coordinator::Coordinator;
+use sheaf_coordinator::{Context, Coordinator};
 use sheaf_core::message::job::{Enter, Leave, Mourn, Seat, Stir};
 use sheaf_core::summary::Summary;
 use sheaf_core::{AttemptId, Call, NodeId, Outcome, Report, RunId, Status};
@@ -20,6 +21,9 @@ use super::{Child, Leader, Presence, State, unless_breached};
 
 /// The most late ranks or nodes that a message names.
 const MAX_NAMED: usize = 4;
+/// Mapping an aggregator's buffers again takes some tens of milliseconds, which is little after
+/// a rest of this length.
+const KEEP_BUFFERS: Duration = Duration::from_secs(5);
 
 impl State {
     /// Why the call in progress cannot be completed. Between calls a breach harms nobody.
@@ -146,7 +150,7 @@ impl Leader {
     async fn conduct_calls(&self, run: RunId, is_root: bool) -> String {
         let mut coordinator = None;
         for call in (0..).map(Call) {
-            self.state.wait_until(|state| state.stirred >= call).await;
+            self.rest_until(call).await;
             let id = AttemptId { run, call };
             let outcome = tokio::select! {
                 biased;
@@ -157,6 +161,17 @@ impl Leader {
             self.state.update(|state| state.conclude(call, outcome));
         }
         unreachable!("a run makes fewer than 2^64 calls")
+    }
+
+    /// Waits until some rank enters `call`. If that takes long, the node's aggregator gives its
+    /// buffers back to the kernel.
+    async fn rest_until(&self, call: Call) {
+        let Context { host, cluster, .. } = &self.context;
+        let entered = || self.state.wait_until(move |state| state.stirred >= call);
+        if cluster.aggregators.is_empty() && host.timeout(KEEP_BUFFERS, entered()).await.is_none() {
+            sheaf_net::release_buffers();
+        }
+        entered().await;
     }
 
     /// Once all below have entered a call: enters it at the parent or, as the root, decides it.
