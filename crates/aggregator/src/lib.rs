@@ -18,6 +18,7 @@ mod meter;
 mod nodes;
 mod pipeline;
 mod save;
+mod shared;
 mod stall;
 mod walker;
 

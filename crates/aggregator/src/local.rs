@@ -5,7 +5,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use sheaf_core::message::Request;
-use sheaf_core::message::job::{Deliver, List, Listed, Node, PingRanks, Pull, Stale};
+use sheaf_core::message::job::{
+    Deliver, DeliverWindow, Direction, List, Listed, Node, PingRanks, Pull, PullWindow, Sharing,
+    Stale, WindowMap,
+};
+use sheaf_net::{Buffer, Lease};
 
 /// The leader in whose process an aggregator runs. Each method answers as the request of its name
 /// does over a link, and may be dropped at any `await`. The caller has made room for the bytes.
@@ -19,6 +23,17 @@ pub trait LocalNode: Send + Sync {
 
     /// Gives the ranks `bytes`, share after share.
     async fn deliver(&self, request: Deliver, bytes: Bytes) -> Result<(), Stale>;
+
+    /// A buffer that the ranks can map, and a lease on it, if one is free now.
+    fn shared_buffer(&self, length: usize) -> Option<(Buffer, Lease)>;
+
+    /// Has the ranks copy their bytes to or from their places in the buffer of `lease`.
+    async fn copy_shared(
+        &self,
+        map: WindowMap,
+        direction: Direction,
+        lease: Lease,
+    ) -> Result<Sharing, Stale>;
 
     /// Ends once every rank of the node has answered.
     async fn ping_ranks(&self) -> Result<(), Stale>;
@@ -88,5 +103,31 @@ impl NodeRequest for PingRanks {
 
     async fn ask_directly(self, node: &dyn LocalNode, _: Vec<Bytes>) -> Result<((), Bytes), Stale> {
         Ok((node.ping_ranks().await?, Bytes::new()))
+    }
+}
+
+/// The leader in this process is asked to [`LocalNode::copy_shared`] instead.
+impl NodeRequest for PullWindow {
+    type Answer = Sharing;
+
+    async fn ask_directly(
+        self,
+        _: &dyn LocalNode,
+        _: Vec<Bytes>,
+    ) -> Result<(Sharing, Bytes), Stale> {
+        Ok((Sharing::Unavailable, Bytes::new()))
+    }
+}
+
+/// The leader in this process is asked to [`LocalNode::copy_shared`] instead.
+impl NodeRequest for DeliverWindow {
+    type Answer = Sharing;
+
+    async fn ask_directly(
+        self,
+        _: &dyn LocalNode,
+        _: Vec<Bytes>,
+    ) -> Result<(Sharing, Bytes), Stale> {
+        Ok((Sharing::Unavailable, Bytes::new()))
     }
 }

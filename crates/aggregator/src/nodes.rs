@@ -3,6 +3,7 @@
 //! Whatever goes wrong here is a [`Trouble::Node`]. Only the job can say that a node is dead.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +34,8 @@ struct Leader {
     local: Option<Arc<dyn LocalNode>>,
     is_remote: bool,
     listings: Mutex<Listings>,
+    /// False if it is in this process, or has said that it cannot share memory.
+    takes_windows: AtomicBool,
 }
 
 impl Nodes {
@@ -44,6 +47,7 @@ impl Nodes {
             local: home.local_node(node),
             is_remote: *name != home.name,
             listings: Mutex::default(),
+            takes_windows: AtomicBool::new(home.local_node(node).is_none()),
         };
         Self {
             host: host.clone(),
@@ -67,6 +71,20 @@ impl Nodes {
     /// Whether bytes to and from `node` cross the network.
     pub fn is_remote(&self, node: NodeId) -> bool {
         self.leaders.get(node.0 as usize).is_some_and(|leader| leader.is_remote)
+    }
+
+    /// Whether `node` may be asked to move whole windows.
+    pub fn takes_windows(&self, node: NodeId) -> bool {
+        self.leader(node).is_ok_and(|leader| leader.takes_windows.load(Relaxed))
+    }
+
+    /// The leader of `node`, if it is in this process.
+    pub fn local(&self, node: NodeId) -> Option<&dyn LocalNode> {
+        self.leader(node).ok()?.local.as_deref()
+    }
+
+    pub fn use_only_parcels(&self, node: NodeId) {
+        self.leader(node).inspect(|leader| leader.takes_windows.store(false, Relaxed)).ok();
     }
 
     fn leader(&self, node: NodeId) -> Result<&Leader, Trouble> {
@@ -126,8 +144,17 @@ impl Nodes {
         request: R,
         bulk: Vec<Bytes>,
     ) -> Result<(R::Answer, Bytes), Trouble> {
+        self.watch(node, self.exchange(node, request, bulk)).await
+    }
+
+    /// Waits for an `answer` from `node`, which counts towards a stall meanwhile.
+    pub async fn watch<T>(
+        &self,
+        node: NodeId,
+        answer: impl Future<Output = Result<T, Trouble>>,
+    ) -> Result<T, Trouble> {
         let (_unanswered, asked) = (self.stalls.count_request(node), self.host.now());
-        let answer = self.exchange(node, request, bulk).await?;
+        let answer = answer.await?;
         self.stalls.note_answer(self.host.now() - asked, self.suspicion);
         Ok(answer)
     }

@@ -6,16 +6,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join;
 use sheaf_core::image::Entry;
 use sheaf_core::message::aggregator::{Done, Task, Trouble};
-use sheaf_core::message::job::Pull;
+use sheaf_core::message::job::{Direction, Pull};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Parcel, Walk, Window};
 use sheaf_net::{Buffer, Permit, Step};
 use sheaf_store::Writer;
 
 use crate::pipeline::{Pipeline, few_at_a_time};
-use crate::walker::Walker;
+use crate::walker::{Sources, Walker};
 
 /// About what an entry takes in an index, without its extents.
 const ENTRY_SIZE: usize = 256;
@@ -45,10 +46,10 @@ async fn fill_segment(
     let (host, cluster) = (&walker.aggregator.host, &walker.aggregator.cluster);
     let (mut pipeline, mut index_size) = (Pipeline::new(), 0);
     while index_size < (cluster.stripe as usize / 8).max(3 * ENTRY_SIZE)
-        && let Some((window, buffer)) = walker.next_window(walk).await?
+        && let Some((window, room)) = walker.next_window(walk).await?
     {
         index_size += ENTRY_SIZE + window.extents.encoded_len();
-        pipeline.push(host.task(save_window(walker.clone(), writer.clone(), window, buffer)))?;
+        pipeline.push(host.task(save_window(walker.clone(), writer.clone(), window, room)))?;
     }
     pipeline.drain().await
 }
@@ -57,14 +58,36 @@ async fn save_window(
     walker: Arc<Walker>,
     writer: Arc<Writer>,
     window: Window,
-    mut buffer: Buffer,
+    room: Permit,
 ) -> Result<Entry, Trouble> {
+    let bytes = match walker.pull_whole(&window).await? {
+        Some(bytes) => bytes,
+        None => assemble(&walker, &window).await?,
+    };
+    walker.aggregator.host.step(Step::WindowFilled).await;
+    Ok(Entry { data: writer.put(room.cover(bytes)).await?, extents: window.extents })
+}
+
+/// This node's ranks fill their places, if they can, while the other nodes' parcels arrive.
+async fn assemble(walker: &Walker, window: &Window) -> Result<Bytes, Trouble> {
+    let (mut buffer, local) = walker.buffer_for(window);
     let transit = &walker.aggregator.memory.transit;
     walker.image.paint(&window.gaps, &window.extents, &mut buffer, transit).await?;
-    let pulls = walker.parcels(&window).map(|parcel| pull(&walker, parcel));
-    few_at_a_time(pulls, |(parcel, bytes, _permit)| parcel.scatter(&bytes, &mut buffer)).await?;
-    walker.aggregator.host.step(Step::WindowFilled).await;
-    Ok(Entry { data: writer.put(buffer.freeze()).await?, extents: window.extents })
+    let others = Sources::AllBut(local.as_ref().map(|part| part.source));
+    let copied = walker.copy_local(local, Direction::ToWindow);
+    let (left, ()) = try_join(copied, pull_parcels(walker, window, others, &mut buffer)).await?;
+    pull_parcels(walker, window, Sources::Only(left), &mut buffer).await?;
+    Ok(buffer.freeze())
+}
+
+async fn pull_parcels(
+    walker: &Walker,
+    window: &Window,
+    sources: Sources,
+    buffer: &mut Buffer,
+) -> Result<(), Trouble> {
+    let pulls = walker.parcels(window, sources).map(|parcel| pull(walker, parcel));
+    few_at_a_time(pulls, |(parcel, bytes, _permit)| parcel.scatter(&bytes, buffer)).await
 }
 
 async fn pull(walker: &Walker, mut parcel: Parcel) -> Result<(Parcel, Bytes, Permit), Trouble> {

@@ -34,6 +34,13 @@ pub struct Walker {
     counter: ByteCounter,
 }
 
+/// Some of a window's sources.
+#[derive(Clone, Copy)]
+pub enum Sources {
+    AllBut(Option<usize>),
+    Only(Option<usize>),
+}
+
 /// One source's answer to [`Next::List`].
 enum Page {
     Node(Arc<Listing>),
@@ -69,12 +76,12 @@ impl Walker {
         Walk::new(self.range, self.holders.len() + layers, overlaps, limits)
     }
 
-    /// The next window, and a buffer for it, once there is room for one.
-    pub async fn next_window(&self, walk: &mut Walk) -> Result<Option<(Window, Buffer)>, Trouble> {
+    /// The next window, and the room for it, once there is some.
+    pub async fn next_window(&self, walk: &mut Walk) -> Result<Option<(Window, Permit)>, Trouble> {
         loop {
             match walk.step()? {
                 Next::Done => return Ok(None),
-                Next::Window(window) => return Ok(Some(self.with_buffer(window).await)),
+                Next::Window(window) => return Ok(Some(self.with_room(window).await)),
                 Next::List { sources, limit } => {
                     let list = |(source, range)| self.list(source, range, limit);
                     few_at_a_time(sources.into_iter().map(list), |(source, page)| match page {
@@ -87,14 +94,13 @@ impl Walker {
         }
     }
 
-    /// The buffer's room also pays for the window's description, and for its parity.
-    async fn with_buffer(&self, window: Window) -> (Window, Buffer) {
+    /// The room also pays for the window's description, and for its parity.
+    async fn with_room(&self, window: Window) -> (Window, Permit) {
         let (length, cluster) = (window.extents.bytes() as usize, &self.aggregator.cluster);
         let stripe = Buffer::footprint(length.div_ceil(cluster.width_with(self.parity)));
         let parity = stripe * usize::from(self.parity);
         let room = Buffer::footprint(length) + parity + window.footprint();
-        let permit = self.aggregator.memory.windows.reserve(room).await;
-        (window, Buffer::new(length).holding(permit))
+        (window, self.aggregator.memory.windows.reserve(room).await)
     }
 
     async fn list(
@@ -114,9 +120,18 @@ impl Walker {
         Ok((source, Page::Node(listing)))
     }
 
-    /// The parcels of a window. Each is half a stripe at most, so a rank has room for two.
-    pub fn parcels<'a>(&self, window: &'a Window) -> impl Iterator<Item = Parcel> + Send + use<'a> {
-        window.parcels(self.aggregator.cluster.stripe as usize / 2, self.aggregator.host.random())
+    /// The parcels of the `wanted` sources. Each is half a stripe at most, so a rank has room for two.
+    pub fn parcels<'a>(
+        &self,
+        window: &'a Window,
+        wanted: Sources,
+    ) -> impl Iterator<Item = Parcel> + Send + use<'a> {
+        let Aggregator { cluster, host, .. } = &*self.aggregator;
+        let is_wanted = move |source| match wanted {
+            Sources::AllBut(other) => other != Some(source),
+            Sources::Only(one) => one == Some(source),
+        };
+        window.parcels_of(is_wanted, cluster.stripe as usize / 2, host.random())
     }
 
     /// Waits for room for a parcel.

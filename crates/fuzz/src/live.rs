@@ -34,7 +34,7 @@ pub fn tree(dice: &mut Dice) {
 }
 
 pub fn exchange(dice: &mut Dice) {
-    live(dice, job::List::KIND..=job::Deliver::KIND);
+    live(dice, job::List::KIND..=job::CopyShared::KIND);
 }
 
 pub fn aggregator(dice: &mut Dice) {
@@ -117,9 +117,19 @@ async fn join(context: &Context, rank: Rank) -> Result<Member, Failure> {
     let (job, node, size) = ("job".into(), format!("n{}", rank.0 % 2), RANKS as u32);
     let (silence, lateness) = (Duration::from_secs(5), Duration::from_secs(10));
     let (cluster, domains) = (Default::default(), Domains::Contiguous);
-    let shares_memory = false;
-    let settings =
-        Settings { cluster, job, rank, size, node, silence, lateness, domains, shares_memory };
+    let (shares_memory, shared_windows) = (false, true);
+    let settings = Settings {
+        cluster,
+        job,
+        rank,
+        size,
+        node,
+        silence,
+        lateness,
+        domains,
+        shares_memory,
+        shared_windows,
+    };
     Member::join(context.clone(), &settings, &[]).await
 }
 

@@ -22,7 +22,9 @@ type Mappings = BTreeMap<String, u64>;
 pub struct Sizes {
     /// The peak resident size.
     peak: u64,
-    /// How much of the resident size is now in files or in shared memory.
+    /// How much of the resident size is now in files.
+    files: u64,
+    /// And how much is in shared memory.
     shared: u64,
     mappings: Mappings,
 }
@@ -41,7 +43,8 @@ impl Sizes {
         for (file, bytes) in maps.lines().filter_map(mapping) {
             *mappings.entry(file).or_default() += bytes;
         }
-        Ok(Self { peak: size("VmHWM:")?, shared: size("RssFile:")? + size("RssShmem:")?, mappings })
+        let (peak, files, shared) = (size("VmHWM:")?, size("RssFile:")?, size("RssShmem:")?);
+        Ok(Self { peak, files, shared, mappings })
     }
 }
 
@@ -80,10 +83,12 @@ impl RankFootprint {
     /// Over the time from `start` to `end`, in which the application held `own` bytes.
     ///
     /// Code that was first run in that time counts as private. It may have been mapped after the
-    /// peak, and subtracting it would then hide that much of the peak.
+    /// peak, and subtracting it would then hide that much of the peak. Shared memory does not, since
+    /// every rank maps the same windows, and keeps them. A passing peak that is over before a rank
+    /// maps its windows therefore shows only in a call after the first.
     pub fn between(start: &Sizes, end: &Sizes, own: u64, pieces: u64) -> Self {
         let resident = end.peak.saturating_sub(own);
-        let private = resident.saturating_sub(start.shared.min(end.shared));
+        let private = resident.saturating_sub(start.files.min(end.files) + end.shared);
         Self { private, resident, mappings: end.mappings.clone(), pieces, has_aggregators: false }
     }
 
@@ -175,6 +180,12 @@ mod tests {
     fn code_that_is_mapped_after_a_peak_does_not_hide_it() {
         let rank = RankFootprint::between(&sizes(30, 16, 1), &sizes(100, 60, 1), 10 * KIB, 0);
         assert_eq!(rank.private, 70 * KIB);
+    }
+
+    #[test]
+    fn shared_memory_that_is_mapped_during_a_call_is_not_private() {
+        let end = Sizes { shared: 64 * KIB, ..sizes(100, 16, 1) };
+        assert_eq!(RankFootprint::between(&sizes(30, 16, 1), &end, 0, 0).private, 20 * KIB);
     }
 
     #[test]

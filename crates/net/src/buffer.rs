@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::pages::{HUGE_PAGE, Pages};
+use crate::{Lease, SharedMemory};
 
 /// What a small buffer starts out with. Not zero in tests, so that nothing comes to rely on it.
 const FRESH: u8 = if cfg!(debug_assertions) { 0xa5 } else { 0 };
@@ -87,6 +88,7 @@ pub struct Buffer {
 enum Memory {
     Small(Vec<u8>),
     Large(Pages),
+    Shared { memory: SharedMemory, _lease: Lease },
 }
 
 impl Buffer {
@@ -101,6 +103,10 @@ impl Buffer {
             _ => Memory::Large(Pool::take(Self::footprint(length))),
         };
         Self { memory, length, permit: None }
+    }
+
+    pub(crate) fn shared(memory: SharedMemory, lease: Lease, length: usize) -> Self {
+        Self { memory: Memory::Shared { memory, _lease: lease }, length, permit: None }
     }
 
     /// The memory that a buffer of `length` bytes takes.
@@ -127,6 +133,7 @@ impl Deref for Buffer {
         match &self.memory {
             Memory::Small(bytes) => bytes,
             Memory::Large(pages) => &pages[..self.length],
+            Memory::Shared { memory, .. } => memory.bytes(0..self.length),
         }
     }
 }
@@ -136,6 +143,7 @@ impl DerefMut for Buffer {
         match &mut self.memory {
             Memory::Small(bytes) => bytes,
             Memory::Large(pages) => &mut pages[..self.length],
+            Memory::Shared { memory, .. } => memory.bytes_mut(0..self.length),
         }
     }
 }
@@ -167,6 +175,19 @@ pub struct Budget {
 /// Bytes borrowed from a [`Budget`], and returned when this is dropped.
 pub struct Permit {
     _bytes: OwnedSemaphorePermit,
+}
+
+impl Permit {
+    /// The same `bytes`, which keep this permit until every share of them is gone.
+    pub fn cover(self, bytes: Bytes) -> Bytes {
+        struct Covered(Bytes, #[expect(dead_code)] Permit);
+        impl AsRef<[u8]> for Covered {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+        Bytes::from_owner(Covered(bytes, self))
+    }
 }
 
 impl Budget {

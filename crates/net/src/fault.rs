@@ -78,11 +78,13 @@ pub enum Flaw {
     RankGuesses,
     /// The catalog's answers are acted on before any server has copied them.
     NoReplication,
+    /// A leader reuses a window's shared memory although a rank has yet to answer for it.
+    EarlySlotReuse,
 }
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::NoFence,
         Self::NoDataSync,
         Self::NoFolderSync,
@@ -90,5 +92,6 @@ impl Flaw {
         Self::NoRewrite,
         Self::RankGuesses,
         Self::NoReplication,
+        Self::EarlySlotReuse,
     ];
 }

@@ -15,8 +15,9 @@ use futures::channel::oneshot;
 use futures::future::{AbortHandle, BoxFuture, abortable};
 use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
+use sheaf_core::message::job::SharedName;
 
-use crate::{Address, DiskAccess, Flaw, Listener, Pipe, Step};
+use crate::{Address, DiskAccess, Flaw, Listener, Pipe, SharedMemory, Step};
 
 /// What a machine must provide. Roles use it through [`Host`].
 pub trait Machine: Send + Sync + 'static {
@@ -48,6 +49,14 @@ pub trait Machine: Send + Sync + 'static {
     /// The cluster, with the servers and aggregators that its file has now, if it has a file.
     fn latest_cluster(&self) -> BoxFuture<'static, Option<Arc<Cluster>>> {
         std::future::ready(None).boxed()
+    }
+    /// New memory that other processes of this machine can map, if it has such a thing.
+    fn share_memory(&self, _length: u32) -> Option<SharedMemory> {
+        None
+    }
+    /// Maps memory that a process of this machine shares, if that is allowed.
+    fn map_shared(&self, _name: SharedName) -> Option<SharedMemory> {
+        None
     }
     /// This process.
     fn identity(&self) -> Identity;

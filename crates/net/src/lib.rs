@@ -5,6 +5,7 @@
 //! code that ships. For a simulation to replay, that code keeps to three rules: `select!` is
 //! always `biased`, nothing iterates over a hash map, and all randomness comes from the host.
 
+mod arena;
 mod buffer;
 mod fault;
 mod host;
@@ -14,10 +15,12 @@ mod pages;
 mod peer;
 mod pipe;
 mod service;
+mod shared;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod watched;
 
+pub use arena::{Arena, Lease};
 pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
 pub use fault::{DiskAccess, Flaw, Step};
 pub use host::{Backoff, Host, Machine, Task};
@@ -25,4 +28,5 @@ pub use link::{Link, LinkError, Vigil};
 pub use peer::Peer;
 pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
 pub use service::{Answer, Incoming, Router, Service, serve};
+pub use shared::SharedMemory;
 pub use watched::Watched;

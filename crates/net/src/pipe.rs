@@ -11,8 +11,8 @@ use futures::future::BoxFuture;
 
 /// The longest head that a frame may have.
 pub const MAX_HEAD: usize = 8 << 20;
-/// The most bulk data that a frame may have.
-pub const MAX_BULK: usize = 2 << 20;
+/// The most bulk data that a frame may have: the widest window.
+pub const MAX_BULK: usize = 16 << 20;
 
 /// Where a process listens.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]

@@ -14,7 +14,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use sheaf_core::codec::{Malformed, decode, encode};
 use sheaf_core::message::{Identify, Request};
 
-use crate::{Budget, Frame, Host, Link, Listener, Permit};
+use crate::{Arena, Budget, Frame, Host, Link, Listener, Permit};
 
 /// A request that has arrived.
 ///
@@ -60,6 +60,8 @@ pub struct Service {
     handlers: Arc<BTreeMap<u8, Handler>>,
     /// Bulk data waits in the socket until this has room for it.
     pub(crate) admission: Option<Budget>,
+    /// The bulk data of this kind of request goes into this arena instead, unless it is closed.
+    pub(crate) arena: Option<(u8, Arena)>,
 }
 
 impl Service {
@@ -79,12 +81,13 @@ pub struct Router<S> {
     state: Arc<S>,
     handlers: BTreeMap<u8, Handler>,
     admission: Option<Budget>,
+    arena: Option<(u8, Arena)>,
 }
 
 impl<S: Send + Sync + 'static> Router<S> {
     /// Answers nothing yet.
     pub fn new(state: Arc<S>) -> Self {
-        Self { state, handlers: BTreeMap::new(), admission: None }
+        Self { state, handlers: BTreeMap::new(), admission: None, arena: None }
     }
 
     /// Answers requests of one kind with `handler`.
@@ -129,9 +132,15 @@ impl<S: Send + Sync + 'static> Router<S> {
         Self { admission: Some(budget), ..self }
     }
 
+    /// As [`Self::admitting`], for one kind of request, whose bulk data is received into `arena`
+    /// if that can take it.
+    pub fn sharing<R: Request>(self, arena: Arena) -> Self {
+        Self { arena: Some((R::KIND, arena)), ..self }
+    }
+
     /// The service.
     pub fn build(self) -> Service {
-        Service { handlers: Arc::new(self.handlers), admission: self.admission }
+        Service { handlers: Arc::new(self.handlers), admission: self.admission, arena: self.arena }
     }
 }
 

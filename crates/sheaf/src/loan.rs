@@ -3,13 +3,16 @@
 //! Only the rank's own process ever touches the buffer, and only under a lock that the call takes
 //! before it returns. So no pause, here or anywhere else, can make a copy land late.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf_core::AttemptId;
-use sheaf_core::message::job::{Deliver, PingRanks, Pull, Share, Stale};
+use sheaf_core::message::job::{
+    CopyShared, Deliver, Direction, PingRanks, Placement, Pull, Share, SharedName, Sharing, Stale,
+};
 use sheaf_core::table::Table;
-use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, Step};
+use sheaf_core::{AttemptId, ByteRange};
+use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, SharedMemory, Step};
 
 use crate::Memory;
 
@@ -36,6 +39,8 @@ pub struct Lender {
     host: Host,
     loan: Mutex<Option<Loan>>,
     budget: Budget,
+    /// The leader's slots that this rank has mapped so far.
+    slots: Mutex<Vec<SharedMemory>>,
 }
 
 /// Ends a loan when it is dropped.
@@ -51,13 +56,15 @@ impl Lender {
     /// A lender that has at most `room` bytes on their way at a time.
     pub fn new(host: &Host, room: usize) -> Arc<Self> {
         sheaf_net::retain_buffers(room);
-        Arc::new(Self { host: host.clone(), loan: Mutex::default(), budget: Budget::new(room) })
+        let (loan, slots) = Default::default();
+        Arc::new(Self { host: host.clone(), loan, budget: Budget::new(room), slots })
     }
 
     pub fn service(self: &Arc<Self>) -> Service {
         Router::new(self.clone())
             .on(Self::pull)
             .on(Self::deliver)
+            .on(Self::copy_shared)
             .on(Self::ping)
             .admitting(self.budget.clone())
             .build()
@@ -81,9 +88,10 @@ impl Lender {
         let Ok(length) = request.length() else { return Err(Stale).into() };
         let mut bytes = self.budget.buffer(length).await;
         self.host.step(Step::RankCopying).await;
-        let copied = self.copy(&request, Access::Read, |memory, position, range| {
-            memory.read(position, &mut bytes[range]);
-        });
+        let copied =
+            self.copy(request.attempt, &request.shares, Access::Read, |memory, position, range| {
+                memory.read(position, &mut bytes[range]);
+            });
         match copied {
             Ok(()) => Answer::with_bulk(Ok(()), bytes.freeze()),
             Err(stale) => Err(stale).into(),
@@ -98,9 +106,46 @@ impl Lender {
             return Err(Stale);
         }
         self.host.step(Step::RankCopying).await;
-        self.copy(&request.0, Access::Write, |memory, position, range| {
+        self.copy(request.0.attempt, &request.0.shares, Access::Write, |memory, position, range| {
             memory.write(position, &bulk[range])
         })
+    }
+
+    async fn copy_shared(
+        self: Arc<Self>,
+        Incoming { request, .. }: Incoming<CopyShared>,
+    ) -> Result<Sharing, Stale> {
+        let CopyShared { attempt, direction, memory, placement } = request;
+        let Placement { share, places } = placement;
+        if places.bytes() != u64::from(share.bytes) || places.hull().end > memory.length.into() {
+            return Err(Stale);
+        }
+        let Some(mut window) = self.map(memory) else { return Ok(Sharing::Unavailable) };
+        self.host.step(Step::RankCopying).await;
+        let access = if direction == Direction::ToWindow { Access::Read } else { Access::Write };
+        let (mut places, mut place) = (places.iter(), ByteRange::default());
+        self.copy(attempt, &[share], access, |memory, position, packed| {
+            // Neither list need be cut where the other is.
+            let mut rest = ByteRange::at(position, packed.len() as u64);
+            while !rest.is_empty() {
+                if place.is_empty() {
+                    place = places.next().expect("the places have as many bytes as the share");
+                }
+                let now = ByteRange::at(place.start, place.len().min(rest.len()));
+                match access {
+                    Access::Read => memory.read(rest.start, window.bytes_mut(now.indices())),
+                    Access::Write => memory.write(rest.start, window.bytes(now.indices())),
+                }
+                (place.start, rest.start) = (now.end, rest.start + now.len());
+            }
+        })?;
+        Ok(Sharing::Copied)
+    }
+
+    fn map(&self, name: SharedName) -> Option<SharedMemory> {
+        let mut slots = self.slots.lock();
+        let known = slots.iter().find(|slot| slot.name() == name).cloned();
+        known.or_else(|| self.host.map_shared(name).inspect(|slot| slots.push(slot.clone())))
     }
 
     async fn ping(self: Arc<Self>, _: Incoming<PingRanks>) -> Result<(), Stale> {
@@ -110,15 +155,16 @@ impl Lender {
     /// Gives `copy` each position in memory, and the range of the message that goes with it.
     fn copy(
         &self,
-        request: &Pull,
+        attempt: AttemptId,
+        shares: &[Share],
         access: Access,
-        mut copy: impl FnMut(&dyn Memory, u64, std::ops::Range<usize>),
+        mut copy: impl FnMut(&dyn Memory, u64, Range<usize>),
     ) -> Result<(), Stale> {
         let loan = self.loan.lock();
-        let is_for = |loan: &&Loan| loan.attempt == request.attempt && loan.access == access;
+        let is_for = |loan: &&Loan| loan.attempt == attempt && loan.access == access;
         let Loan { table, memory, .. } = loan.as_ref().filter(is_for).ok_or(Stale)?;
         let mut next = 0;
-        for Share { range, bytes, .. } in &request.shares {
+        for Share { range, bytes, .. } in shares {
             let end = next + *bytes as usize;
             let mut ahead = table.within(*range).skip(AHEAD);
             for placed in table.within(*range) {

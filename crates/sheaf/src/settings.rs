@@ -34,6 +34,9 @@ pub struct Settings {
     /// Whether several jobs share this node's limit on memory, as MPI-IO's do. If the job runs its
     /// own aggregators, they are then smaller.
     pub shares_memory: bool,
+    /// `SHEAF_SHARED_WINDOWS`, `true` or `false`: whether ranks copy straight to and from shared
+    /// memory where they can, instead of using local sockets. Each node's leader decides.
+    pub shared_windows: bool,
 }
 
 /// The variables that give a rank and a size, and those that together name the run. An MPI
@@ -77,6 +80,7 @@ impl Settings {
             lateness: Duration::from_secs(600),
             domains: Domains::default(),
             shares_memory: false,
+            shared_windows: true,
         }
     }
 
@@ -121,6 +125,7 @@ impl Settings {
             silence: seconds(variable, "SHEAF_SILENCE")?.unwrap_or(defaults.silence),
             lateness: seconds(variable, "SHEAF_LATENESS")?.unwrap_or(defaults.lateness),
             domains: parse(variable, "SHEAF_DOMAINS")?.unwrap_or(defaults.domains),
+            shared_windows: parse(variable, "SHEAF_SHARED_WINDOWS")?.unwrap_or(true),
             ..defaults
         })
     }

@@ -147,6 +147,7 @@ impl Job {
             silence: SILENCE,
             lateness: LATENESS,
             domains: self.domains,
+            shared_windows: true,
         };
         let joined = Member::join(context, &settings, &[]).await;
         self.check_joining(joined.as_ref().err());

@@ -20,6 +20,7 @@ const WORTH_REACHING: &str = "\
     status Ok, status Invalid, status NotCommitted, status Expired, status PeerLost, \
     status Unavailable, status NoSpace, status Corrupt, status Conflict, \
     folded, mended, regrouped, repaired, revoked, replaced epochs, \
+    memory mapped, memory not mapped, memory not shared, \
     deaths timed, second acts, removed files, repeated layouts, trees of two levels";
 
 /// Runs `seeds` of a scenario, which must keep every promise, and reach all that is `listed`.
@@ -88,6 +89,7 @@ fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
         let scenario = if flaw == Flaw::NoReplication { Recovery } else { Jobs };
         let promise = match flaw {
             Flaw::NoReplication => Promise::Recoverable,
+            Flaw::EarlySlotReuse => Promise::NoMixing,
             Flaw::NoFence => Promise::Fenced,
             Flaw::RankGuesses => Promise::SameOutcome,
             Flaw::NoDataSync | Flaw::NoFolderSync | Flaw::CommitBeforeSync | Flaw::NoRewrite => {

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{at_most, decode, encode};
 use sheaf_core::message::watch::{ProbeCatalog, Usage};
 use sheaf_core::requests;
-use sheaf_net::{Address, Answer, Host, Incoming, LinkError, MAX_BULK, Peer, Router};
+use sheaf_net::{Address, Answer, Host, Incoming, LinkError, Peer, Router};
 
 pub(crate) use self::disk::Disk;
 use crate::kv::{MAX_ANSWER, MAX_ITEMS, MAX_KEYS, in_time};
@@ -125,7 +125,7 @@ impl Server {
     }
 
     fn first_page(self: Arc<Self>, mut answer: Bytes) -> Answer<Paged> {
-        let page = answer.split_to(answer.len().min(MAX_BULK));
+        let page = answer.split_to(answer.len().min(2 << 20));
         Answer::with_bulk(Ok((!answer.is_empty()).then(|| self.set_aside(answer))), page)
     }
 

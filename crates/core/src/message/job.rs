@@ -3,6 +3,8 @@
 //! A job is a tree. Its leaves are ranks, and the rest are node leaders. The leader of
 //! rank zero's node is the root, and runs the coordinator. Joining is call zero.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{at_most, checked};
@@ -193,6 +195,93 @@ impl Pull {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Deliver(pub Pull);
 
+/// One rank's bytes of a window, and where they lie in it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Placement {
+    /// The bytes.
+    pub share: Share,
+    /// Their positions in the window, in the same order.
+    pub places: Arc<Extents>,
+}
+
+/// All that one node holds of a window.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct WindowMap {
+    /// The call that it is for.
+    pub attempt: AttemptId,
+    /// The window's length.
+    pub length: u32,
+    /// Each rank that has any bytes in it, in order.
+    #[serde(deserialize_with = "at_most::<MAX_NODE_RANKS, _, _>")]
+    pub ranks: Vec<Placement>,
+}
+
+checked! {
+    /// No rank is named twice, and every place is in the window.
+    map: WindowMap => map.ranks.is_sorted_by(|a, b| a.share.rank < b.share.rank)
+        && map.ranks.iter().all(|rank| rank.places.hull().end <= map.length.into())
+}
+
+impl WindowMap {
+    /// How many bytes the ranks copy. In a load, several may copy the same one.
+    pub fn bytes(&self) -> usize {
+        self.ranks.iter().map(|rank| rank.share.bytes as usize).sum()
+    }
+}
+
+/// Asks a node for a window of which it holds every byte. The window comes as bulk, in file order.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PullWindow(pub WindowMap);
+
+/// The reverse of [`PullWindow`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DeliverWindow(pub WindowMap);
+
+/// A leader asks a rank to copy between its buffer and a window in shared memory.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CopyShared {
+    /// The call that it is for.
+    pub attempt: AttemptId,
+    /// Which way.
+    pub direction: Direction,
+    /// The memory, at whose start the window lies.
+    pub memory: SharedName,
+    /// Which bytes.
+    pub placement: Placement,
+}
+
+/// Which way a rank copies.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Direction {
+    /// In a save.
+    ToWindow,
+    /// In a load.
+    FromWindow,
+}
+
+/// Where a process can find memory that another on its machine shares.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SharedName {
+    /// The process that made it.
+    pub pid: u32,
+    /// That process's descriptor for it.
+    pub descriptor: i32,
+    /// A random number that tells it from whatever else those two may lead to.
+    pub token: u64,
+    /// How many bytes it has.
+    pub length: u32,
+}
+
+/// Whether a window was moved through shared memory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sharing {
+    /// It was.
+    Copied,
+    /// The node cannot share memory, so the window must be moved in parcels.
+    Unavailable,
+}
+
 /// Asks a leader, and then each of its ranks, only to answer. If it comes down the tree, it goes on
 /// to the leaders below as well.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -218,4 +307,7 @@ requests! {
     49: Pull => Result<(), Stale>;
     50: Deliver => Result<(), Stale>;
     51: PingRanks => Result<(), Stale>;
+    56: PullWindow => Result<Sharing, Stale>;
+    57: DeliverWindow => Result<Sharing, Stale>;
+    58: CopyShared => Result<Sharing, Stale>;
 }

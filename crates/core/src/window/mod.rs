@@ -2,13 +2,14 @@
 //!
 //! 1. A [`Walk`] merges the lists into file order, some tens of thousands of pieces at a time.
 //! 2. A builder lays those pieces back to back until a [`Window`] is full.
-//! 3. The window is moved in [`Parcel`]s.
+//! 3. The window is moved in [`Parcel`]s, or its ranks are told their places in it.
 //!
 //! Only the pieces that are being merged take more than a few bytes each. So memory is bounded by
 //! the [`Limits`], whatever the cell holds.
 
 mod builder;
 mod parcel;
+mod placement;
 #[cfg(test)]
 mod tests;
 mod walk;

@@ -29,7 +29,18 @@ impl Window {
     /// Everything that the ranks hold, in parcels of at most `limit` bytes. `turn` says which node
     /// comes first, so that aggregators that walk in step do not all ask the same one.
     pub fn parcels(&self, limit: usize, turn: u64) -> impl Iterator<Item = Parcel> + Send + '_ {
-        let mut nodes: Vec<_> = self.holdings.chunk_by(|a, b| a.0.source == b.0.source).collect();
+        self.parcels_of(|_| true, limit, turn)
+    }
+
+    /// As [`Self::parcels`], for only the sources that are `wanted`.
+    pub fn parcels_of<F: Fn(usize) -> bool>(
+        &self,
+        wanted: F,
+        limit: usize,
+        turn: u64,
+    ) -> impl Iterator<Item = Parcel> + Send + use<'_, F> {
+        let nodes = self.holdings.chunk_by(|a, b| a.0.source == b.0.source);
+        let mut nodes: Vec<_> = nodes.filter(|ranks| wanted(ranks[0].0.source)).collect();
         let first = (turn % nodes.len().max(1) as u64) as usize;
         nodes.rotate_left(first);
         let parcels =

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{AbortHandle, AbortRegistration, Abortable};
+use futures::future::{AbortHandle, AbortRegistration, Abortable, OptionFuture};
 use sheaf_core::codec::Malformed;
 
 use super::{Label, Link, LinkError, unless_it_panics};
@@ -64,11 +64,16 @@ impl Link {
 
     /// A buffer for bulk data. Whoever asked for a reply has already made room for it.
     async fn admit(&self, label: Label, length: usize, service: &Service) -> Buffer {
-        let (Label::Request { .. }, Some(budget)) = (label, &service.admission) else {
+        let (Label::Request { kind, .. }, Some(budget)) = (label, &service.admission) else {
             return Buffer::new(length);
         };
         self.0.admitting.store(true, Relaxed);
-        let buffer = budget.buffer(length).await;
+        let arena = service.arena.as_ref().filter(|(wanted, _)| *wanted == kind);
+        let shared = OptionFuture::from(arena.map(|(_, arena)| arena.buffer(length))).await;
+        let buffer = match shared.flatten() {
+            Some(buffer) => buffer,
+            None => budget.buffer(length).await,
+        };
         self.0.admitting.store(false, Relaxed);
         buffer
     }

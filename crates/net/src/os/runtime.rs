@@ -14,6 +14,7 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
+use sheaf_core::message::job::SharedName;
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -22,7 +23,7 @@ use super::listener::OsListener;
 use super::socket::Priority;
 use super::usage::memory_figure;
 use super::{Site, block_signals, handshake, processor_time};
-use crate::{Address, Host, Listener, Machine, Pipe};
+use crate::{Address, Host, Listener, Machine, Pipe, SharedMemory};
 
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
@@ -194,6 +195,16 @@ impl Machine for Os {
                 () = too_long => None,
             }
         })
+    }
+
+    fn share_memory(&self, length: u32) -> Option<SharedMemory> {
+        let note = |error: &_| tracing::debug!("cannot share memory: {error}");
+        SharedMemory::create(length, self.random()).inspect_err(note).ok()
+    }
+
+    fn map_shared(&self, name: SharedName) -> Option<SharedMemory> {
+        let note = |error: &_| tracing::debug!("cannot map shared memory: {error}");
+        SharedMemory::open(name).inspect_err(note).ok()
     }
 
     fn identity(&self) -> Identity {

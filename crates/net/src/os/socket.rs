@@ -17,7 +17,10 @@ use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, ReadBuf};
 
 use super::{address, descriptors, sys};
-use crate::{Address, MAX_BULK};
+use crate::Address;
+
+/// Room for all the parcels that a rank may have on their way.
+const LOCAL_SEND_BUFFER: usize = 2 << 20;
 
 /// The most slices that the kernel takes in one call.
 const MAX_SLICES: usize = 1024;
@@ -103,7 +106,7 @@ impl Stream {
     pub fn tune(&self) -> io::Result<()> {
         let socket = self.socket.get_ref();
         if !self.is_tcp {
-            return socket.set_send_buffer_size(MAX_BULK).map_err(explain);
+            return socket.set_send_buffer_size(LOCAL_SEND_BUFFER).map_err(explain);
         }
         sys::retransmit_every_second(socket);
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);

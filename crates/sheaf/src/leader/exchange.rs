@@ -11,8 +11,11 @@ use futures::future::try_join_all;
 use sheaf_aggregator::{LocalNode, Size};
 use sheaf_coordinator::Context;
 use sheaf_core::AttemptId;
-use sheaf_core::message::job::{Deliver, Describe, List, Listed, PingRanks, Pull, Share, Stale};
-use sheaf_net::{Answer, Buffer, Incoming, Link, Permit, Router, Service};
+use sheaf_core::message::job::{
+    Deliver, DeliverWindow, Describe, Direction, List, Listed, PingRanks, Pull, Share, Sharing,
+    Stale, WindowMap,
+};
+use sheaf_net::{Answer, Buffer, Incoming, Lease, Link, Permit, Router, Service};
 
 use super::{Leader, State, ping_all};
 
@@ -20,7 +23,7 @@ use super::{Leader, State, ping_all};
 const MAX_LISTED: u32 = 1 << 16;
 
 impl State {
-    fn is_in(&self, attempt: AttemptId) -> bool {
+    pub(super) fn is_in(&self, attempt: AttemptId) -> bool {
         matches!(self.seat, Some(Ok((run, _))) if run == attempt.run) && self.call == attempt.call
     }
 }
@@ -43,6 +46,9 @@ impl Leader {
                 leader.deliver(asked.request, asked.bulk).await
             })
             .on(async |leader, _: Incoming<PingRanks>| leader.ping_ranks().await)
+            .on(Self::pull_window)
+            .on(Self::deliver_window)
+            .sharing::<DeliverWindow>(self.arenas.guests.clone())
             .including(&aggregator)
             .admitting(self.budget.clone())
             .build()
@@ -135,6 +141,20 @@ impl LocalNode for Leader {
             async move { link.exchange(&Deliver(pull), vec![bytes]).await.map_err(|_| Stale)?.0 }
         });
         try_join_all(deliveries).await.map(drop)
+    }
+
+    fn shared_buffer(&self, length: usize) -> Option<(Buffer, Lease)> {
+        let buffer = self.arenas.own.try_buffer(length)?;
+        self.arenas.own.lease(&buffer).map(|lease| (buffer, lease))
+    }
+
+    async fn copy_shared(
+        &self,
+        map: WindowMap,
+        direction: Direction,
+        lease: Lease,
+    ) -> Result<Sharing, Stale> {
+        self.have_ranks_copy(map, direction, Some(lease)).await
     }
 
     async fn ping_ranks(&self) -> Result<(), Stale> {

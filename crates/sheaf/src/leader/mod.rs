@@ -7,11 +7,13 @@
 //! - [`calls`]: gathering each call upward, passing its outcome downward, and noticing loss.
 //! - [`census`]: counting who holds how much of each cell.
 //! - [`exchange`]: serving piece lists and bytes.
+//! - [`windows`]: serving bytes through shared memory.
 
 mod assemble;
 mod calls;
 mod census;
 mod exchange;
+mod windows;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +31,7 @@ use sheaf_net::{Budget, Link, Listener, Router, Service, Task, Watched};
 
 use self::assemble::Roll;
 use self::census::Counted;
+use self::windows::Arenas;
 use crate::Settings;
 
 /// Stripes' worth of bytes that may be passing through a leader at a time.
@@ -41,6 +44,7 @@ pub struct Leader {
     /// Where other leaders reach this one.
     tree_address: String,
     budget: Budget,
+    arenas: Arc<Arenas>,
     state: Watched<State>,
 }
 
@@ -151,6 +155,7 @@ impl Leader {
             },
             tree_address: for_leaders.address().to_string(),
             budget: Budget::new(room),
+            arenas: Arc::new(Arenas::new(&host, &context.cluster, settings)),
             state: Watched::default(),
         });
         Ok(host.task(leader.run(local, for_leaders, for_aggregators)))

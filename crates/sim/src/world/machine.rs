@@ -8,7 +8,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
-use sheaf_net::{Address, DiskAccess, Flaw, Listener, Machine, Pipe, Step};
+use sheaf_core::message::job::SharedName;
+use sheaf_net::{Address, DiskAccess, Flaw, Listener, Machine, Pipe, SharedMemory, Step};
 
 use super::{Cue, Process, World};
 
@@ -74,6 +75,24 @@ impl Machine for Simulated {
 
     fn latest_cluster(&self) -> BoxFuture<'static, Option<Arc<Cluster>>> {
         std::future::ready(Some(self.world.copy_at(self.process.site))).boxed()
+    }
+
+    /// Now and then it fails, at a leader's first slot or at a later one.
+    fn share_memory(&self, length: u32) -> Option<SharedMemory> {
+        if self.world.dice.one_in(8) {
+            self.world.count("memory not shared");
+            return None;
+        }
+        let mut shared = self.world.shared.lock();
+        let name = SharedName { pid: 0, descriptor: 0, token: shared.len() as u64, length };
+        shared.push(SharedMemory::simulated(name));
+        shared.last().cloned()
+    }
+
+    fn map_shared(&self, name: SharedName) -> Option<SharedMemory> {
+        let is_allowed = !self.world.dice.one_in(32);
+        self.world.count(if is_allowed { "memory mapped" } else { "memory not mapped" });
+        self.world.shared.lock().get(name.token as usize).filter(|_| is_allowed).cloned()
     }
 
     fn identity(&self) -> Identity {

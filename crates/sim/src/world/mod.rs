@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::{AggregatorId, Cluster, ServerId};
-use sheaf_net::{Address, Flaw, Host};
+use sheaf_net::{Address, Flaw, Host, SharedMemory};
 use sheaf_server::MemoryDisk;
 
 pub use self::cluster::{add_aggregators, add_retired_server, draw_cluster};
@@ -86,6 +86,8 @@ pub struct World {
     flaw: Option<Flaw>,
     network: network::Network,
     disks: Vec<MemoryDisk>,
+    /// All the memory that was ever shared. Its token is its index.
+    shared: Mutex<Vec<SharedMemory>>,
     /// The most that a frame, and a call to a disk, take when nothing is wrong.
     latencies: (Duration, Duration),
     record: Mutex<Record>,
@@ -106,6 +108,7 @@ impl World {
             history: Default::default(),
             copies: Default::default(),
             network: Default::default(),
+            shared: Default::default(),
             record: Default::default(),
             dice,
             cluster,

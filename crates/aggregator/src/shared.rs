@@ -1,0 +1,95 @@
+//! Moving all that one node holds of a window at once, through that node's shared memory.
+//!
+//! - If the node's leader is in this process, the window itself lies in shared memory, and the ranks
+//!   copy straight to or from it.
+//! - Another node that holds every byte of a window assembles it in its own shared memory, and the
+//!   window crosses the network whole.
+//!
+//! Whatever is not moved in one of these ways is moved in parcels.
+
+use bytes::Bytes;
+use sheaf_core::NodeId;
+use sheaf_core::message::aggregator::Trouble;
+use sheaf_core::message::job::{DeliverWindow, Direction, PullWindow, Sharing, WindowMap};
+use sheaf_core::window::Window;
+use sheaf_net::{Buffer, Lease};
+
+use crate::LocalNode;
+use crate::walker::Walker;
+
+/// What the ranks of this process's node hold of a window that lies in shared memory.
+pub struct LocalPart<'a> {
+    /// The node's number in the walk.
+    pub source: usize,
+    leader: &'a dyn LocalNode,
+    map: WindowMap,
+    lease: Lease,
+}
+
+impl Walker {
+    fn map(&self, window: &Window, source: usize) -> Option<WindowMap> {
+        let ranks = window.placements(source, &self.aggregator.cluster)?;
+        Some(WindowMap { attempt: self.attempt, length: window.extents.bytes() as u32, ranks })
+    }
+
+    /// A buffer for `window`, which is in shared memory if there is a local part.
+    pub fn buffer_for(&self, window: &Window) -> (Buffer, Option<LocalPart<'_>>) {
+        let length = window.extents.bytes() as usize;
+        let shared = self.holders.iter().enumerate().find_map(|(source, node)| {
+            let leader = self.nodes.local(*node)?;
+            let map = self.map(window, source)?;
+            let (buffer, lease) = leader.shared_buffer(length)?;
+            Some((buffer, Some(LocalPart { source, leader, map, lease })))
+        });
+        shared.unwrap_or_else(|| (Buffer::new(length), None))
+    }
+
+    /// Has the ranks copy `part`. Gives its source if they could not, and it needs parcels after all.
+    pub async fn copy_local(
+        &self,
+        part: Option<LocalPart<'_>>,
+        direction: Direction,
+    ) -> Result<Option<usize>, Trouble> {
+        let Some(LocalPart { source, leader, map, lease }) = part else { return Ok(None) };
+        let (node, bytes) = (self.holders[source], map.bytes());
+        let trouble =
+            |stale| Trouble::Node(format!("node {node} does not copy its pieces: {stale}"));
+        let copy = async { leader.copy_shared(map, direction, lease).await.map_err(trouble) };
+        let sharing = self.nodes.watch(node, copy).await?;
+        Ok((!self.note(node, sharing, bytes)).then_some(source))
+    }
+
+    /// The node in another process that holds all of `window`, if it may be asked for it whole.
+    fn sole_holder(&self, window: &Window) -> Option<(NodeId, WindowMap)> {
+        let source = window.sole_source()?;
+        let node = Some(self.holders[source]).filter(|node| self.nodes.takes_windows(*node))?;
+        Some((node, self.map(window, source)?))
+    }
+
+    /// The window as its only node has assembled it, if that can be had.
+    pub async fn pull_whole(&self, window: &Window) -> Result<Option<Bytes>, Trouble> {
+        let Some((node, map)) = self.sole_holder(window) else { return Ok(None) };
+        let (sharing, bytes) = self.nodes.ask(node, PullWindow(map), Vec::new()).await?;
+        if sharing == Sharing::Copied && bytes.len() as u64 != window.extents.bytes() {
+            return Err(Trouble::Node(format!("node {node} sent other bytes than it had listed")));
+        }
+        Ok(self.note(node, sharing, bytes.len()).then_some(bytes))
+    }
+
+    /// The reverse of [`Self::pull_whole`]. Says whether the window was delivered.
+    pub async fn deliver_whole(&self, window: &Window, bytes: &Bytes) -> Result<bool, Trouble> {
+        let Some((node, map)) = self.sole_holder(window) else { return Ok(false) };
+        let (moved, request) = (map.bytes(), DeliverWindow(map));
+        let (sharing, _) = self.nodes.ask(node, request, vec![bytes.clone()]).await?;
+        Ok(self.note(node, sharing, moved))
+    }
+
+    /// Counts `bytes` if they were copied, and says whether they were.
+    fn note(&self, node: NodeId, sharing: Sharing, bytes: usize) -> bool {
+        match sharing {
+            Sharing::Copied => self.count(node, bytes, 0),
+            Sharing::Unavailable => self.nodes.use_only_parcels(node),
+        }
+        sharing == Sharing::Copied
+    }
+}

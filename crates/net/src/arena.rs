@@ -1,0 +1,96 @@
+//! Buffers in shared memory, which other processes of the machine can be asked to fill or to read.
+//!
+//! An arena has a few slots of one size, each made when it is first needed. A slot is reused only
+//! once its buffer and all its [`Lease`]s are gone. So whoever asks another process to touch a slot
+//! keeps a lease until that process has answered, and closes the arena if it never will.
+
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use sheaf_core::message::job::SharedName;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::{Buffer, Host, SharedMemory};
+
+/// A handle to some slots of shared memory.
+#[derive(Clone)]
+pub struct Arena {
+    host: Host,
+    slot_size: usize,
+    free: Arc<Semaphore>,
+    slots: Arc<Mutex<Vec<Slot>>>,
+}
+
+struct Slot {
+    memory: SharedMemory,
+    tenancy: Weak<Tenancy>,
+}
+
+/// One use of a slot.
+struct Tenancy {
+    name: SharedName,
+    _permit: OwnedSemaphorePermit,
+}
+
+/// Keeps a slot from being reused.
+#[derive(Clone)]
+pub struct Lease(Arc<Tenancy>);
+
+impl Lease {
+    /// What another process needs in order to map the slot.
+    pub fn name(&self) -> SharedName {
+        self.0.name
+    }
+}
+
+impl Arena {
+    /// At most `slots` slots of `slot_size` bytes.
+    pub fn new(host: &Host, slots: usize, slot_size: usize) -> Self {
+        let free = Arc::new(Semaphore::new(slots));
+        Self { host: host.clone(), slot_size, free, slots: Arc::default() }
+    }
+
+    /// Waits for a slot. Gives `None` if `length` is too much for one, or the arena is closed.
+    pub async fn buffer(&self, length: usize) -> Option<Buffer> {
+        let free = (length <= self.slot_size).then(|| self.free.clone())?;
+        self.occupy(free.acquire_owned().await.ok()?, length)
+    }
+
+    /// As [`Self::buffer`], if a slot is free now.
+    pub fn try_buffer(&self, length: usize) -> Option<Buffer> {
+        let free = (length <= self.slot_size).then(|| self.free.clone())?;
+        self.occupy(free.try_acquire_owned().ok()?, length)
+    }
+
+    /// Takes the first free slot, so that as few as possible are ever made.
+    fn occupy(&self, permit: OwnedSemaphorePermit, length: usize) -> Option<Buffer> {
+        let mut slots = self.slots.lock();
+        if self.free.is_closed() {
+            return None;
+        }
+        let is_free = |slot: &Slot| slot.tenancy.strong_count() == 0;
+        if !slots.iter().any(is_free) {
+            let Some(memory) = self.host.share_memory(self.slot_size as u32) else {
+                self.free.close();
+                return None;
+            };
+            slots.push(Slot { memory, tenancy: Weak::new() });
+        }
+        let slot = slots.iter_mut().find(|slot| is_free(slot))?;
+        let tenancy = Arc::new(Tenancy { name: slot.memory.name(), _permit: permit });
+        slot.tenancy = Arc::downgrade(&tenancy);
+        Some(Buffer::shared(slot.memory.clone(), Lease(tenancy), length))
+    }
+
+    /// A lease on the slot that `bytes` are the start of, if there is one.
+    pub fn lease(&self, bytes: &[u8]) -> Option<Lease> {
+        let slots = self.slots.lock();
+        slots.iter().find(|slot| slot.memory.starts(bytes))?.tenancy.upgrade().map(Lease)
+    }
+
+    /// Gives out no more buffers, ever. Those that are out stay good.
+    pub fn close(&self) {
+        let _slots = self.slots.lock();
+        self.free.close();
+    }
+}

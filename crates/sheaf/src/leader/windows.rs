@@ -1,0 +1,135 @@
+//! Windows in shared memory, which the node's ranks fill or drain themselves.
+//!
+//! A rank may be paused at any point of a copy, and cannot be told to stop. So a request to a rank
+//! is never withdrawn, and its slot is not reused until it has been answered. If the link to the
+//! rank closes instead, the rank may still be alive, and no slot is ever used again.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::join_all;
+use sheaf_core::Cluster;
+use sheaf_core::message::job::{
+    CopyShared, DeliverWindow, Direction, Placement, PullWindow, Sharing, Stale, WindowMap,
+};
+use sheaf_net::{Answer, Arena, Flaw, Host, Incoming, Lease, Link};
+
+use super::Leader;
+use crate::Settings;
+
+/// Stripes' worth of windows for the aggregator in this process, which its own budget also bounds.
+const OWN_ROOM: u64 = 80;
+/// The same, for an aggregator of [`sheaf_aggregator::Size::Small`].
+const SMALL_OWN_ROOM: u64 = 24;
+/// Stripes' worth of windows on their way to or from other aggregators.
+const GUEST_ROOM: u64 = 32;
+
+/// Other aggregators wait for slots, and this node's own may be waiting for their nodes. So the two
+/// have different slots.
+pub struct Arenas {
+    pub own: Arena,
+    pub guests: Arena,
+}
+
+impl Arenas {
+    pub fn new(host: &Host, cluster: &Cluster, settings: &Settings) -> Self {
+        let size = cluster.group_bytes();
+        let arena = |room| Arena::new(host, (room * cluster.stripe / size) as usize, size as usize);
+        let own = if settings.shares_memory { SMALL_OWN_ROOM } else { OWN_ROOM };
+        let arenas = Self { own: arena(own), guests: arena(GUEST_ROOM) };
+        if settings.shares_memory {
+            // Several leaders then share the node's 128 MB, which leaves no room for these.
+            arenas.guests.close();
+        }
+        if !settings.shared_windows {
+            arenas.close();
+        }
+        arenas
+    }
+
+    fn close(&self) {
+        self.own.close();
+        self.guests.close();
+    }
+}
+
+impl Leader {
+    pub(super) async fn pull_window(
+        self: Arc<Self>,
+        Incoming { request: PullWindow(map), .. }: Incoming<PullWindow>,
+    ) -> Answer<Result<Sharing, Stale>> {
+        let Some(window) = self.arenas.guests.buffer(map.length as usize).await else {
+            return Ok(Sharing::Unavailable).into();
+        };
+        let lease = self.arenas.guests.lease(&window);
+        match self.have_ranks_copy(map, Direction::ToWindow, lease).await {
+            Ok(Sharing::Copied) => Answer::with_bulk(Ok(Sharing::Copied), window.freeze()),
+            other => other.into(),
+        }
+    }
+
+    /// The link has received the window into a slot, if it could.
+    pub(super) async fn deliver_window(
+        self: Arc<Self>,
+        Incoming { request: DeliverWindow(map), bulk, .. }: Incoming<DeliverWindow>,
+    ) -> Result<Sharing, Stale> {
+        if map.length as usize != bulk.len() {
+            return Err(Stale);
+        }
+        let lease = self.arenas.guests.lease(&bulk);
+        self.have_ranks_copy(map, Direction::FromWindow, lease).await
+    }
+
+    /// Has each rank in `map` copy its bytes to or from the window in the slot of `lease`.
+    pub(super) async fn have_ranks_copy(
+        &self,
+        map: WindowMap,
+        direction: Direction,
+        lease: Option<Lease>,
+    ) -> Result<Sharing, Stale> {
+        let Some(lease) = lease else { return Ok(Sharing::Unavailable) };
+        let requests = self.address(map, direction, &lease)?;
+        let (host, arenas) = (&self.context.host, self.arenas.clone());
+        let lease = (!host.flawed(Flaw::EarlySlotReuse)).then_some(lease);
+        let (sender, outcome) = oneshot::channel();
+        let copy = async move {
+            let outcome = ask_ranks(&requests, &arenas).await;
+            drop(lease);
+            sender.send(outcome).ok();
+        };
+        host.spawn(copy.boxed());
+        outcome.await.unwrap_or(Err(Stale))
+    }
+
+    /// The request for each of the ranks in `map`, and the link to it.
+    fn address(
+        &self,
+        WindowMap { attempt, ranks, .. }: WindowMap,
+        direction: Direction,
+        lease: &Lease,
+    ) -> Result<Vec<(Link, CopyShared)>, Stale> {
+        self.state.read(|state| {
+            let for_one = |placement: Placement| {
+                let link = state.ranks.get(&placement.share.rank).ok_or(Stale)?.clone();
+                Ok((link, CopyShared { attempt, direction, memory: lease.name(), placement }))
+            };
+            state.is_in(attempt).then(|| ranks.into_iter().map(for_one).collect()).ok_or(Stale)?
+        })
+    }
+}
+
+/// Returns only when every rank has answered, or has lost its link.
+async fn ask_ranks(requests: &[(Link, CopyShared)], arenas: &Arenas) -> Result<Sharing, Stale> {
+    let answers = join_all(requests.iter().map(|(link, request)| link.call(request))).await;
+    let mut outcome = Ok(Sharing::Copied);
+    for answer in answers {
+        if matches!(answer, Err(_) | Ok(Ok(Sharing::Unavailable))) {
+            arenas.close();
+        }
+        if outcome.is_ok() && answer != Ok(Ok(Sharing::Copied)) {
+            outcome = answer.unwrap_or(Err(Stale));
+        }
+    }
+    outcome
+}
