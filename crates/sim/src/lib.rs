@@ -54,6 +54,8 @@ pub enum Scenario {
     Stampede,
     /// A job shares the aggregators with others that each have a rank stopped.
     Bystander,
+    /// A rank is paused while it copies, and its shared window is given up meanwhile.
+    Straggler,
     /// The catalog is rolled back or lost under running jobs, and then recovered.
     Recovery,
 }
@@ -125,6 +127,7 @@ pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<L
         Scenario::Retiring => world::add_retired_server(&mut cluster),
         Scenario::Stampede => world::add_aggregators(&mut cluster, scripted::stampede::AGGREGATORS),
         Scenario::Bystander => scripted::bystander::shrink(&mut cluster),
+        Scenario::Straggler if dice.one_in(3) => cluster.aggregators.clear(),
         _ => {}
     }
     let world = World::new(dice, Arc::new(cluster), flaw);

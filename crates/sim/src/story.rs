@@ -13,7 +13,7 @@ use crate::faults::{Nemesis, Phase};
 use crate::job::{Job, Script};
 use crate::owner::{Ending, Owner};
 use crate::pattern::File;
-use crate::scripted::{bystander, recovery, relapse, relay, stampede};
+use crate::scripted::{bystander, recovery, relapse, relay, stampede, straggler};
 use crate::world::{Cue, Site, World};
 use crate::{Promise, Scenario};
 
@@ -45,6 +45,7 @@ async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::Relapse => return relapse::tell(world, host, &files[0]).await,
         Scenario::Bystander => return bystander::tell(world, host, &files[0]).await,
         Scenario::Stampede => return stampede::tell(world, host).await,
+        Scenario::Straggler => return straggler::tell(world, host).await,
         Scenario::Recovery => return recovery::tell(world, host).await,
         _ => act(world, host, &files, scenario).await,
     }

@@ -2,7 +2,7 @@
 
 use sheaf_net::{Flaw, Step};
 use sheaf_sim::Scenario::{
-    self, Bystander, Drafts, Jobs, Recovery, Relapse, Relay, Retiring, Stampede,
+    self, Bystander, Drafts, Jobs, Recovery, Relapse, Relay, Retiring, Stampede, Straggler,
 };
 use sheaf_sim::{Promise, simulate, sweep};
 
@@ -71,6 +71,11 @@ fn aggregators_that_die_together_are_fenced_together() {
 }
 
 #[test]
+fn a_rank_that_is_paused_in_mid_copy_spoils_no_window() {
+    holds(Straggler, 1000, "memory mapped, memory not mapped, memory not shared, revoked");
+}
+
+#[test]
 fn jobs_with_a_stopped_rank_hold_up_no_other() {
     holds(Bystander, 500, "revoked");
 }
@@ -86,10 +91,14 @@ fn every_promise_holds_while_the_catalog_is_lost_and_recovered() {
 #[test]
 fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
     for flaw in Flaw::ALL {
-        let scenario = if flaw == Flaw::NoReplication { Recovery } else { Jobs };
+        let scenario = match flaw {
+            Flaw::NoReplication => Recovery,
+            Flaw::EarlySlotReuse => Straggler,
+            _ => Jobs,
+        };
         let promise = match flaw {
             Flaw::NoReplication => Promise::Recoverable,
-            Flaw::EarlySlotReuse => Promise::NoMixing,
+            Flaw::EarlySlotReuse => Promise::Durable,
             Flaw::NoFence => Promise::Fenced,
             Flaw::RankGuesses => Promise::SameOutcome,
             Flaw::NoDataSync | Flaw::NoFolderSync | Flaw::CommitBeforeSync | Flaw::NoRewrite => {

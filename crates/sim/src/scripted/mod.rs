@@ -6,6 +6,7 @@ pub mod recovery;
 pub mod relapse;
 pub mod relay;
 pub mod stampede;
+pub mod straggler;
 
 use std::sync::Arc;
 
