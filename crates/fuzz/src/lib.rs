@@ -37,7 +37,7 @@ macro_rules! targets {
 }
 
 targets! {
-    bytes::frames within 16;
+    bytes::frames within 18;
     bytes::messages within 8;
     bytes::floods within 200;
     bytes::etcd within 8;

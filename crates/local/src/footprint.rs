@@ -36,6 +36,11 @@ impl Sizes {
         Self::parse(&read("/proc/self/status")?, &read("/proc/self/maps")?)
     }
 
+    /// The same, with the peak that the process had reached `later`.
+    pub fn with_peak_of(self, later: &Self) -> Self {
+        Self { peak: later.peak, ..self }
+    }
+
     /// From the text of proc_pid_status(5) and of proc_pid_maps(5).
     pub fn parse(status: &str, maps: &str) -> Result<Self> {
         let size = |name| size(status, name).with_context(|| format!("the kernel gave no {name}"));

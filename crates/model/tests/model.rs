@@ -67,6 +67,8 @@ fn every_flaw_of_the_real_code_is_caught() {
             Flaw::RankGuesses => (DOUBT, ONE_OUTCOME),
             // The model's catalog is never lost. The simulator's is, and catches this.
             Flaw::NoReplication => continue,
+            // The model has no windows. The simulator catches this too.
+            Flaw::EarlySlotReuse => continue,
         };
         breaks(Bug::Flaw(flaw), scenario, promise);
     }

@@ -135,12 +135,14 @@ fn a_crowded_node_stays_within_its_memory() {
         succeeds(&mut rig.sheaf(&format!("run -n {RANKS} --nodes 1 -- ./{program}")));
     }
     let footprint = |rank| {
-        let [bare, joined, left] = ["bare", "joined", "left"].map(|moment| {
+        let [bare, joined, called, left] = ["bare", "joined", "called", "left"].map(|moment| {
             let path = |file| rig.dir().join(format!("{rank}.{moment}.{file}"));
             let read = |file| std::fs::read_to_string(path(file)).unwrap();
             Sizes::parse(&read("status"), &read("maps")).unwrap()
         });
-        RankFootprint::between(&joined, &left, RankFootprint::of_joining(&bare).private, PIECES)
+        // Leaving unmaps the shared windows.
+        let end = called.with_peak_of(&left);
+        RankFootprint::between(&joined, &end, RankFootprint::of_joining(&bare).private, PIECES)
     };
     let ranks: Vec<_> = (0..RANKS).map(footprint).collect();
     let node = NodeFootprint::of(ranks.iter());

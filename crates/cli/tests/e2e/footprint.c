@@ -43,6 +43,7 @@ int main(void) {
     record("joined");
     assert(sheaf_write_all(job, "f", 1, size * sizeof buffer, pieces, PIECES, buffer) == SHEAF_OK);
     assert(sheaf_read_all(job, "f", &newest, pieces, PIECES, buffer) == SHEAF_OK);
+    record("called");
     sheaf_leave(job);
     record("left");
 #endif
