@@ -1,0 +1,92 @@
+# The fourth independent review
+
+Of commit 78562b5, by someone who wrote none of it, with [a checker of its own](../testing/review-4/). It ran on one
+32-core machine at a load average of 20 to 150, with a debug build, so times are rough. Names in `code` such as
+`outvoted 4` are arguments of `run.py`.
+
+## What is promised
+
+| | promise | result |
+| --- | --- | --- |
+| 1 | what was reported saved survives one lost server, or two with parity 2 | held, apart from promise 8 |
+| 2 | all ranks get one status, and a failed attempt never shows | held for saves and reads; **not for joining** (5) |
+| 3, 4 | whole images, never older than the last success; inherited bytes; buffers left alone | held, apart from promise 8 |
+| 5 | replaced aggregators are fenced | only through what readers saw |
+| 6 | bounded memory | only servers were measured: 107 MB with 8,000 files |
+| 7 | progress past a dead, paused or hung part; an outcome within 30 s of a rank's death; jobs do not hold each other up | held |
+| 8 | all that was saved is recovered, with a server lost too; no removed file comes back | **broken** (2, 3) |
+| 8 | an old or wrong cluster file loses nothing | **broken** (1, 4) |
+| guide | the catalog may be lost at any moment, and jobs need not be stopped | **broken** (3, 5, 7) |
+| guide | `sheaf recover` can be run again at any time; `keep` and `parity` are the cluster's | held |
+| guide | a full disk gives `SHEAF_NO_SPACE`, while reads and `sheaf rm` go on | held, **but for** (6) |
+| MPI-IO | `NC_CLOBBER` spares local files; exit handlers may close; `MPI_Finalize` commits what was synced; a close after a recovery fails | held |
+
+## Findings
+
+**1. An old file that names an old catalog deletes saved checkpoints** (`moved_catalog`). The catalog is copied to a new
+address, the original runs on, and one server keeps the old file. That server is the original's keeper. Within about a minute
+it has deleted, on all servers, what was saved since, and reads give `SHEAF_CORRUPT`. `Replicate` and `Delete` ask only whether
+a position is in the server's *past* (`History::includes`), which a stale catalog's is for 256 changes. `sheaf ls` with
+that file also shows the old state without complaint.
+If `sheaf recover` is run with the old file instead (`moved_catalog recover`), that one server gets a later generation.
+Once its file is put right, it stops the real catalog, and recovery prefers its copy to nine newer ones: `best_copy` finds no
+index in common, and ranks by generation. A file with 150 saves was gone.
+
+**2. Recovery chooses the wrong side of a fork** (`outvoted 3`, `outvoted 4`, `outvoted_under_load 3`). One server is down during
+a save. Later the catalog is put back and another server loses its disk. The lagging server and the empty one follow the
+restored catalog, and outvote or tie with those that have the save. All servers answer the recovery, which reports success.
+Saved checkpoints are "never committed", and a removed file came back. Under load on three servers it took only
+`sheaf up` and `sheaf recover`. The quorum in `CopyCount::new` allows for a lost server's vote to vanish, but not for it
+to change sides. Ten servers with one down are safe from this. But there, if those two start first, a save on them is
+reported and then discarded (`outvoted 10 save`); the guarantees assume that away, and promise 8 does not.
+
+**3. With etcd, recovery and running jobs hang** (`etcd_after_hiccup`, and both runs of `storm etcd`). It needs only
+that a member was once paused or killed under load. `sheaf recover` says after 120 s that "only 0 of 10 servers answer".
+Restarting the servers lets it through, but a running job's next call still hangs (`etcd_after_hiccup restart`).
+The likely cause is in `etcd/client.rs`: a client's era only rises (`fetch_max`), so against a new or restored etcd
+every swap is taken for a conflict, and `try_change` loops. A server does that in `mark_outdated`, holding its copy's lock.
+
+**4. Recovery with an old list of servers loses checkpoints for good** (`recover_with_short_list`). Parity is 2, two of eleven servers
+are down during a save, and the catalog and a third server are lost. A file that lists only those three recovers from them,
+and the other eight give up their newer copies for the new generation. The guide asks for an up-to-date file, but nothing checks it.
+
+**5. A join during a loss hangs, or ends differently on different ranks** (`joining`, and most storms). The rendezvous is
+written once and is not copied, so later ranks never find rank 0. And one node is refused with `SHEAF_UNAVAILABLE` at once, while
+another waits. Both were watched for 100 s; by the code they last for the ten minutes of `SHEAF_LATENESS`.
+
+**6. On full disks `sheaf rm` stops working once the catalog has grown** (`full_with_crashed_jobs 1000`; 100 is fine). Records of
+jobs that never left outgrow the servers' spare room in `copy_files.rs`. The removal reports failure but takes effect, and nothing is freed.
+
+**7. A job that joined while the servers were down waits for ever if the catalog is then put back**
+(`joined_without_servers`). Recovery finds nothing lacking, and `Transaction::run` has no outcome for a missing run in generation 0.
+
+**Tests that were eased.** Commit 4fba92d cut the `bystander` scenario's eight jobs to eight divided by the aggregators.
+Commit 78562b5 then added the queued work to its limit. That allowance is sound, and the bystander's own limit is unchanged. But it
+removes the reason for the cut, which should be undone. The new limit after resuming is looser than the old 30 s on the slowest clusters.
+
+## What held
+
+| what | how |
+| --- | --- |
+| addresses that come back under new numbers, with an old keeper and an old `sheaf rm` | `renumbered` |
+| a file with a weaker `parity` and `keep`, also during recovery | `weaker` |
+| the catalog lost or put back at each step of a save, with a server lost and the coordinator paused or killed | `each_step`: 45 cases |
+| the embedded catalog lost under load, with removals, expiry and paused ranks; recoveries killed, or three at once | `storm`, `interrupted_recovery` |
+| a frozen ext4 under a server, the keeper or an etcd member, with another server dead too: no call over 5 s | `frozen`, `frozen_keeper`, `frozen_member` |
+| a full cluster, one full server, and 60 saves with 12% of slack | `full`, `one_full`, `tight` |
+| up to six stopped jobs cost another at most 1.6 s; a silent rank's job learns in 22 s | `stopped_ranks`, `dead_ranks` |
+| with 8,000 files, a save a second costs 0.1 cores and `status` takes 0.8 s | `many_files` |
+| an older catalog folder is refused clearly | `formats` |
+
+There are 44 runs, with 30,924 saves and reads, 501 removals, 795 steps of faults and 167 rebuilt catalogs. The checker caught
+all ten doctored records.
+
+Not tried: a save of over 384 GiB to one server (the early sealing was only read), a real 0.2 folder, network cuts, power loss,
+a failing sync, and the library's memory.
+
+## The reviewer's own mistakes
+
+- In `storm embedded 1 1`, a rank's `exit -1` is a SIGHUP from the shell. The same ended a first run of `frozen 3 1`.
+- The `SHEAF_CORRUPT` in `storm etcd 1 5 60` follows from finding 3: the script wiped a second server, though the first was never repaired.
+- Four things in the scripts were corrected and run again. `each_step` and `frozen` took rank 0 for the coordinator on a node with two ranks.
+  `full_with_crashed_jobs` guessed a file's stored size, and now measures it. The record's clock was too coarse to catch one doctored record.
