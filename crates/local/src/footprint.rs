@@ -36,9 +36,10 @@ impl Sizes {
         Self::parse(&read("/proc/self/status")?, &read("/proc/self/maps")?)
     }
 
-    /// The same, with the peak that the process had reached `later`.
+    /// The same, with the peak that the process had reached `later`. The kernel's figure is
+    /// approximate, and can fall a little when memory is unmapped.
     pub fn with_peak_of(self, later: &Self) -> Self {
-        Self { peak: later.peak, ..self }
+        Self { peak: self.peak.max(later.peak), ..self }
     }
 
     /// From the text of proc_pid_status(5) and of proc_pid_maps(5).
