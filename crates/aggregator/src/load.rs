@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join;
 use sheaf_core::message::aggregator::{Done, Trouble};
 use sheaf_core::message::job::{Deliver, Direction, Pull};
@@ -12,6 +13,7 @@ use sheaf_core::window::{Parcel, Window};
 use sheaf_net::{Buffer, Permit, Step};
 
 use crate::pipeline::{Pipeline, few_at_a_time};
+use crate::shared::LocalPart;
 use crate::walker::{Sources, Walker};
 
 pub async fn load(walker: Arc<Walker>) -> Result<Done, Trouble> {
@@ -24,12 +26,20 @@ pub async fn load(walker: Arc<Walker>) -> Result<Done, Trouble> {
 }
 
 async fn load_window(walker: Arc<Walker>, window: Window, room: Permit) -> Result<(), Trouble> {
-    let (mut buffer, local) = walker.buffer_for(&window);
     let transit = &walker.aggregator.memory.transit;
-    walker.image.read(&window.extents, &mut buffer, transit).await?;
+    if walker.goes_whole(&window)
+        && let Some((chunks, _permit)) =
+            walker.image.read_runs(&window.extents, None, transit).await?
+    {
+        walker.aggregator.host.step(Step::WindowFilled).await;
+        if walker.deliver_whole(&window, chunks).await? {
+            return Ok(());
+        }
+    }
+    let (buffer, local) = read(&walker, &window).await?;
     walker.aggregator.host.step(Step::WindowFilled).await;
     let bytes = buffer.holding(room).freeze();
-    if walker.deliver_whole(&window, &bytes).await? {
+    if walker.deliver_whole(&window, vec![bytes.clone()]).await? {
         return Ok(());
     }
     let in_parcels = |sources| {
@@ -40,6 +50,34 @@ async fn load_window(walker: Arc<Walker>, window: Window, room: Permit) -> Resul
     let copied = walker.copy_local(local, Direction::FromWindow);
     let (left, ()) = try_join(copied, in_parcels(others)).await?;
     in_parcels(Sources::Only(left)).await
+}
+
+/// Into shared memory, stripes are received straight into their places if they can be.
+async fn read<'a>(
+    walker: &'a Walker,
+    window: &Window,
+) -> Result<(Buffer, Option<LocalPart<'a>>), Trouble> {
+    let (image, transit) = (&walker.image, &walker.aggregator.memory.transit);
+    let (mut buffer, local) = walker.buffer_for(window);
+    if local.is_some()
+        && let Some((chunks, _permit)) =
+            image.read_runs(&window.extents, Some(&buffer), transit).await?
+    {
+        let follows =
+            |end, chunk: &Bytes| (chunk.as_ptr() == end).then(|| chunk.as_ptr_range().end);
+        if chunks.iter().try_fold(buffer.as_ptr(), follows).is_some() {
+            return Ok((buffer, local));
+        }
+        // A stripe was rebuilt, and its server's late answer may yet land in `buffer`.
+        let (mut other, local) = walker.buffer_for(window);
+        chunks.iter().fold(0, |start, chunk| {
+            other[start..][..chunk.len()].copy_from_slice(chunk);
+            start + chunk.len()
+        });
+        return Ok((other, local));
+    }
+    image.read(&window.extents, &mut buffer, transit).await?;
+    Ok((buffer, local))
 }
 
 async fn deliver(walker: &Walker, window: &[u8], parcel: Parcel) -> Result<(), Trouble> {

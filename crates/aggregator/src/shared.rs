@@ -66,6 +66,11 @@ impl Walker {
         Some((node, self.map(window, source)?))
     }
 
+    /// Whether [`Self::deliver_whole`] would try to.
+    pub fn goes_whole(&self, window: &Window) -> bool {
+        self.sole_holder(window).is_some()
+    }
+
     /// The window as its only node has assembled it, if that can be had.
     pub async fn pull_whole(&self, window: &Window) -> Result<Option<Bytes>, Trouble> {
         let Some((node, map)) = self.sole_holder(window) else { return Ok(None) };
@@ -77,10 +82,14 @@ impl Walker {
     }
 
     /// The reverse of [`Self::pull_whole`]. Says whether the window was delivered.
-    pub async fn deliver_whole(&self, window: &Window, bytes: &Bytes) -> Result<bool, Trouble> {
+    pub async fn deliver_whole(
+        &self,
+        window: &Window,
+        chunks: Vec<Bytes>,
+    ) -> Result<bool, Trouble> {
         let Some((node, map)) = self.sole_holder(window) else { return Ok(false) };
         let (moved, request) = (map.bytes(), DeliverWindow(map));
-        let (sharing, _) = self.nodes.ask(node, request, vec![bytes.clone()]).await?;
+        let (sharing, _) = self.nodes.ask(node, request, chunks).await?;
         Ok(self.note(node, sharing, moved))
     }
 

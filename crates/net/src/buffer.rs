@@ -4,7 +4,7 @@
 //! is given back. So large buffers come straight from the kernel, and are recycled here.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -88,7 +88,7 @@ pub struct Buffer {
 enum Memory {
     Small(Vec<u8>),
     Large(Pages),
-    Shared { memory: SharedMemory, _lease: Lease },
+    Shared { memory: SharedMemory, start: usize, lease: Lease },
 }
 
 impl Buffer {
@@ -106,7 +106,16 @@ impl Buffer {
     }
 
     pub(crate) fn shared(memory: SharedMemory, lease: Lease, length: usize) -> Self {
-        Self { memory: Memory::Shared { memory, _lease: lease }, length, permit: None }
+        Self { memory: Memory::Shared { memory, start: 0, lease }, length, permit: None }
+    }
+
+    /// If it is in shared memory, a buffer for the bytes in `range`, which keeps the slot as well.
+    /// As with a [`Lease`], the caller must leave those bytes to whoever it gives that to.
+    pub fn part(&self, range: Range<usize>) -> Option<Self> {
+        let Memory::Shared { memory, start, lease } = &self.memory else { return None };
+        let (memory, start, lease) = (memory.clone(), start + range.start, lease.clone());
+        let memory = Memory::Shared { memory, start, lease };
+        (range.end <= self.length).then(|| Self { memory, length: range.len(), permit: None })
     }
 
     /// The memory that a buffer of `length` bytes takes.
@@ -133,7 +142,7 @@ impl Deref for Buffer {
         match &self.memory {
             Memory::Small(bytes) => bytes,
             Memory::Large(pages) => &pages[..self.length],
-            Memory::Shared { memory, .. } => memory.bytes(0..self.length),
+            Memory::Shared { memory, start, .. } => memory.bytes(*start..start + self.length),
         }
     }
 }
@@ -143,7 +152,7 @@ impl DerefMut for Buffer {
         match &mut self.memory {
             Memory::Small(bytes) => bytes,
             Memory::Large(pages) => &mut pages[..self.length],
-            Memory::Shared { memory, .. } => memory.bytes_mut(0..self.length),
+            Memory::Shared { memory, start, .. } => memory.bytes_mut(*start..*start + self.length),
         }
     }
 }

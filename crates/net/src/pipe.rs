@@ -9,6 +9,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
+use crate::Buffer;
+
 /// The longest head that a frame may have.
 pub const MAX_HEAD: usize = 8 << 20;
 /// The most bulk data that a frame may have: the widest window.
@@ -48,18 +50,21 @@ pub struct Bulk {
     pub parts: Vec<Bytes>,
     /// See [`Frame::checksum`].
     pub checksum: Option<u32>,
+    /// Where the reply's bulk data is received, if it has exactly this length. That may go on after
+    /// the request has been withdrawn.
+    pub reply_into: Option<Buffer>,
 }
 
 impl From<Vec<Bytes>> for Bulk {
     fn from(parts: Vec<Bytes>) -> Self {
-        Self { parts, checksum: None }
+        Self { parts, checksum: None, reply_into: None }
     }
 }
 
 impl Frame {
     /// A frame that says `head` and carries `bulk`.
     pub fn new(head: Vec<u8>, bulk: impl Into<Bulk>) -> Self {
-        let Bulk { parts, checksum } = bulk.into();
+        let Bulk { parts, checksum, .. } = bulk.into();
         Self { head, bulk: parts, checksum }
     }
 

@@ -77,6 +77,17 @@ impl<'a> GroupRead<'a> {
         self.stripes(cut(data_lengths(self.group), range).collect()).await
     }
 
+    /// Has the stripes of `range` received into the start of `place`, and leaves the rest of that.
+    pub fn direct_into(&self, range: ByteRange, place: &mut Option<Buffer>) {
+        for (index, band) in cut(data_lengths(self.group), range) {
+            let Some(whole) = place.take() else { return };
+            let length = band.len() as usize;
+            let fetch = self.reader.fetch(self.group, index, band, whole.part(0..length));
+            self.fetches.lock().push((index, band, fetch.boxed().shared()));
+            *place = whole.part(length..whole.len());
+        }
+    }
+
     /// Bands of stripes, data or parity.
     pub async fn stripes(&self, wanted: Vec<(usize, ByteRange)>) -> Result<Vec<Bytes>, Failure> {
         let mut reads = Vec::new();
@@ -97,7 +108,7 @@ impl<'a> GroupRead<'a> {
             let within = stored.relative_to(had.start).indices();
             return fetch.clone().map(|bytes| Ok(bytes?.slice(within))).boxed();
         }
-        let fetch = self.reader.fetch(self.group, index, band).boxed().shared();
+        let fetch = self.reader.fetch(self.group, index, band, None).boxed().shared();
         fetches.push((index, stored, fetch.clone()));
         fetch.boxed()
     }

@@ -3,6 +3,8 @@
 //! A window is *painted*: each layer in turn, the oldest first, copies what it has over what is
 //! there. Nothing is built that grows with the number of pieces.
 
+mod runs;
+
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;

@@ -14,7 +14,7 @@ use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Root, Segment};
 use sheaf_core::message::server::{Read, Refusal};
 use sheaf_core::{ByteRange, Failure, ObjectId, ServerId, Status};
 use sheaf_format::Stored;
-use sheaf_net::Buffer;
+use sheaf_net::{Buffer, Bulk};
 
 use crate::Servers;
 use crate::group::{GroupRead, Miss, cut, data_lengths};
@@ -39,9 +39,20 @@ impl Reader {
 
     /// The bytes of `blob` in `range`, in order, in several chunks.
     pub async fn read(&self, blob: &Blob, range: ByteRange) -> Result<Vec<Bytes>, Failure> {
+        self.read_into(blob, range, None).await
+    }
+
+    /// As [`Self::read`]. What comes straight from a server is received into its part of `place`.
+    pub(crate) async fn read_into(
+        &self,
+        blob: &Blob,
+        range: ByteRange,
+        mut place: Option<Buffer>,
+    ) -> Result<Vec<Bytes>, Failure> {
         let mut chunks = Vec::new();
         for (group, range) in cut(blob.groups.iter().map(|group| group.length.into()), range) {
             let read = GroupRead::new(self, &blob.groups[group]).making_room();
+            read.direct_into(range, &mut place);
             chunks.extend(read.data(range).await?);
         }
         Ok(chunks)
@@ -79,7 +90,7 @@ impl Reader {
             let reachable =
                 (0..group.stripes.len()).filter(|index| !self.is_suspect(group, *index));
             let check = |index| {
-                self.fetch(group, index, ByteRange::at(0, 1)).map(move |read| (index, read))
+                self.fetch(group, index, ByteRange::at(0, 1), None).map(move |read| (index, read))
             };
             for (index, read) in join_all(reachable.map(check)).await {
                 let stripe = group.stripes[index];
@@ -100,6 +111,7 @@ impl Reader {
         group: &Group,
         index: usize,
         band: ByteRange,
+        reply_into: Option<Buffer>,
     ) -> Result<Bytes, Miss> {
         let Some(band) = band.intersect(ByteRange::at(0, group.stored_length(index))) else {
             return Ok(Bytes::new());
@@ -108,8 +120,8 @@ impl Reader {
         let offset = u64::from(stripe.slot) * self.servers.cluster.stripe + band.start;
         let checksum = Some(stripe.checksum);
         let request = Read { object: stripe.object, offset, length: band.len() as u32, checksum };
-        let reply =
-            async { self.servers.peer(stripe.server)?.exchange(&request, Vec::new()).await };
+        let bulk = Bulk { parts: Vec::new(), checksum: None, reply_into };
+        let reply = async { self.servers.peer(stripe.server)?.exchange(&request, bulk).await };
         let (gone, why) = match reply.await {
             Ok((Ok(()), bytes)) if bytes.len() as u64 == band.len() => {
                 self.traffic.fetch_add(band.len(), Relaxed);

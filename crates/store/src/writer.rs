@@ -214,7 +214,7 @@ impl Writer {
         async move {
             let (object, length) = (self.object, bytes.len() as u64);
             let stripe = Stripe { server, object, slot, checksum };
-            let bulk = Bulk { parts: vec![bytes], checksum: Some(checksum) };
+            let bulk = Bulk { parts: vec![bytes], checksum: Some(checksum), reply_into: None };
             let offset = u64::from(slot) * self.servers.cluster.stripe;
             let request = Write { object, offset, client: self.servers.client };
             let reply = async { self.servers.peer(server)?.exchange(&request, bulk).await };

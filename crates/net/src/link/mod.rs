@@ -31,7 +31,7 @@ use tokio::sync::{Notify, oneshot};
 use self::label::Label;
 use self::sending::Outgoing;
 pub use self::silence::Vigil;
-use crate::{Address, Bulk, Frame, Host, Pipe, Service, Watched};
+use crate::{Address, Buffer, Bulk, Frame, Host, Pipe, Service, Watched};
 
 /// Why a request got no reply. The other end may or may not have acted on it.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -71,12 +71,18 @@ impl From<Malformed> for LinkError {
 /// The head of a reply, and its bulk.
 type Reply = (Vec<u8>, Bytes);
 
+struct Asker {
+    sender: oneshot::Sender<Reply>,
+    /// See [`Bulk::reply_into`].
+    reply_into: Option<Buffer>,
+}
+
 #[derive(Default)]
 struct State {
     next_id: u64,
     outbox: VecDeque<Outgoing>,
     /// Our requests that have no reply yet.
-    asking: BTreeMap<u64, oneshot::Sender<Reply>>,
+    asking: BTreeMap<u64, Asker>,
     /// Their requests that have no reply yet, and the bytes of head that those came with.
     answering: BTreeMap<u64, AbortHandle>,
     answering_bytes: usize,
@@ -149,7 +155,8 @@ impl Link {
         bulk: impl Into<Bulk>,
     ) -> Result<(R::Reply, Bytes), LinkError> {
         let _vigil = self.vigil();
-        let (id, receiver) = self.expect_reply();
+        let mut bulk: Bulk = bulk.into();
+        let (id, receiver) = self.expect_reply(bulk.reply_into.take());
         let _withdraw = Withdraw { link: self, id };
         self.post(Label::Request { id, kind: R::KIND }, Frame::new(encode(request), bulk), None);
         match receiver.await {
@@ -164,12 +171,12 @@ impl Link {
     }
 
     /// Numbers a request. If the link is closed, or once it is, the receiver fails.
-    fn expect_reply(&self) -> (u64, oneshot::Receiver<Reply>) {
+    fn expect_reply(&self, reply_into: Option<Buffer>) -> (u64, oneshot::Receiver<Reply>) {
         let (sender, receiver) = oneshot::channel();
         let state = &mut *self.0.state.lock();
         state.next_id += 1;
         if !state.closed {
-            state.asking.insert(state.next_id, sender);
+            state.asking.insert(state.next_id, Asker { sender, reply_into });
         }
         (state.next_id, receiver)
     }

@@ -64,6 +64,12 @@ impl Link {
 
     /// A buffer for bulk data. Whoever asked for a reply has already made room for it.
     async fn admit(&self, label: Label, length: usize, service: &Service) -> Buffer {
+        if let Label::Reply { id } = label
+            && let Some(asker) = self.0.state.lock().asking.get_mut(&id)
+            && let Some(buffer) = asker.reply_into.take_if(|buffer| buffer.len() == length)
+        {
+            return buffer;
+        }
         let (Label::Request { kind, .. }, Some(budget)) = (label, &service.admission) else {
             return Buffer::new(length);
         };
@@ -92,7 +98,7 @@ impl Link {
             }
             Label::Reply { id } => {
                 let asker = self.0.state.lock().asking.remove(&id);
-                asker.map(|asker| asker.send((head, bulk)));
+                asker.map(|asker| asker.sender.send((head, bulk)));
             }
             Label::Cancel { id } => {
                 let answer = self.0.state.lock().answering.remove(&id);

@@ -1,0 +1,90 @@
+//! Reading a window that is stored as it is wanted, so that it need not be painted.
+//!
+//! That is the usual case in a restart: the window is a few *runs*, each of which is consecutive
+//! bytes of one entry. Their stripes can be passed on as they arrive, or received into their places.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use sheaf_core::extents::Extents;
+use sheaf_core::image::Blob;
+use sheaf_core::{ByteRange, Failure};
+use sheaf_net::{Budget, Buffer, Permit};
+
+use super::{Image, Stroke, meeting, slices_meeting};
+use crate::Reader;
+
+/// A window of more runs than this is painted, since all its runs would be fetched at once.
+const MAX_RUNS: usize = 8;
+
+struct Run {
+    stroke: Stroke,
+    /// Which of the entry's data it is.
+    span: ByteRange,
+    /// Where in the window it starts.
+    position: u64,
+}
+
+impl Image {
+    /// The `wanted` bytes in order, and the room that they take, unless they have to be painted.
+    ///
+    /// They are received into their places in `window` if that is possible. If any chunk lies
+    /// elsewhere, or this fails, a late answer may still be written to `window`.
+    pub async fn read_runs(
+        &self,
+        wanted: &Extents,
+        window: Option<&Buffer>,
+        memory: &Budget,
+    ) -> Result<Option<(Vec<Bytes>, Permit)>, Failure> {
+        let Some(runs) = self.runs(wanted).await? else { return Ok(None) };
+        let room = runs.iter().map(|run| Reader::footprint(run.stroke.data(), run.span)).sum();
+        let permit = memory.reserve(room).await;
+        let place_of = |run: &Run| {
+            let place = ByteRange::at(run.position, run.span.len());
+            window.and_then(|window| window.part(place.indices()))
+        };
+        let reads = runs
+            .iter()
+            .map(|run| self.reader.read_into(run.stroke.data(), run.span, place_of(run)));
+        Ok(Some((try_join_all(reads).await?.concat(), permit)))
+    }
+
+    /// The runs of `wanted` in order, if they cover it, and no layer hides any byte of another.
+    async fn runs(&self, wanted: &Extents) -> Result<Option<Vec<Run>>, Failure> {
+        let mut runs = Vec::new();
+        for layer in &self.manifest.layers {
+            for slice in slices_meeting(layer, wanted) {
+                let entries = self.entries(&slice.segment).await?;
+                for index in meeting(&entries, slice.range) {
+                    let hull = entries[index].extents.hull();
+                    let range = hull.intersect(slice.range).unwrap_or_default();
+                    let stroke = Stroke { entries: entries.clone(), index, range };
+                    if !stroke.add_to(&mut runs, wanted) {
+                        return Ok(None);
+                    }
+                }
+            }
+        }
+        runs.sort_by_key(|run| run.position);
+        let next = |end, run: &Run| (run.position == end).then(|| end + run.span.len());
+        Ok((runs.iter().try_fold(0, next) == Some(wanted.bytes())).then_some(runs))
+    }
+}
+
+impl Stroke {
+    fn data(&self) -> &Blob {
+        &self.entries[self.index].data
+    }
+
+    /// Adds its run, if it has any of `wanted`. Fails if what it has is not one run.
+    fn add_to(self, runs: &mut Vec<Run>, wanted: &Extents) -> bool {
+        let mut copies = self.copies(wanted, wanted);
+        let Some((first, start, position)) = copies.next() else { return true };
+        let length = copies.try_fold(first, |done, (length, from, to)| {
+            (from == start + done && to == position + done).then_some(done + length)
+        });
+        drop(copies);
+        let Some(length) = length else { return false };
+        runs.push(Run { stroke: self, span: ByteRange::at(start, length), position });
+        runs.len() <= MAX_RUNS
+    }
+}
