@@ -18,7 +18,7 @@ use sheaf_net::{Buffer, Permit, Watched};
 use tokio::sync::OnceCell;
 
 use crate::limits::{patience_for_one_stripe, patience_for_stragglers};
-use crate::parity::{BAND, Shape};
+use crate::parity::Shape;
 use crate::{Reader, Servers};
 
 /// Why a stripe could not be had.
@@ -170,13 +170,13 @@ impl<'a> GroupRead<'a> {
 
     async fn rebuild(&self, target: usize, band: ByteRange) -> Result<Bytes, Vec<Miss>> {
         let (group, width) = (self.group, self.group.width());
-        let end = band.end.next_multiple_of(BAND).min(group.stripe_length.into());
-        let wide = ByteRange::new(band.start / BAND * BAND, end);
-        let (found, misses) = self.fetch_others(target, wide).await;
+        let (found, misses) = self.fetch_others(target, band).await;
+        if found.len() < width {
+            return Err(misses);
+        }
         let shape =
-            Shape { width, parity: group.stripes.len() - width, length: wide.len() as usize };
-        let rebuilt = (found.len() == width).then(|| shape.rebuild(target, &found)).flatten();
-        let rebuilt = rebuilt.ok_or(misses)?.slice(band.relative_to(wide.start).indices());
+            Shape { width, parity: group.stripes.len() - width, length: band.len() as usize };
+        let rebuilt = shape.rebuild(target, &found);
         if band.len() == group.stored_length(target)
             && checksum(&rebuilt) != group.stripes[target].checksum
         {

@@ -1,17 +1,17 @@
-//! One parity stripe is the XOR of the data. Two are Reed-Solomon.
+//! Parity as RAID 6 has it. P is the XOR of the data stripes. Q, if there is a second parity stripe,
+//! is the sum of 2^i times data stripe i, in the field GF(2^8).
 //!
-//! A stripe that is shorter than the others counts as padded with zeros. Any band of the stripes
-//! that starts and ends on a multiple of [`BAND`], or ends where they do, can be rebuilt by itself.
-
-use std::borrow::Cow;
+//! A stripe that is shorter than the others counts as padded with zeros. Each byte of parity depends
+//! only on the bytes at the same offset, so any band of a stripe can be rebuilt by itself.
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
+use multiversion::multiversion;
 use sheaf_core::codec::checksum;
 use sheaf_net::Buffer;
 
-/// Reed-Solomon mixes bytes within blocks of this size.
-pub const BAND: u64 = 64;
+/// Small enough for a block of one stripe, of P and of Q to stay in the first-level cache.
+const BLOCK: usize = 8 << 10;
 
 /// A stripe and its checksum, which serves both the index and the transport.
 #[derive(Clone)]
@@ -31,80 +31,115 @@ impl Summed {
 pub struct Shape {
     pub width: usize,
     pub parity: usize,
-    /// Even, if there are two parity stripes.
     pub length: usize,
 }
 
 impl Shape {
     /// The stripes of `data`, and then their parity. A group is larger than a core's cache, so
-    /// with one parity stripe the checksums are made in the same pass.
-    pub fn complete(self, data: Vec<Bytes>) -> Vec<Summed> {
-        if self.parity != 1 {
-            let parity = self.reed_solomon(&data);
-            return data.into_iter().chain(parity).map(Summed::new).collect();
-        }
-        let mut digests = vec![Digest::new(CrcAlgorithm::Crc32Iscsi); data.len()];
-        let parity = self.xor(data.iter(), |stripe, block| digests[stripe].update(block));
-        let checksums = digests.iter().map(|digest| digest.finalize() as u32);
-        let data = data.into_iter().zip(checksums);
-        data.map(|(bytes, checksum)| Summed { bytes, checksum })
-            .chain([Summed::new(parity)])
-            .collect()
-    }
-
-    fn reed_solomon(self, data: &[Bytes]) -> Vec<Bytes> {
-        let data = data.iter().map(|stripe| self.padded(stripe));
-        let parity = reed_solomon_simd::encode(self.width, self.parity, data);
-        parity.expect("a writer makes only even shapes").into_iter().map(Bytes::from).collect()
+    /// parity and checksums are made in one pass.
+    pub fn complete(self, mut data: Vec<Bytes>) -> Vec<Summed> {
+        let mut digests = vec![Digest::new(CrcAlgorithm::Crc32Iscsi); self.width + self.parity];
+        let visit = |stripe: usize, block: &[u8]| digests[stripe].update(block);
+        let (p, q) = self.encode(&data, self.parity == 2, visit);
+        data.extend([p].into_iter().chain(q).map(Buffer::freeze));
+        let summed =
+            |(bytes, digest): (_, Digest)| Summed { bytes, checksum: digest.finalize() as u32 };
+        data.into_iter().zip(digests).map(summed).collect()
     }
 
     /// The stripe at `target`, from any `width` others with their places.
-    pub fn rebuild(self, target: usize, others: &[(usize, Bytes)]) -> Option<Bytes> {
-        if self.parity == 1 {
-            return Some(self.xor(others.iter().map(|(_, stripe)| stripe), |_, _| ()));
+    pub fn rebuild(self, target: usize, others: &[(usize, Bytes)]) -> Bytes {
+        let stripe = |at| others.iter().find(|(other, _)| *other == at).map(|(_, bytes)| bytes);
+        let (p_at, q_at) = (self.width, self.width + 1);
+        let unread = (0..q_at).find(|at| *at != target && stripe(*at).is_none()).unwrap_or(q_at);
+        let data: Vec<_> = (0..p_at).map(|at| stripe(at).cloned().unwrap_or_default()).collect();
+
+        // What the known stripes leave over of P and Q is due to the two that are not known.
+        let (mut p, q) = self.encode(&data, unread != q_at, |_, _| ());
+        stripe(p_at).inspect(|stored| add(&mut p, stored));
+        let Some(mut q) = q else { return p.freeze() };
+        stripe(q_at).inspect(|stored| add(&mut q, stored));
+
+        // Cramer's rule, for two equations in those two stripes.
+        let ([a, b], [c, d]) = (self.weights(target), self.weights(unread));
+        let inverse = power(multiply(a, d) ^ multiply(b, c), 254);
+        let [of_p, of_q] = [d, c].map(|weight| products(multiply(weight, inverse)));
+        for (p, q) in p.iter_mut().zip(&*q) {
+            *p = of_p[usize::from(*p)] ^ of_q[usize::from(*q)];
         }
-        let (data, parity): (Vec<_>, Vec<_>) = others.iter().partition(|(at, _)| *at < self.width);
-        let known = data.iter().map(|(at, stripe)| (*at, self.padded(stripe)));
-        let recovery = parity.iter().map(|(at, stripe)| (at - self.width, stripe));
-        let mut found = reed_solomon_simd::decode(self.width, self.parity, known, recovery).ok()?;
-        if target < self.width {
-            return found.remove(&target).map(Bytes::from);
-        }
-        let stripe = |at| {
-            let known = data.iter().find(|(other, _)| *other == at).map(|(_, bytes)| bytes.clone());
-            known.or_else(|| found.remove(&at).map(Bytes::from))
-        };
-        let data: Vec<_> = (0..self.width).map(stripe).collect::<Option<_>>()?;
-        self.reed_solomon(&data).into_iter().nth(target - self.width)
+        p.freeze()
     }
 
-    /// Shows `visit` each stripe's number with each of its blocks, in order, as it is added.
-    fn xor<'a>(
+    /// The factors of the stripe at `index` in the equations of P and of Q.
+    fn weights(self, index: usize) -> [u8; 2] {
+        match index.checked_sub(self.width) {
+            None => [1, power(2, index)],
+            Some(0) => [1, 0],
+            Some(_) => [0, 1],
+        }
+    }
+
+    /// P, and Q if it is wanted. Shows `visit` each stripe's number with each of its blocks, in
+    /// order, while that block is in the cache.
+    fn encode(
         self,
-        stripes: impl Iterator<Item = &'a Bytes> + Clone,
+        data: &[Bytes],
+        wants_q: bool,
         mut visit: impl FnMut(usize, &[u8]),
-    ) -> Bytes {
-        /// Small enough for a block and its sum to stay in the first-level cache.
-        const BLOCK: usize = 16 << 10;
-        let mut sum = Buffer::new(self.length);
-        for (index, total) in sum.chunks_mut(BLOCK).enumerate() {
-            total.fill(0);
-            for (number, stripe) in stripes.clone().enumerate() {
-                let Some(block) = stripe.chunks(BLOCK).nth(index) else { continue };
+    ) -> (Buffer, Option<Buffer>) {
+        let (mut p, mut q) = (Buffer::new(self.length), wants_q.then(|| Buffer::new(self.length)));
+        let mut q_blocks = q.iter_mut().flat_map(|q| q.chunks_mut(BLOCK));
+        for (index, p) in p.chunks_mut(BLOCK).enumerate() {
+            let mut q = q_blocks.next();
+            p.fill(0);
+            q.iter_mut().for_each(|q| q.fill(0));
+            for (number, stripe) in data.iter().enumerate().rev() {
+                let block = stripe.chunks(BLOCK).nth(index).unwrap_or_default();
                 visit(number, block);
-                total.iter_mut().zip(block).for_each(|(total, byte)| *total ^= byte);
+                match &mut q {
+                    Some(q) => add_to_both(p, q, block),
+                    None => add(p, block),
+                }
             }
+            visit(self.width, p);
+            q.inspect(|q| visit(self.width + 1, q));
         }
-        sum.freeze()
+        (p, q)
     }
+}
 
-    fn padded(self, stripe: &[u8]) -> Cow<'_, [u8]> {
-        let mut stripe = Cow::from(stripe);
-        if stripe.len() < self.length {
-            stripe.to_mut().resize(self.length, 0);
-        }
-        stripe
+#[multiversion(targets("x86_64+avx2"))]
+fn add(sum: &mut [u8], block: &[u8]) {
+    sum.iter_mut().zip(block).for_each(|(sum, byte)| *sum ^= byte);
+}
+
+/// One step of Horner's rule for Q, so the stripes must come last first.
+#[multiversion(targets("x86_64+avx2"))]
+fn add_to_both(p: &mut [u8], q: &mut [u8], block: &[u8]) {
+    let (q, padding) = q.split_at_mut(block.len());
+    for ((p, q), byte) in p.iter_mut().zip(q).zip(block) {
+        (*p, *q) = (*p ^ byte, double(*q) ^ byte);
     }
+    padding.iter_mut().for_each(|q| *q = double(*q));
+}
+
+/// Modulo x^8 + x^4 + x^3 + x^2 + 1. It has no branch, so that loops over it are vectorised.
+#[inline(always)]
+fn double(byte: u8) -> u8 {
+    (byte << 1) ^ ((byte.cast_signed() >> 7).cast_unsigned() & 0x1d)
+}
+
+fn multiply(a: u8, b: u8) -> u8 {
+    (0..8).rev().fold(0, |product, bit| double(product) ^ (a * ((b >> bit) & 1)))
+}
+
+fn power(base: u8, exponent: usize) -> u8 {
+    (0..exponent).fold(1, |product, _| multiply(product, base))
+}
+
+/// Every byte times `factor`.
+fn products(factor: u8) -> [u8; 256] {
+    std::array::from_fn(|byte| multiply(factor, byte as u8))
 }
 
 #[cfg(test)]
@@ -117,45 +152,62 @@ mod tests {
     fn checksums_made_along_with_parity_are_those_of_the_whole_stripes() {
         let data: Bytes = (0..120_001).map(|n| sheaf_core::codec::scramble(n) as u8).collect();
         let stripes: Vec<_> = data.chunks(50_000).map(Bytes::copy_from_slice).collect();
-        let group = Shape { width: 3, parity: 1, length: 50_000 }.complete(stripes);
-        assert!(group.iter().all(|stripe| stripe.checksum == checksum(&stripe.bytes)));
-        let sum_at = |at| group.iter().filter_map(|one| one.bytes.get(at)).fold(0, |a, b| a ^ b);
-        assert!(group.len() == 4 && (0..50_000).all(|at: usize| sum_at(at) == 0));
+        for parity in 1..=2 {
+            let group = Shape { width: 3, parity, length: 50_000 }.complete(stripes.clone());
+            assert!(group.iter().all(|stripe| stripe.checksum == checksum(&stripe.bytes)));
+            let sum_at =
+                |at| group[..4].iter().filter_map(|s| s.bytes.get(at)).fold(0, |a, b| a ^ b);
+            assert!(group.len() == 3 + parity && (0..50_000).all(|at: usize| sum_at(at) == 0));
+        }
     }
 
-    /// Parity is stored, so a new version of the library that computes it must give the same bytes.
+    /// Parity is stored, so it must never change. The checksums come from another program, which
+    /// follows the definition in docs/formats.md with tables of logarithms.
     #[test]
     fn double_parity_is_what_it_has_always_been() {
-        let data: Bytes = (0..1000).map(|n| sheaf_core::codec::scramble(n) as u8).collect();
-        let stripes: Vec<_> = data.chunks(130).map(Bytes::copy_from_slice).collect();
-        let group = Shape { width: 8, parity: 2, length: 130 }.complete(stripes);
-        assert_eq!([group[8].checksum, group[9].checksum], [3_966_848_484, 2_372_395_228]);
+        let data: Bytes = (0..140_001u64).map(|n| (n * n / 7) as u8).collect();
+        let stripes: Vec<_> = data.chunks(9000).map(Bytes::copy_from_slice).collect();
+        let group = Shape { width: 16, parity: 2, length: 9000 }.complete(stripes);
+        assert_eq!([group[16].checksum, group[17].checksum], [3_232_746_816, 3_799_426_268]);
+    }
+
+    #[test]
+    fn any_two_stripes_of_the_widest_group_are_rebuilt() {
+        let data: Bytes = (0..140_001).map(|n| sheaf_core::codec::scramble(n) as u8).collect();
+        let shape = Shape { width: 16, parity: 2, length: 9000 };
+        let group = shape.complete(data.chunks(9000).map(Bytes::copy_from_slice).collect());
+        for (target, other) in (0..18).flat_map(|a| (0..18).map(move |b| (a, b))) {
+            let others = (0..18).filter(|at| ![target, other].contains(at)).take(16);
+            let others: Vec<_> = others.map(|at| (at, group[at].bytes.clone())).collect();
+            assert!(shape.rebuild(target, &others).starts_with(&group[target].bytes));
+        }
     }
 
     proptest! {
         #[test]
         fn any_band_of_any_stripe_is_rebuilt_from_any_others(
             data in prop::collection::vec(any::<u8>(), 1..2000),
-            width in 1..=8usize,
+            width in 1..=16usize,
             parity in 1..=2usize,
-            lost in prop::sample::subsequence((0..10usize).collect::<Vec<_>>(), 2).prop_shuffle(),
-            blocks in (0..4usize, 1..4usize),
+            lost in prop::sample::subsequence((0..18usize).collect::<Vec<_>>(), 2).prop_shuffle(),
+            (start, length_of_band) in (0..2000usize, 1..200usize),
         ) {
             let length = data.len().div_ceil(width).next_multiple_of(2);
             let stripes: Vec<_> = data.chunks(length).map(Bytes::copy_from_slice).collect();
             let shape = Shape { width: stripes.len(), parity, length };
             let stripes: Vec<_> = shape.complete(stripes).into_iter().map(|one| one.bytes).collect();
 
-            let start = blocks.0 % length.div_ceil(64) * 64;
-            let end = (start + blocks.1 * 64).min(length);
+            let start = start % length;
+            let end = (start + length_of_band).min(length);
             let band = |stripe: &Bytes| stripe.slice(start.min(stripe.len())..end.min(stripe.len()));
             let lost: Vec<_> = lost[..parity].iter().map(|index| index % stripes.len()).collect();
             let others = stripes.iter().map(band).enumerate().filter(|(at, _)| !lost.contains(at));
             let others: Vec<_> = others.take(shape.width).collect();
 
             let shape = Shape { length: end - start, ..shape };
-            let (rebuilt, expected) = (shape.rebuild(lost[0], &others).unwrap(), band(&stripes[lost[0]]));
-            prop_assert_eq!(&rebuilt[..], &shape.padded(&expected)[..]);
+            let mut expected = band(&stripes[lost[0]]).to_vec();
+            expected.resize(shape.length, 0);
+            prop_assert_eq!(shape.rebuild(lost[0], &others), expected);
         }
     }
 }
