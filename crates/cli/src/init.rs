@@ -1,6 +1,6 @@
 //! `sheaf init`: the cluster file and the key for real machines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
@@ -40,9 +40,9 @@ pub struct Args {
     /// How many checkpoints of each file to keep
     #[arg(long, default_value_t = Cluster::default().keep, value_name = "N")]
     keep: u32,
-    /// Parity stripes in a group: 1 or 2
-    #[arg(long, default_value_t = Cluster::default().parity, value_name = "N")]
-    parity: u8,
+    /// Parity stripes in a group: 1 or 2 [default: 1]
+    #[arg(long, value_name = "N")]
+    parity: Option<u8>,
 }
 
 impl Args {
@@ -87,12 +87,13 @@ impl Args {
         };
         let (servers, aggregators) =
             (self.servers.len().try_into()?, self.aggregators.len().try_into()?);
+        let hosts: BTreeSet<_> = self.servers.iter().collect();
         let shape = Shape {
             servers,
             aggregators,
             catalog,
             keep: self.keep,
-            parity: self.parity,
+            parity: self.parity.unwrap_or(Cluster::default_parity(hosts.len())),
             ..Shape::default()
         };
         shape.check().map(|()| shape)

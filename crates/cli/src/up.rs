@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use sheaf_core::Cluster;
 use sheaf_core::cluster::{CatalogKind, Model};
 use sheaf_local::{Client, LocalCluster, Shape, options};
 
@@ -44,7 +45,9 @@ pub struct Up {
 
 impl Up {
     pub fn run(self) -> Result<()> {
-        let describe = || self.applied_to(Shape::default()).on_loopback(&self.dir);
+        let servers = self.servers.unwrap_or(Shape::default().servers);
+        let new = Shape { parity: Cluster::default_parity(servers.into()), ..Shape::default() };
+        let describe = || self.applied_to(new).on_loopback(&self.dir);
         let mut cluster = LocalCluster::open_or_make(&self.dir, describe)?;
         cluster.reshape(self.applied_to(Shape::of(&cluster.site().cluster)))?;
         let (started, all) = (cluster.up()?.len(), cluster.processes().len());

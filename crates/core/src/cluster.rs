@@ -185,7 +185,16 @@ impl Cluster {
     /// The bytes in a stripe of any real cluster.
     pub const MAX_STRIPE: u64 = 1 << 20;
     /// The most data stripes that a group has.
-    pub const MAX_WIDTH: usize = 8;
+    pub const MAX_WIDTH: usize = 16;
+    /// The most that it has with one parity stripe, or in a cluster too small for the widest.
+    pub const NARROW_WIDTH: usize = 8;
+
+    /// The parity of a new cluster with this many failure domains, unless its maker chooses one.
+    pub fn default_parity(domains: usize) -> u8 {
+        /// For clusters with room for the widest groups, in which two cost no more space than one.
+        const IF_LARGE: u8 = 1;
+        if Self::width_among(domains, 2) == Self::MAX_WIDTH { IF_LARGE } else { 1 }
+    }
 
     /// Reads and checks the text of a cluster file.
     pub fn parse(text: &str) -> Result<Self, Failure> {
@@ -252,7 +261,8 @@ impl Cluster {
         Self { aggregators: in_service.map(in_server).collect(), ..self.clone() }
     }
 
-    /// Data stripes in a full group: eight, or fewer if that would leave no failure domain spare.
+    /// Data stripes in a full group: sixteen with two parity stripes, or else eight, or fewer. Each
+    /// must leave a failure domain spare.
     pub fn width(&self) -> usize {
         self.width_with(self.parity)
     }
@@ -261,7 +271,14 @@ impl Cluster {
     pub fn width_with(&self, parity: u8) -> usize {
         let in_service = self.servers.iter().filter(|server| !server.retired);
         let domains: BTreeSet<_> = in_service.map(Server::domain).collect();
-        domains.len().saturating_sub(usize::from(parity) + 1).clamp(1, Self::MAX_WIDTH)
+        Self::width_among(domains.len(), parity)
+    }
+
+    fn width_among(domains: usize, parity: u8) -> usize {
+        match domains.saturating_sub(usize::from(parity) + 1) {
+            Self::MAX_WIDTH.. if parity == 2 => Self::MAX_WIDTH,
+            room => room.clamp(1, Self::NARROW_WIDTH),
+        }
     }
 
     /// Bytes of data in a full group, which is also the most that a window holds.

@@ -1,6 +1,6 @@
 //! Which servers take the stripes of a group.
 //!
-//! Each writer has its own *neighbourhood* of about twice as many servers as a group needs. That
+//! Each writer has its own *neighbourhood* of about nine more servers than a group needs. That
 //! bounds its connections and the parts of a segment, and still leaves it a choice. Within it the
 //! writer takes the servers that it expects to answer soonest, one from each failure domain.
 
@@ -12,6 +12,8 @@ use crate::{Cluster, ServerId};
 
 /// What was learned of a server's speed fades by half in this time, so that it gets another try.
 const HALF_LIFE: Duration = Duration::from_secs(15);
+/// Servers in a neighbourhood beyond those of one group. Each adds a part to every segment.
+const SPARE_SERVERS: usize = 9;
 
 /// One writer's knowledge of one server.
 #[derive(Debug, Clone, Default)]
@@ -69,7 +71,8 @@ impl Placement {
         let group = cluster.width() + usize::from(cluster.parity);
         Self {
             candidates: candidates.collect(),
-            neighbourhood: 2 * group.max(2 * servers.len() / writers),
+            neighbourhood: (group + group.min(SPARE_SERVERS))
+                .max(2 * (2 * servers.len() / writers)),
         }
     }
 

@@ -93,7 +93,7 @@ impl Findings {
         let children = job.children(0).count();
         let over_all = |count: u64| (count as f64 * job.size() as f64 / walked.bytes as f64) as u64;
         let to_nodes = over_all(walked.lists + walked.pulls);
-        let to_servers = over_all(walked.windows) * (Cluster::MAX_WIDTH as u64 + 1);
+        let to_servers = over_all(walked.windows) * (Cluster::NARROW_WIDTH as u64 + 1);
         // An introduction; a task for each cell; a seal, a confirmation and two replications.
         let of_root = aggregators + plan.tallies.len() + 4 * servers + 2 * children;
         let at_root = aggregators + servers + children + self.aggregators_of_one;
