@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use sheaf_core::image::{Blob, Group, Lost, Segment};
+use futures::{TryStreamExt, stream};
+use sheaf_core::image::{Blob, Group, Lost, Segment, Stripe};
 use sheaf_core::{ByteRange, Failure};
-use sheaf_net::Budget;
+use sheaf_net::{Budget, Buffer};
 
 use crate::group::GroupRead;
 use crate::parity::Summed;
@@ -18,15 +19,20 @@ pub async fn mend(
     writer: &Writer,
     memory: &Budget,
 ) -> Result<Arc<Segment>, Failure> {
-    /// Entries at a time.
-    const AT_ONCE: usize = 4;
+    /// Entries at a time, if the memory allows.
+    const AT_ONCE: usize = 8;
     let mut entries = reader.entries(segment).await?;
-    for batch in entries.chunks_mut(AT_ONCE) {
-        let blobs =
-            batch.iter_mut().map(|entry| mend_blob(&mut entry.data, lost, reader, writer, memory));
-        futures::future::try_join_all(blobs).await?;
-    }
+    let blobs = entries.iter_mut().map(|entry| &mut entry.data);
+    let harmed = blobs.filter(|blob| blob.stripes().any(|stripe| is_lost(stripe, lost)));
+    let mends = stream::iter(harmed.map(Ok).collect::<Vec<_>>());
+    mends
+        .try_for_each_concurrent(AT_ONCE, |blob| mend_blob(blob, lost, reader, writer, memory))
+        .await?;
     writer.finish(&entries, &segment.parts).await
+}
+
+fn is_lost(stripe: &Stripe, lost: &Lost) -> bool {
+    lost.contains(&(stripe.server, stripe.object))
 }
 
 async fn mend_blob(
@@ -36,36 +42,49 @@ async fn mend_blob(
     writer: &Writer,
     memory: &Budget,
 ) -> Result<(), Failure> {
-    // Regrouping holds the data twice.
-    let _permit = memory.reserve(2 * blob.length() as usize).await;
     for group in std::mem::take(&mut blob.groups) {
-        blob.groups.extend(mend_group(group, lost, reader, writer).await?);
+        let stripe = Buffer::footprint(group.stripe_length as usize);
+        // A rebuild reads at most the whole group, and has two stripes of its own.
+        let room = stripe * (group.stripes.len() + 2);
+        let permit = memory.reserve(room).await;
+        let mended = replace_lost_stripes(&group, lost, reader, writer).await?;
+        drop(permit);
+        match mended {
+            Some(group) => blob.groups.push(group),
+            None => {
+                let _permit = memory.reserve(room + group.length as usize).await;
+                blob.groups.extend(regroup(&group, reader, writer).await?);
+            }
+        }
     }
     Ok(())
 }
 
-/// Writes the lost stripes to other servers or, if too few are left for that, makes narrower groups.
-async fn mend_group(
-    mut group: Group,
+/// Writes the lost stripes to other servers, unless too few are left for that.
+async fn replace_lost_stripes(
+    group: &Group,
     lost: &Lost,
     reader: &Reader,
     writer: &Writer,
-) -> Result<Vec<Group>, Failure> {
-    let is_lost = |index: &usize| {
-        lost.contains(&(group.stripes[*index].server, group.stripes[*index].object))
-    };
-    let (gone, intact): (Vec<_>, Vec<_>) = (0..group.stripes.len()).partition(is_lost);
-    let read = GroupRead::new(reader, &group);
+) -> Result<Option<Group>, Failure> {
+    let (gone, intact): (Vec<_>, Vec<_>) =
+        (0..group.stripes.len()).partition(|index| is_lost(&group.stripes[*index], lost));
+    let beside: Vec<_> = intact.iter().map(|index| group.stripes[*index].server).collect();
+    if writer.choose(gone.len(), &beside).len() < gone.len() {
+        return Ok(None);
+    }
     let wanted = gone.iter().map(|&index| (index, ByteRange::at(0, group.stored_length(index))));
-    let stripes = read.stripes(wanted.collect()).await?;
+    let stripes = GroupRead::new(reader, group).stripes(wanted.collect()).await?;
     let stripes: Vec<_> = stripes.into_iter().map(Summed::new).collect();
-    let beside = intact.iter().map(|index| group.stripes[*index].server).collect();
-    let Some(placed) = writer.place(&stripes, beside).await? else {
-        let data = read.data(ByteRange::at(0, group.length.into())).await?.concat();
-        drop(read);
-        return Ok(writer.put(data.into()).await?.groups);
-    };
-    drop(read);
+    let Some(placed) = writer.place(&stripes, beside).await? else { return Ok(None) };
+    let mut group = group.clone();
     gone.into_iter().zip(placed).for_each(|(index, stripe)| group.stripes[index] = stripe);
-    Ok(vec![group])
+    Ok(Some(group))
+}
+
+/// Writes the data of `group` again, as groups that are narrow enough for the servers that are left.
+async fn regroup(group: &Group, reader: &Reader, writer: &Writer) -> Result<Vec<Group>, Failure> {
+    let all = ByteRange::at(0, group.length.into());
+    let data = GroupRead::new(reader, group).data(all).await?.concat();
+    Ok(writer.put(data.into()).await?.groups)
 }

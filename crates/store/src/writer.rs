@@ -189,7 +189,7 @@ impl Writer {
         Ok(placed.into_iter().collect())
     }
 
-    fn choose(&self, count: usize, beside: &[ServerId]) -> Vec<ServerId> {
+    pub(crate) fn choose(&self, count: usize, beside: &[ServerId]) -> Vec<ServerId> {
         let sent = self.sent.lock();
         let usable = |server| {
             !self.avoid.contains(&server)
