@@ -18,7 +18,8 @@ build on a machine at a load average of 150, so only whole seconds mean much
 | its syncs hang | 1.0 | 4.7 | 4.6 |
 | its reads hang | 1.4 | 0.3 | 0.3 |
 
-A stuck sync costs `suspect_after`, because the server has taken its stripes by then. A pause at that same
+A late sync has since been hedged ([lost-and-slow-servers.md](lost-and-slow-servers.md)). In this table,
+a stuck sync costs `suspect_after`, because the server has taken its stripes by then. A pause at that same
 moment would also be given that long. The paused server in the table was stopped before the save, and hedged
 around. Two of six restarts with hung reads took 2.7 s. That is probably two reads of one stripe, each hedged
 after a second; it was not traced.

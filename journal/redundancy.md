@@ -10,7 +10,7 @@ bytes that it inherits. The network is the limit, so every redundant byte is pai
 Mirroring puts 3 bytes on the wire for each byte saved, and 8+1 parity 2.125. We did not measure
 mirroring: the servers are the limit on real machines, and it would give them 1.8 times the bytes. Groups
 are narrower where there are too few servers, and small blobs get fewer stripes rather than tiny ones, down
-to a mirror. `parity = 2` gives Reed-Solomon.
+to a mirror. `parity = 2` gives a second parity stripe, and 16+2 on large clusters ([parity-width.md](parity-width.md)).
 
 ## Placing stripes
 
@@ -47,7 +47,8 @@ Mending reads eight stripes to write one. On ten servers that is nearly everythi
 pulling only the lost stripes from the ranks again would be cheaper. It would also be a second mechanism,
 for a case that shrinks with the cluster: on 256 servers one is in 3.5% of the groups.
 
-Mending begins when the transfer has ended, even if the server was lost long before ([full-size.md](full-size.md)).
+Mending no longer waits for a silent server to be given up on ([lost-and-slow-servers.md](lost-and-slow-servers.md)).
+But it begins when the transfer has ended, even if the server was lost long before ([full-size.md](full-size.md)).
 Beginning at once was considered and not built. The aggregators are the limit during a transfer and also do the
 mending, so part of the time would only move. A server that is merely paused would be rebuilt for nothing. And
 the schedule would have to take new tasks in mid-round, for segments that may yet be saved again.

@@ -35,6 +35,9 @@ pub struct Attempt<'a> {
     pub last_epoch: Epoch,
     /// Servers that answer, but have kept failing to make this attempt's objects durable.
     pub shunned: BTreeSet<ServerId>,
+    /// Servers whose sync was late, and whose parts are rebuilt elsewhere. They may well be in
+    /// order, so they are used again as soon as anything else goes wrong.
+    pub late: BTreeSet<ServerId>,
     pub report: Report,
     pub patience: Patience<'a>,
     pub cleanup: Cleanup,
@@ -42,7 +45,7 @@ pub struct Attempt<'a> {
 
 impl<'a> Attempt<'a> {
     pub fn new(context: &'a Context, crew: &'a Crew, id: AttemptId, silence: Duration) -> Self {
-        let (yielding, last_epoch, shunned, report) = Default::default();
+        let (yielding, last_epoch, shunned, late, report) = Default::default();
         let patience = Patience::new(context, silence);
         let (is_open, policy) = (false, Policy::of(&context.cluster));
         Self {
@@ -55,6 +58,7 @@ impl<'a> Attempt<'a> {
             yielding,
             last_epoch,
             shunned,
+            late,
             report,
             patience,
             cleanup: Cleanup::new(context, id),
@@ -94,7 +98,7 @@ impl<'a> Attempt<'a> {
 
     /// Servers that nothing may be written to.
     pub fn avoid(&self) -> BTreeSet<ServerId> {
-        &self.context.servers.down() | &self.shunned
+        &(&self.context.servers.down() | &self.shunned) | &self.late
     }
 
     /// Reads a manifest, waiting a while for servers to return if that is what it takes.

@@ -12,6 +12,7 @@ mod events;
 mod fencer;
 mod hold;
 mod keeper;
+mod late_seal;
 mod lease;
 mod patience;
 mod replicas;

@@ -4,6 +4,7 @@
 //! then confirmed by its server, in one round in which nothing was found lacking. Whatever is
 //! lacking is mended, and then the whole round is done again. What a mend wrote is not yet synced,
 //! and may be lost in its turn. Then the segment that it was made from gets its place back.
+//! A server that is late with its sync is not waited for if that can be helped ([`crate::late_seal`]).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use sheaf_store::{Lacking, Writer};
 use crate::Context;
 use crate::attempt::Attempt;
 use crate::dispatch::Chore;
+use crate::late_seal::Sealed;
 
 /// However long they take, this many rounds are tried.
 const LEAST_ROUNDS: u32 = 5;
@@ -30,6 +32,12 @@ pub enum Fallback<'a> {
     Redo(&'a [Chore]),
     /// Leave it no worse than it was.
     Leave,
+}
+
+/// A segment, and a copy of it that has its full redundancy without some of its parts.
+pub struct Rebuilt {
+    old: Arc<Segment>,
+    new: Arc<Segment>,
 }
 
 /// Manifests on their way to being secured.
@@ -56,8 +64,10 @@ impl Attempt<'_> {
         let mut rounds = self.patience.tries(LEAST_ROUNDS);
         loop {
             match self.try_to_secure(&mut candidate).await {
-                Ok(roots) => return Ok(roots),
+                Ok(Some(roots)) => return Ok(roots),
+                Ok(None) => {}
                 Err(failure) => {
+                    self.late.clear();
                     if failure.status == Status::NoSpace {
                         self.cleanup.start();
                         self.cleanup.finished().await;
@@ -68,10 +78,23 @@ impl Attempt<'_> {
         }
     }
 
-    async fn try_to_secure(&mut self, candidate: &mut Candidate<'_>) -> Result<Vec<Root>, Failure> {
+    /// Gives `None` if it has worked around late servers, and the next round can begin at once.
+    async fn try_to_secure(
+        &mut self,
+        candidate: &mut Candidate<'_>,
+    ) -> Result<Option<Vec<Root>>, Failure> {
         let roots = self.store(&candidate.manifests).await?;
-        let lacking = self.vouch_for(candidate, &roots).await;
-        let Some(((server, _), refusal)) = lacking.first_key_value() else { return Ok(roots) };
+        let lacking = match self.seal(candidate, &roots).await {
+            Sealed::Answered(lacking) => self.confirm(candidate, &roots, lacking).await,
+            Sealed::Rebuilt(rebuilt) => {
+                self.adopt(candidate, rebuilt);
+                return Ok(None);
+            }
+        };
+        let Some(((server, _), refusal)) = lacking.first_key_value() else {
+            return Ok(Some(roots));
+        };
+        self.late.clear();
         let why = refusal.as_ref().map_or("it does not answer".into(), Refusal::to_string);
         let status =
             if *refusal == Some(Refusal::NoSpace) { Status::NoSpace } else { Status::Unavailable };
@@ -89,19 +112,17 @@ impl Attempt<'_> {
         let mut roots = Vec::new();
         for (serial, manifest) in (0..).zip(manifests) {
             let object = ObjectId { attempt: self.id, epoch: self.last_epoch, serial };
-            let writer = Writer::new(&self.context.servers, object, self.shunned.clone());
+            let writer = Writer::new(&self.context.servers, object, &self.shunned | &self.late);
             roots.push(writer.with_parity(self.policy.parity).root(manifest).await?);
         }
         Ok(roots)
     }
 
-    /// Syncs what is new, and only then has everything confirmed.
-    async fn vouch_for(&self, candidate: &Candidate<'_>, roots: &[Root]) -> Lacking {
+    /// Syncs what is new.
+    async fn seal(&mut self, candidate: &Candidate<'_>, roots: &[Root]) -> Sealed {
         let Context { host, cluster, servers, .. } = self.context;
-        let mut parts = distinct_parts(&candidate.manifests, roots);
-        parts.retain(|part| !candidate.forgiven.contains(part));
-        let new: Vec<_> =
-            parts.iter().copied().filter(|part| part.object.attempt == self.id).collect();
+        let mut new = candidate.parts(roots);
+        new.retain(|part| part.object.attempt == self.id);
         if host.flawed(Flaw::CommitBeforeSync) {
             let new: Vec<_> = new.into_iter().copied().collect();
             let (servers, delay) = (servers.clone(), host.sleep(cluster.suspicion() / 4));
@@ -110,10 +131,27 @@ impl Attempt<'_> {
                 servers.seal(new.into_iter()).await
             };
             host.task(seal_too_late).detach();
-            return Lacking::new();
+            return Sealed::Answered(Lacking::new());
         }
-        let mut lacking = servers.seal(new.into_iter().copied()).await;
+        match candidate.fallback {
+            Fallback::Redo(_) => self.seal_or_rebuild(&candidate.manifests, &new).await,
+            Fallback::Leave => Sealed::Answered(servers.seal(new.into_iter().copied()).await),
+        }
+    }
+
+    /// Has everything confirmed, and adds to what the sync has found `lacking`.
+    async fn confirm(
+        &self,
+        candidate: &Candidate<'_>,
+        roots: &[Root],
+        mut lacking: Lacking,
+    ) -> Lacking {
+        let Context { host, servers, .. } = self.context;
+        if host.flawed(Flaw::CommitBeforeSync) {
+            return lacking;
+        }
         host.step(Step::Sealed).await;
+        let mut parts = candidate.parts(roots);
         // What is known to be lacking need not be waited for again.
         parts.retain(|part| !lacking.contains_key(&(part.server, part.object)));
         if matches!(candidate.fallback, Fallback::Leave) {
@@ -141,10 +179,21 @@ impl Attempt<'_> {
 
     /// Replaces every segment that has a `lost` part, or says why one could not be.
     async fn mend(&mut self, candidate: &mut Candidate<'_>, lost: Lost) -> Result<(), Failure> {
-        let segments: BTreeMap<_, _> =
-            candidate.manifests.iter().flat_map(Manifest::segments).collect();
+        let (rebuilt, unmended) = self.rebuild(&candidate.manifests, &lost).await?;
+        self.adopt(candidate, rebuilt);
+        self.fall_back(candidate, unmended).await
+    }
+
+    /// Has the aggregators copy every segment that has a `lost` part. Also gives those that they
+    /// could not. Nothing refers to the copies yet, so this may be given up at any point.
+    pub async fn rebuild(
+        &mut self,
+        manifests: &[Manifest],
+        lost: &Lost,
+    ) -> Result<(Vec<Rebuilt>, Vec<(Arc<Segment>, Failure)>), Failure> {
+        let segments: BTreeMap<_, _> = manifests.iter().flat_map(Manifest::segments).collect();
         let harmed: Vec<_> =
-            segments.into_values().filter(|segment| any_lost(&segment.parts, &lost)).collect();
+            segments.into_values().filter(|segment| any_lost(&segment.parts, lost)).collect();
         let chore = |segment: &Arc<Segment>| {
             let own = segment.parts.iter().map(|part| (part.server, part.object));
             let work =
@@ -155,21 +204,25 @@ impl Attempt<'_> {
             }
         };
         let chores: Vec<_> = harmed.iter().map(chore).collect();
-        let (mut mended, mut unmended) = (BTreeMap::new(), Vec::new());
+        let (mut rebuilt, mut unmended) = (Vec::new(), Vec::new());
         for (segment, result) in
             harmed.into_iter().zip(self.dispatch(&chores, Domains::Local).await?)
         {
             match result {
-                Ok(mut done) => mended.extend(done.segments.pop().map(|new| {
-                    candidate.note_origin(self.id, &new, &segment);
-                    (segment.id, new)
-                })),
+                Ok(mut done) => {
+                    rebuilt.extend(done.segments.pop().map(|new| Rebuilt { old: segment, new }))
+                }
                 Err(failure) => unmended.push((segment, failure)),
             }
         }
-        self.report.mended += mended.len() as u32;
-        candidate.replace(&mended);
-        self.fall_back(candidate, unmended).await
+        Ok((rebuilt, unmended))
+    }
+
+    /// Puts the `rebuilt` segments in the place of those that they were made from.
+    fn adopt(&mut self, candidate: &mut Candidate<'_>, rebuilt: Vec<Rebuilt>) {
+        self.report.mended += rebuilt.len() as u32;
+        rebuilt.iter().for_each(|Rebuilt { old, new }| candidate.note_origin(self.id, new, old));
+        candidate.replace(&rebuilt.into_iter().map(|Rebuilt { old, new }| (old.id, new)).collect());
     }
 
     async fn fall_back(
@@ -205,6 +258,13 @@ impl Attempt<'_> {
 }
 
 impl<'a> Candidate<'a> {
+    /// The parts that must be vouched for.
+    fn parts<'p>(&'p self, roots: &'p [Root]) -> Vec<&'p Part> {
+        let mut parts = distinct_parts(&self.manifests, roots);
+        parts.retain(|part| !self.forgiven.contains(part));
+        parts
+    }
+
     fn replace(&mut self, segments: &BTreeMap<ObjectId, Arc<Segment>>) {
         self.manifests.iter_mut().for_each(|manifest| manifest.replace(segments));
     }

@@ -34,6 +34,12 @@ pub fn deadline<R: Request>() -> u32 {
     }
 }
 
+/// How long a question waits for a broken link to be dialled again. A server that has restarted
+/// answers at once, and counting it as down would have all its parts rebuilt.
+pub fn reconnecting(cluster: &Cluster) -> Duration {
+    cluster.suspicion() / 16
+}
+
 /// A stall this long counts when judging whether many disks are stalling at once. It is well
 /// below `suspect_after`, so disks that stall together are all counted before the first is hung.
 pub fn notable_stall(cluster: &Cluster) -> Duration {

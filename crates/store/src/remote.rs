@@ -83,6 +83,13 @@ impl Remote {
         self.peer.is_down() || self.is_hung()
     }
 
+    /// If it seems down only because a connection broke, gives a new one a moment to be made.
+    pub(crate) async fn reconnect(&self) {
+        if matches!(self.complaint(), Some(LinkError::Broken(_))) {
+            self.host.timeout(limits::reconnecting(&self.cluster), self.peer.link()).await;
+        }
+    }
+
     /// Why it is down, if it is.
     pub fn complaint(&self) -> Option<LinkError> {
         self.hung_disk().or_else(|| self.peer.complaint())

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
 use sheaf_core::catalog_log::{Copies, CopyCount, LogPosition};
 use sheaf_core::cluster::Server;
@@ -184,6 +185,15 @@ impl Servers {
         self.vouch(parts, Seal).await
     }
 
+    /// As [`Self::seal`], but gives each server's answer as it comes.
+    pub fn seal_each(
+        &self,
+        parts: impl Iterator<Item = Part>,
+    ) -> impl Stream<Item = (ServerId, Lacking)> + Unpin {
+        let seal = |(server, parts)| self.vouch_on(server, parts, &Seal).map(move |l| (server, l));
+        by_server(parts).into_iter().map(seal).collect::<FuturesUnordered<_>>()
+    }
+
     /// Has each server confirm afresh that it holds its `parts`, but for those that it returns.
     pub async fn confirm(&self, parts: impl Iterator<Item = Part>) -> Lacking {
         self.vouch(parts, Confirm).await
@@ -200,19 +210,23 @@ impl Servers {
         parts: impl Iterator<Item = Part>,
         request: impl Fn(Vec<Part>) -> R,
     ) -> Lacking {
-        let mut held = BTreeMap::<ServerId, Vec<Part>>::new();
-        parts.for_each(|part| held.entry(part.server).or_default().push(part));
-        // One batch at a time, so that neither a server's memory nor a deadline limits the parts.
-        let request = &request;
-        let ask = |(server, parts): (ServerId, Vec<Part>)| async move {
-            let mut lacking = Lacking::new();
-            for batch in parts.chunks(MAX_BATCH) {
-                lacking.extend(self.vouch_for_batch(server, batch, request(batch.to_vec())).await);
-            }
-            lacking
-        };
-        let asked: Vec<_> = held.into_iter().map(ask).collect();
+        let ask = |(server, parts)| self.vouch_on(server, parts, &request);
+        let asked: Vec<_> = by_server(parts).into_iter().map(ask).collect();
         join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    /// One batch at a time, so that neither a server's memory nor a deadline limits the parts.
+    async fn vouch_on<R: Request<Reply = Refused>>(
+        &self,
+        server: ServerId,
+        parts: Vec<Part>,
+        request: &impl Fn(Vec<Part>) -> R,
+    ) -> Lacking {
+        let mut lacking = Lacking::new();
+        for batch in parts.chunks(MAX_BATCH) {
+            lacking.extend(self.vouch_for_batch(server, batch, request(batch.to_vec())).await);
+        }
+        lacking
     }
 
     async fn vouch_for_batch<R: Request<Reply = Refused>>(
@@ -232,10 +246,20 @@ impl Servers {
     /// Asks a server that is not known to be down. A link that was left over from before the
     /// server restarted says nothing about it now, so a broken one gets a second try.
     pub async fn ask<R: Request>(&self, server: ServerId, request: R) -> Option<R::Reply> {
-        let peer = self.peer(server).ok().filter(|peer| !peer.is_down())?;
+        let peer = self.peer(server).ok()?;
+        peer.reconnect().await;
+        if peer.is_down() {
+            return None;
+        }
         match peer.call(&request).await {
             Err(LinkError::Broken(_)) => peer.call(&request).await.ok(),
             reply => reply.ok(),
         }
     }
+}
+
+fn by_server(parts: impl Iterator<Item = Part>) -> BTreeMap<ServerId, Vec<Part>> {
+    let mut held = BTreeMap::<_, Vec<_>>::new();
+    parts.for_each(|part| held.entry(part.server).or_default().push(part));
+    held
 }
