@@ -58,6 +58,10 @@ pub enum Scenario {
     Straggler,
     /// The catalog is rolled back or lost under running jobs, and then recovered.
     Recovery,
+    /// Jobs and drafts under faults, on a cluster with groups of 16+2.
+    Wide,
+    /// A server is lost or crawls in the middle of a large save, which must not take much longer.
+    LostServer,
 }
 
 /// What users may rely on.
@@ -128,6 +132,8 @@ pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<L
         Scenario::Stampede => world::add_aggregators(&mut cluster, scripted::stampede::AGGREGATORS),
         Scenario::Bystander => scripted::bystander::shrink(&mut cluster),
         Scenario::Straggler if dice.one_in(3) => cluster.aggregators.clear(),
+        Scenario::Wide => world::widen(&mut cluster, &dice),
+        Scenario::LostServer => cluster = scripted::lost_server::cluster(&dice),
         _ => {}
     }
     let world = World::new(dice, Arc::new(cluster), flaw);

@@ -13,7 +13,7 @@ use crate::faults::{Nemesis, Phase};
 use crate::job::{Job, Script};
 use crate::owner::{Ending, Owner};
 use crate::pattern::File;
-use crate::scripted::{bystander, recovery, relapse, relay, stampede, straggler};
+use crate::scripted::{bystander, lost_server, recovery, relapse, relay, stampede, straggler};
 use crate::world::{Cue, Site, World};
 use crate::{Promise, Scenario};
 
@@ -38,8 +38,9 @@ pub async fn direct(world: Arc<World>, host: Host, scenario: Scenario) {
 async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
     let dice = &world.dice;
     let names = dice.pick(&[&["climate"][..], &["climate"], &["climate", "ocean"]]);
-    let files: Vec<_> =
-        names.iter().map(|name| File::draw(dice, name, world.cluster.stripe)).collect();
+    // Groups that are twice as wide need files that are twice as long.
+    let unit = world.cluster.stripe * if scenario == Scenario::Wide { 2 } else { 1 };
+    let files: Vec<_> = names.iter().map(|name| File::draw(dice, name, unit)).collect();
     match scenario {
         Scenario::Relay => return relay::tell(world, host, &files[0]).await,
         Scenario::Relapse => return relapse::tell(world, host, &files[0]).await,
@@ -47,6 +48,7 @@ async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::Stampede => return stampede::tell(world, host).await,
         Scenario::Straggler => return straggler::tell(world, host).await,
         Scenario::Recovery => return recovery::tell(world, host).await,
+        Scenario::LostServer => return lost_server::tell(world, host).await,
         _ => act(world, host, &files, scenario).await,
     }
     // What has been repaired must stand up to fresh losses.
@@ -61,7 +63,7 @@ async fn act(world: &Arc<World>, host: &Host, files: &[File], scenario: Scenario
     let work = async {
         let has_drafts = |lane| match scenario {
             Scenario::Drafts => lane == 0 || dice.one_in(2),
-            Scenario::Retiring => dice.one_in(4),
+            Scenario::Retiring | Scenario::Wide => dice.one_in(4),
             _ => false,
         };
         let run = async |lane| match has_drafts(lane) {

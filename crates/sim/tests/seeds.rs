@@ -2,7 +2,8 @@
 
 use sheaf_net::{Flaw, Step};
 use sheaf_sim::Scenario::{
-    self, Bystander, Drafts, Jobs, Recovery, Relapse, Relay, Retiring, Stampede, Straggler,
+    self, Bystander, Drafts, Jobs, LostServer, Recovery, Relapse, Relay, Retiring, Stampede,
+    Straggler, Wide,
 };
 use sheaf_sim::{Promise, simulate, sweep};
 
@@ -48,6 +49,16 @@ fn every_promise_holds_for_drafts() {
         close Ok(()), close Err(Conflict), close Err(PeerLost), close Err(Unavailable), \
         untouched drafts, removed drafts";
     holds(Drafts, SEEDS / 4, listed);
+}
+
+#[test]
+fn every_promise_holds_with_the_widest_groups() {
+    holds(Wide, SEEDS / 10, "mended, regrouped, repaired, folded, fault Disk(Wiped), status Ok");
+}
+
+#[test]
+fn a_lost_or_crawling_server_adds_little_to_a_save() {
+    holds(LostServer, 32, "timed Restart, timed PowerLoss, timed Isolation, timed Crawl");
 }
 
 #[test]

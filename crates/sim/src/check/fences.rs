@@ -106,7 +106,13 @@ macro_rules! forward {
 impl Disk for WatchedDisk {
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.world.fences.judge_write(&self.world, name);
+        self.world.charge_disk(bytes.len() as u64);
         self.disk.write(name, offset, bytes)
+    }
+
+    fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes> {
+        self.world.charge_disk(length);
+        self.disk.read(name, offset, length)
     }
 
     forward! {
@@ -114,7 +120,6 @@ impl Disk for WatchedDisk {
         space() -> Option<Space>;
         list(visit: &mut dyn FnMut(&str)) -> io::Result<()>;
         create(name: &str) -> io::Result<()>;
-        read(name: &str, offset: u64, length: u64) -> io::Result<Bytes>;
         stat(name: &str) -> io::Result<Stat>;
         sync(name: &str) -> io::Result<()>;
         rename(from: &str, to: &str) -> io::Result<()>;

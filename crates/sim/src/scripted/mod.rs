@@ -2,6 +2,7 @@
 //! and the order of events.
 
 pub mod bystander;
+pub mod lost_server;
 pub mod recovery;
 pub mod relapse;
 pub mod relay;
@@ -10,7 +11,7 @@ pub mod straggler;
 
 use std::sync::Arc;
 
-use sheaf_core::Checkpoint;
+use sheaf_core::{ByteRange, Checkpoint};
 
 use crate::job::{Job, Script};
 use crate::pattern::{File, Plan, Verb};
@@ -25,6 +26,13 @@ async fn save(world: &Arc<World>, file: &File, number: u64) {
 
 async fn load(world: &Arc<World>, file: &File) {
     run(world, Plan::whole(&world.dice, file, Verb::Load(None), file.limit)).await;
+}
+
+/// A first save in which each of `ranks` has one block of `file`.
+fn in_blocks(world: &World, file: &File, ranks: u64) -> Plan {
+    let (verb, block) = (Verb::Save { number: Checkpoint(1), inherit: true }, file.limit / ranks);
+    let layout = (0..ranks).map(|rank| vec![ByteRange::at(rank * block, block)]).collect();
+    Plan { layout, ..Plan::whole(&world.dice, file, verb, file.limit) }
 }
 
 async fn run(world: &Arc<World>, plan: Plan) {

@@ -38,6 +38,21 @@ pub fn draw_cluster(dice: &Dice) -> Cluster {
     }
 }
 
+/// A cluster with the shipped settings, in which each server is a failure domain.
+pub fn plain_cluster(servers: u16, aggregators: u16, parity: u8, stripe: u64) -> Cluster {
+    let servers = (0..servers).map(|id| server(id, id.into())).collect();
+    let mut cluster =
+        Cluster { id: "simulated".into(), servers, parity, stripe, ..Cluster::default() };
+    add_aggregators(&mut cluster, aggregators);
+    cluster
+}
+
+/// Gives it two parity stripes, and enough servers for the widest groups.
+pub fn widen(cluster: &mut Cluster, dice: &Dice) {
+    cluster.parity = 2;
+    cluster.servers = (0..19 + dice.skewed(5) as u16).map(|id| server(id, id.into())).collect();
+}
+
 /// Adds a server in a failure domain of its own, that is out of service for now.
 pub fn add_retired_server(cluster: &mut Cluster) {
     let id = cluster.servers.len() as u16;

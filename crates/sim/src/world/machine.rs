@@ -52,6 +52,7 @@ impl Machine for Simulated {
         self.spawn(Box::pin(async move {
             latency.await;
             world.conditions.until_disk_works(site, access).await;
+            world.until_disk_is_free(site).await;
             work();
         }));
     }

@@ -7,6 +7,7 @@ mod copies;
 mod executor;
 mod machine;
 mod network;
+mod throttle;
 
 use std::fmt;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use sheaf_core::{AggregatorId, Cluster, ServerId};
 use sheaf_net::{Address, Flaw, Host, SharedMemory};
 use sheaf_server::MemoryDisk;
 
-pub use self::cluster::{add_aggregators, add_retired_server, draw_cluster};
+pub use self::cluster::{add_aggregators, add_retired_server, draw_cluster, plain_cluster, widen};
 pub use self::conditions::{Condition, Cue};
 pub use self::executor::{Death, Process};
 use crate::check::{Fences, History};
@@ -88,8 +89,9 @@ pub struct World {
     disks: Vec<MemoryDisk>,
     /// All the memory that was ever shared. Its token is its index.
     shared: Mutex<Vec<SharedMemory>>,
+    throttles: throttle::Throttles,
     /// The most that a frame, and a call to a disk, take when nothing is wrong.
-    latencies: (Duration, Duration),
+    latencies: Mutex<(Duration, Duration)>,
     record: Mutex<Record>,
 }
 
@@ -97,7 +99,7 @@ impl World {
     pub fn new(dice: Dice, cluster: Arc<Cluster>, flaw: Option<Flaw>) -> Arc<Self> {
         let latency = || Duration::from_micros(dice.pick(&[100, 1000, 10_000]));
         Arc::new(Self {
-            latencies: (latency(), latency()),
+            latencies: Mutex::new((latency(), latency())),
             disks: cluster.servers.iter().map(|_| MemoryDisk::default()).collect(),
             harms: Harms::new(cluster.clone()),
             executor: Default::default(),
@@ -109,6 +111,7 @@ impl World {
             copies: Default::default(),
             network: Default::default(),
             shared: Default::default(),
+            throttles: Default::default(),
             record: Default::default(),
             dice,
             cluster,
@@ -181,17 +184,22 @@ impl World {
         self.record.lock().reached.insert(what.into());
     }
 
+    /// Replaces the latencies that were drawn, of frames and of disks.
+    pub fn set_latency(&self, latency: Duration) {
+        *self.latencies.lock() = (latency, latency);
+    }
+
     fn site_of(&self, address: &Address) -> Site {
         let address = address.to_string();
         address.split(':').next().and_then(Site::parse).expect("an address names its site")
     }
 
     fn latency(&self, from: Site, to: Site) -> Duration {
-        self.up_to(self.latencies.0 + self.conditions.slowness(&[from, to]))
+        self.up_to(self.latencies.lock().0 + self.conditions.slowness(&[from, to]))
     }
 
     fn disk_latency(&self, site: Site) -> Duration {
-        self.up_to(self.latencies.1 + self.conditions.slowness(&[site]))
+        self.up_to(self.latencies.lock().1 + self.conditions.slowness(&[site]))
     }
 
     fn up_to(&self, limit: Duration) -> Duration {

@@ -1,0 +1,91 @@
+//! A server loses power, is cut off or crawls in the middle of a large save. The save must take
+//! little longer than one without a fault.
+//!
+//! The disks are the limit, and a stripe stands for 1 MiB: this is 4 GiB in 0.8 s.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_core::Cluster;
+use sheaf_net::Host;
+
+use super::{in_blocks, run};
+use crate::Promise;
+use crate::dice::Dice;
+use crate::harm::Effect;
+use crate::pattern::File;
+use crate::world::{Condition, Site, World, plain_cluster};
+
+const STRIPES: u64 = 4 << 10;
+/// 375 MiB/s, and 5 MiB/s.
+const HEALTHY_STRIPE: Duration = Duration::from_micros(2667);
+const CRAWLING_STRIPE: Duration = Duration::from_millis(200);
+/// The most that a lost server, and a crawling one, may add. Silence takes 4 s to be given up on.
+const FOR_A_LOSS: Duration = Duration::from_secs(2);
+const FOR_A_CRAWL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fault {
+    /// It loses power, and is back at once.
+    Restart,
+    PowerLoss,
+    Isolation,
+    /// From before the save.
+    Crawl,
+}
+
+pub fn cluster(dice: &Dice) -> Cluster {
+    plain_cluster(16, dice.pick(&[8, 16]), 1, 4096)
+}
+
+pub async fn tell(world: &Arc<World>, host: &Host) {
+    let dice = &world.dice;
+    world.set_latency(Duration::from_micros(100));
+    world.servers().into_iter().for_each(|site| world.throttle(site, HEALTHY_STRIPE));
+    let healthy = timed_save(world, "healthy").await;
+
+    let fault = dice.pick(&[Fault::Restart, Fault::PowerLoss, Fault::Isolation, Fault::Crawl]);
+    let (delay, allowed) = match fault {
+        Fault::Crawl => (Duration::ZERO, FOR_A_CRAWL),
+        _ => (healthy * dice.within(10..=95) as u32 / 100, FOR_A_LOSS),
+    };
+    let strike = async {
+        host.sleep(delay).await;
+        strike(world, fault, dice.pick(&world.servers())).await
+    };
+    let took = tokio::select! {
+        biased;
+        took = timed_save(world, "struck") => took,
+        never = strike => match never {},
+    };
+    tracing::info!("TIMED: {fault:?} after {delay:.2?}: {took:.2?} against {healthy:.2?}");
+    world.count(format!("timed {fault:?}"));
+    if took > healthy + allowed {
+        let story = format!("{fault:?} made a save of {healthy:?} take {took:?}");
+        world.violate(Promise::Progress, story);
+    }
+}
+
+async fn timed_save(world: &Arc<World>, name: &str) -> Duration {
+    let (file, began) = (File::dense(name, STRIPES * world.cluster.stripe), world.now());
+    run(world, in_blocks(world, &file, 2 * world.cluster.aggregators.len() as u64)).await;
+    world.now() - began
+}
+
+/// The fault lasts until this is dropped.
+async fn strike(world: &World, fault: Fault, site: Site) -> std::convert::Infallible {
+    let [outward, inward] = [Condition::Cut(Some(site), None), Condition::Cut(None, Some(site))];
+    let conditions = match fault {
+        Fault::Restart | Fault::Crawl => Vec::new(),
+        Fault::PowerLoss => vec![Condition::Down(site), outward],
+        Fault::Isolation => vec![outward, inward],
+    };
+    let _imposed: Vec<_> = conditions.into_iter().map(|one| world.conditions.impose(one)).collect();
+    match fault {
+        Fault::Restart | Fault::PowerLoss => world.switch_off(site),
+        Fault::Crawl => world.throttle(site, CRAWLING_STRIPE),
+        Fault::Isolation => {}
+    }
+    world.harms.add(site, Effect::Impaired, world.now(), Duration::from_secs(60));
+    std::future::pending().await
+}

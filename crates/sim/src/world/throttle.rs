@@ -1,0 +1,42 @@
+//! Disks with a limited rate, for the stories that time a call. Others have only a latency.
+//!
+//! A job is carried out at one moment, so the jobs after it wait for the bytes that it has moved.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::{Site, World};
+
+#[derive(Default)]
+pub struct Throttles(Mutex<BTreeMap<Site, Throttle>>);
+
+#[derive(Default)]
+struct Throttle {
+    for_a_stripe: Duration,
+    busy_until: Duration,
+}
+
+impl World {
+    /// From now on, the disk of `site` takes this long to read or write a stripe.
+    pub fn throttle(&self, site: Site, for_a_stripe: Duration) {
+        self.throttles.0.lock().entry(site).or_default().for_a_stripe = for_a_stripe;
+    }
+
+    /// Keeps the disk of the running process busy with `bytes`.
+    pub fn charge_disk(&self, bytes: u64) {
+        let (mut throttles, process) = (self.throttles.0.lock(), self.executor.running());
+        if let Some(disk) = process.and_then(|process| throttles.get_mut(&process.site)) {
+            let time = disk.for_a_stripe.mul_f64(bytes as f64 / self.cluster.stripe as f64);
+            disk.busy_until = disk.busy_until.max(self.now()) + time;
+        }
+    }
+
+    pub(super) async fn until_disk_is_free(&self, site: Site) {
+        let busy_until = || Some(self.throttles.0.lock().get(&site)?.busy_until);
+        while let Some(time) = busy_until().filter(|time| *time > self.now()) {
+            self.sleep(time - self.now()).await;
+        }
+    }
+}
