@@ -58,6 +58,9 @@ impl Recovery<'_> {
             if transaction.head()?.outdated.as_ref() != Some(&self.mark) {
                 return Err(Unknown::Unreachable("it was changed during the recovery".into()));
             }
+            // A swap may be applied again much later. One that clears would then remove what has
+            // been restored since, unless each step makes the versions of the earlier ones stale.
+            transaction.touch(&Key::head());
             change(&mut transaction);
             if self.ledger.swap_with_head(transaction).await? {
                 return Ok(());

@@ -128,6 +128,11 @@ impl Transaction {
         }
     }
 
+    /// Writes a record back as it was read, which gives it a new version.
+    pub fn touch<T>(&mut self, key: &Key<T>) {
+        self.note_change(&key.0, self.values.get(&key.0).cloned());
+    }
+
     pub fn remove<T>(&mut self, key: &Key<T>) {
         if self.values.remove(&key.0).is_some() {
             self.note_change(&key.0, None);

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use sheaf_catalog::{Ledger, Memory, Replicas};
+use parking_lot::Mutex;
+use sheaf_catalog::{Catalog, Item, Ledger, Memory, Replicas, Selector, Swap, Unknown};
 use sheaf_core::catalog_log::{Copies, LogPosition};
 use sheaf_core::message::server::Replicate;
 use sheaf_core::records::{Kept, Purpose};
@@ -72,4 +73,38 @@ pub async fn a_rank_that_reaches_no_server_learns_of_the_copies_from_the_catalog
     cut_off.give_up(id, "a rank died").await.unwrap_err();
     ledger.tend_log().await.unwrap();
     assert_eq!(cut_off.give_up(id, "a rank died").await.unwrap().outcome(id.call), Some(saved));
+}
+
+/// A catalog that remembers its swaps, so that they can be applied again.
+#[derive(Default)]
+struct Recording {
+    memory: Memory,
+    swaps: Mutex<Vec<Swap>>,
+}
+
+#[async_trait::async_trait]
+impl Catalog for Recording {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+        self.memory.read(selectors).await
+    }
+
+    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+        self.swaps.lock().push(swap.clone());
+        self.memory.swap(swap).await
+    }
+}
+
+pub async fn a_late_copy_of_a_recovery_step_removes_nothing_that_was_restored(rig: &Rig) {
+    let catalog = Arc::new(Recording::default());
+    let (ledger, runs) =
+        (Ledger::new(&rig.host, catalog.clone()), [Selector::Prefix("runs/".into())]);
+    ledger.start_run("job", RUN, None).await.unwrap();
+    let saved = catalog.read(&runs).await.unwrap().remove(0);
+
+    let recovery = ledger.begin_recovery().await.unwrap();
+    recovery.clear().await.unwrap();
+    let clearing = catalog.swaps.lock().pop().unwrap();
+    recovery.restore(&[(saved.key, saved.value.into())]).await.unwrap();
+    catalog.swap(&clearing).await.unwrap();
+    assert_eq!(catalog.read(&runs).await.unwrap().len(), 1);
 }
