@@ -7,6 +7,8 @@
 //! - A swap that was given up may still be waiting inside a paused member. Were it applied after
 //!   its second copy had been acknowledged, it could bring back a key that has since been deleted.
 //!   So every swap expects the current *era*, and a client ends the era before it sends one again.
+//!   A catalog that was replaced or restored may be in an earlier era, so the client takes the era
+//!   from each answer, whether it is higher or lower.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -35,7 +37,7 @@ pub struct Client {
     host: Host,
     members: Vec<Channel>,
     favourite: AtomicUsize,
-    /// The latest that is known.
+    /// The last that etcd has named. A wrong one only costs a round trip.
     era: AtomicU64,
 }
 
@@ -98,18 +100,19 @@ impl Client {
         self.favourite.compare_exchange(member, successor, Relaxed, Relaxed).ok();
     }
 
-    /// The catalog's items in `outcome`, and the era too if it is there.
-    fn learn(&self, outcome: Outcome) -> Vec<Item> {
-        let mut items = Vec::new();
+    /// The catalog's items and the era, from the `outcome` of a transaction that has read the era.
+    fn learn(&self, outcome: Outcome) -> (Vec<Item>, Version) {
+        let (mut items, mut era) = (Vec::new(), Version::ABSENT);
         for Entry { key, modified, value } in outcome.into_entries() {
             match key.strip_prefix(ITEMS) {
                 Some(key) => {
                     items.push(Item { key: key.into(), value, version: Version(modified) })
                 }
-                None => _ = self.era.fetch_max(modified, Relaxed),
+                None => era = Version(modified),
             }
         }
-        items
+        self.era.store(era.0, Relaxed);
+        (items, era)
     }
 }
 
@@ -120,22 +123,21 @@ impl Call<'_> {
             Selector::Prefix(prefix) => Operation::read(Selector::Prefix(stored(prefix))),
         });
         let transaction = Transaction::through_the_log(reads.chain([read_era()]).collect());
-        Ok(self.client.learn(self.insist(&transaction).await?))
+        Ok(self.client.learn(self.insist(&transaction).await?).0)
     }
 
     async fn swap(mut self, swap: &Swap) -> Result<bool, Unknown> {
         let client = self.client;
+        let mut era = Version(client.era.load(Relaxed));
         loop {
-            let era = Version(client.era.load(Relaxed));
-            let Some(outcome) = self.send(&swap_during(era, swap)).await? else {
-                client.learn(self.insist(&end(era)).await?);
-                continue;
+            era = match self.send(&swap_during(era, swap)).await? {
+                None => client.learn(self.insist(&end(era)).await?).1,
+                Some(outcome) if outcome.conditions_held => return Ok(true),
+                Some(outcome) => match client.learn(outcome).1 {
+                    now if now == era => return Ok(false),
+                    now => now,
+                },
             };
-            let swapped = outcome.conditions_held;
-            client.learn(outcome);
-            if swapped || Version(client.era.load(Relaxed)) == era {
-                return Ok(swapped);
-            }
         }
     }
 

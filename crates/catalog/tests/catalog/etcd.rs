@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sheaf_catalog::{Catalog, Version};
+use sheaf_catalog::{Catalog, Version, format};
 use sheaf_net::os::Keys;
 
 use crate::load::Load;
@@ -180,6 +180,25 @@ pub async fn a_swap_inside_a_paused_member_is_void(rig: &Rig) {
             assert!(!exists(rig, &key).await, "{key} came back");
         }
     }
+}
+
+pub async fn a_client_that_has_sent_a_swap_twice_can_use_a_new_catalog(rig: &Rig) {
+    let catalog = rig.client();
+    // One of the three is the member that the client uses.
+    for member in ALL {
+        rig.pause(member);
+        let swap = set(&format!("old/{member}"), Version::ABSENT, Some(b""));
+        rig.eventually(async || catalog.swap(&swap).await.ok()).await;
+        rig.resume(member);
+        rig.until_serving(&[member]).await;
+    }
+    rig.kill(&ALL);
+    rig.shell("rm -r 0 1 2");
+    ALL.into_iter().for_each(|member| format(&rig.site, member).unwrap());
+    rig.revive(&ALL).await;
+    let swap = set("new", Version::ABSENT, Some(b""));
+    rig.eventually(async || catalog.swap(&swap).await.ok()).await;
+    assert!(exists(rig, "new").await);
 }
 
 pub async fn reads_go_through_the_log(rig: &Rig) {

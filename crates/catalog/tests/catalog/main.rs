@@ -62,6 +62,7 @@ fn main() {
         etcd::a_rollback_that_leaves_no_trace_loses_the_election,
         etcd::a_whole_catalog_may_be_moved,
         etcd::a_swap_inside_a_paused_member_is_void,
+        etcd::a_client_that_has_sent_a_swap_twice_can_use_a_new_catalog,
         etcd::reads_go_through_the_log,
         etcd::no_port_serves_a_stranger,
     );
