@@ -2,8 +2,9 @@
 //!
 //! - The server reads changes from the catalog itself. So a coordinator that was paused cannot hand
 //!   it a commit that the catalog has since lost.
-//! - One update runs at a time, from its read of the catalog to its sync. A recovery that asks for
-//!   the copy waits its turn, so no update that began earlier can end later.
+//! - One update runs at a time, from its read of the catalog to its sync.
+//! - A recovery that asks for the copy never waits for the catalog. An update that has not reached
+//!   the disk by then starts again, so no earlier read of the catalog can change the copy later.
 
 use std::convert::Infallible;
 use std::io;
@@ -30,7 +31,10 @@ pub struct CatalogCopy {
     ledger: Ledger,
     /// What is durable. Only the holder of `files` changes it.
     history: Mutex<History>,
+    /// Never held while waiting for the catalog.
     files: Arc<tokio::sync::Mutex<Files>>,
+    /// The number of the last update that ran to its end, and how it went. Held during an update.
+    last_update: Arc<tokio::sync::Mutex<(u64, Result<(), Refusal>)>>,
     updates_begun: AtomicU64,
 }
 
@@ -38,19 +42,20 @@ struct Files {
     files: CopyFiles,
     /// Whether the copy on the disk is damaged, so that the next update must store a whole one.
     is_damaged: bool,
-    /// The number of the last update that ran to its end, and how it went.
-    last_update: (u64, Result<(), Refusal>),
+    /// How often a recovery has read the copy.
+    reads: u64,
 }
 
 impl CatalogCopy {
     /// Reads the copy that an earlier process left. Blocks.
     pub fn open(disk: &dyn Disk, ledger: Ledger) -> io::Result<Self> {
         let (files, catalog) = CopyFiles::open(disk)?;
-        let files = Files { files, is_damaged: false, last_update: (0, Ok(())) };
+        let files = Files { files, is_damaged: false, reads: 0 };
         Ok(Self {
             ledger,
             history: Mutex::new(catalog.history),
             files: Arc::new(files.into()),
+            last_update: Arc::new((0, Ok(())).into()),
             updates_begun: AtomicU64::new(0),
         })
     }
@@ -93,23 +98,31 @@ impl Server {
     /// The result of an update that began after this call did. Callers that wait together share one.
     async fn update_copy(self: &Arc<Self>, keys: Vec<String>) -> Result<(), Refusal> {
         let (begun, server) = (self.copy.updates_begun.load(SeqCst), self.clone());
-        let files = self.copy.files.clone().lock_owned().await;
-        if files.last_update.0 > begun {
-            return files.last_update.1.clone();
+        let mut last_update = self.copy.last_update.clone().lock_owned().await;
+        if last_update.0 > begun {
+            return last_update.1.clone();
         }
         // In a task of its own, so that callers who give up cannot keep it from ever finishing.
         let (sender, result) = tokio::sync::oneshot::channel();
         let update = async move {
             let number = server.copy.updates_begun.fetch_add(1, SeqCst) + 1;
-            let (mut files, result) = match server.fetch_changes(files.is_damaged, keys).await {
-                Ok(changes) => server.store_changes(files, changes).await,
-                Err(refusal) => (files, Err(refusal)),
-            };
-            files.last_update = (number, result.clone());
+            let result = server.fetch_and_store(keys).await;
+            *last_update = (number, result.clone());
             sender.send(result)
         };
         self.host.task(update).detach();
         result.await.unwrap_or(Err(Refusal::OutOfTouch))
+    }
+
+    async fn fetch_and_store(self: &Arc<Self>, keys: Vec<String>) -> Result<(), Refusal> {
+        loop {
+            let Files { is_damaged, reads, .. } = *self.copy.files.lock().await;
+            let changes = self.fetch_changes(is_damaged, keys.clone()).await?;
+            let files = self.copy.files.clone().lock_owned().await;
+            if files.reads == reads {
+                return self.store_changes(files, changes).await;
+            }
+        }
     }
 
     /// What the copy lacks or, if it `is_damaged`, the whole catalog.
@@ -151,9 +164,9 @@ impl Server {
         self: &Arc<Self>,
         mut files: OwnedMutexGuard<Files>,
         changes: Changes,
-    ) -> (OwnedMutexGuard<Files>, Result<(), Refusal>) {
+    ) -> Result<(), Refusal> {
         if changes.history.position() == self.copy.position() && !files.is_damaged {
-            return (files, Ok(()));
+            return Ok(());
         }
         self.on_disk_to(DiskAccess::Sync, move |server| {
             let mut history =
@@ -164,14 +177,15 @@ impl Server {
                 Ok(()) => (*server.copy.history.lock(), files.is_damaged) = (history, false),
                 Err(error) => files.is_damaged |= error.kind() == io::ErrorKind::InvalidData,
             }
-            (files, stored.map_err(|error| refusal(&error)))
+            stored.map_err(|error| refusal(&error))
         })
         .await
     }
 
     /// The copy as the disk has it, which is what a recovery can fetch.
     async fn read_copy(self: &Arc<Self>) -> Result<Changes, Refusal> {
-        let files = self.copy.files.clone().lock_owned().await;
+        let mut files = self.copy.files.clone().lock_owned().await;
+        files.reads += 1;
         let read = self.on_disk(move |server| files.files.read(&*server.disk));
         read.await.map_err(|error| refusal(&error))
     }

@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use sheaf_catalog::Unknown;
 use sheaf_core::message::server::{Delete, DescribeCopy, FetchCopy, Hello, Refusal};
 use sheaf_core::{RunId, ServerId};
+use tokio::time::{sleep, timeout};
 
-use crate::rig::{Faraway, Life, Rig, STRIPE, Site, object};
+use crate::rig::{Faraway, Life, Rig, STRIPE, Site, object, seconds};
 
 /// The keys in the copy that a recovery would fetch.
 async fn keys(life: &Life) -> Vec<String> {
@@ -66,6 +67,21 @@ async fn a_copy_that_has_rotted_is_fetched_again() {
     }
     rig.ask(catalog.latest(host).await).await.unwrap();
     assert_eq!(keys(&rig).await.len(), 102);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_gets_the_copy_while_the_catalog_hangs_and_no_earlier_read_changes_it() {
+    let rig = Rig::new().await;
+    let Site { catalog, host, .. } = &rig.site;
+    rig.copy_a_change().await.unwrap();
+    catalog.delay_ms.store(100_000, Relaxed);
+    catalog.change(host).await;
+    // By then the server has read that change, and the answer is on its way.
+    sleep(seconds(10.0)).await;
+    catalog.ledger(host).begin_recovery().await.unwrap();
+    let described = timeout(seconds(1.0), rig.ask(DescribeCopy)).await.unwrap().unwrap();
+    sleep(seconds(1000.0)).await;
+    assert_eq!(rig.health().await.position, described.position());
 }
 
 #[tokio::test(start_paused = true)]
