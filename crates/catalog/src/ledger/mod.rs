@@ -31,6 +31,7 @@ use sheaf_net::Host;
 pub use self::feed::{Snapshot, Update};
 pub use self::recovery::Recovery;
 pub use self::replication::Replicas;
+pub use self::transaction::is_essential;
 use self::transaction::{Key, Transaction};
 use crate::{Catalog, Selector, Unknown};
 

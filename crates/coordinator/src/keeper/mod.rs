@@ -102,7 +102,13 @@ impl Keeper {
         if file.kept.is_empty() {
             return Err(Status::NotCommitted.because(format!("there is no file {name}")));
         }
-        self.persistently(|| self.context.ledger.remove(name)).await?;
+        let in_doubt = |Failure { status, message }| {
+            status.because(format!(
+                "{message}. {name} may have been removed all the same, and then its space is freed \
+                 later: see `sheaf ls`"
+            ))
+        };
+        self.persistently(|| self.context.ledger.remove(name)).await.map_err(in_doubt)?;
         self.reclaim_under(&file).await
     }
 
