@@ -116,6 +116,8 @@ pub(super) struct Transaction {
     pub entry: Option<LogEntry>,
     /// What the servers must have of the resulting state before the rule's result may be used.
     pub needs: Option<Copies>,
+    /// Whether the result rests on the absence of a run's record, which needs redundant copies.
+    misses_run: bool,
 }
 
 fn unreadable(key: &str) -> Unknown {
@@ -184,17 +186,16 @@ impl Transaction {
         Ok(())
     }
 
-    /// A missing record decides nothing, unless a recovery may have dropped it. No server had
-    /// heard of the run then, so none of its saves can have been reported.
-    pub fn run(&self, run: RunId) -> Result<Run, Unknown> {
-        match self.get(&Key::run(run))? {
-            Some(record) => Ok(record),
-            None if self.head()?.position.generation > 0 => {
-                let lost = Some("the catalog was recovered, and has no record of the job".into());
-                Ok(Run { job: String::new(), fate: Fate { decided: None, lost } })
-            }
-            None => Err(Unknown::Unreachable(format!("it has no record of run {:016x}", run.0))),
-        }
+    /// A run without a record is lost, provided that enough servers vouch for this catalog. Any
+    /// save that was reported is then in it, with the record of its run.
+    pub fn run(&mut self, run: RunId) -> Result<Run, Unknown> {
+        let record = self.get(&Key::run(run))?.unwrap_or_else(|| {
+            let lost = "the catalog was restored or recovered, and has no record of the job";
+            Run { job: String::new(), fate: Fate { decided: None, lost: Some(lost.into()) } }
+        });
+        // No job has an empty name, so this also holds if an earlier try has stored that record.
+        self.misses_run |= record.job.is_empty();
+        Ok(record)
     }
 
     /// The record of this very attempt, if it is open.
@@ -260,6 +261,7 @@ impl Ledger {
             changed: BTreeMap::new(),
             entry: None,
             needs: None,
+            misses_run: false,
         })
     }
 
@@ -280,7 +282,8 @@ impl Ledger {
         loop {
             let mut transaction = self.look(keys).await?;
             let result = rule(&mut transaction)?;
-            let (mut head, needs) = (transaction.head()?, transaction.needs);
+            let needs = transaction.needs.max(transaction.misses_run.then_some(Copies::Redundant));
+            let mut head = transaction.head()?;
             let (mut guarded, mut written) = (keys.to_vec(), Vec::new());
             if let Some(entry) = transaction.entry.take() {
                 written.clone_from(&entry.keys);

@@ -108,3 +108,17 @@ pub async fn a_late_copy_of_a_recovery_step_removes_nothing_that_was_restored(ri
     catalog.swap(&clearing).await.unwrap();
     assert_eq!(catalog.read(&runs).await.unwrap().len(), 1);
 }
+
+pub async fn a_missing_run_is_lost_only_once_the_servers_vouch_for_the_catalog(rig: &Rig) {
+    let (ledger, id) = (
+        Ledger::new(&rig.host, Arc::new(Memory::default())),
+        AttemptId { run: RUN, call: Call(1) },
+    );
+    let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
+    // The second try finds the record that the first has written.
+    for _ in 0..2 {
+        cut_off.give_up(id, "a rank died").await.unwrap_err();
+    }
+    ledger.tend_log().await.unwrap();
+    assert!(cut_off.give_up(id, "a rank died").await.unwrap().lost.is_some());
+}
