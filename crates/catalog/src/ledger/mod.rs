@@ -75,25 +75,35 @@ impl Ledger {
         Self { host: host.clone(), catalog, replicas: None }
     }
 
-    /// Records a new run, and where its ranks can find it if they need to.
+    /// Records a new run, and where its ranks can find it if they need to. Gives the generation of
+    /// the catalog that has them.
     pub async fn start_run(
         &self,
         job: &str,
         run: RunId,
         address: Option<&str>,
-    ) -> Result<(), Unknown> {
+    ) -> Result<u64, Unknown> {
         let record = Run { job: job.to_owned(), fate: Fate::default() };
         self.try_change(&[Key::run(run).into(), Key::job(job).into()], |transaction| {
-            if transaction.get(&Key::run(run))?.is_none() {
+            let known = transaction.get(&Key::run(run))?;
+            if known.is_none() {
                 transaction.put(&Key::run(run), &record);
             }
-            if let Some(address) = address {
+            // A lost run's name may have passed to another.
+            if let Some(address) = address.filter(|_| known.is_none_or(|r| r.fate.lost.is_none())) {
                 transaction.put(&Key::job(job), &Rendezvous { run, address: address.to_owned() });
             }
             transaction.needs = Some(Copies::Few);
-            Ok(())
+            Ok(transaction.head()?.position.generation)
         })
         .await
+    }
+
+    /// Whether the catalog may have lost the rendezvous of a run that was started in `generation`.
+    /// One that another run has replaced is not lost.
+    pub async fn may_lack_rendezvous(&self, run: RunId, generation: u64) -> Result<bool, Unknown> {
+        let found = self.look(&[Key::run(run).into()]).await?;
+        Ok(found.head()?.position.generation != generation || found.get(&Key::run(run))?.is_none())
     }
 
     /// Where the last run of `job` gathered.

@@ -326,12 +326,34 @@ impl Ledger {
         patience: Duration,
         ask: impl Fn() -> F,
     ) -> Result<T, Failure> {
+        self.ask_while(patience, |unknown| matches!(unknown, Unknown::Unreachable(_)), ask).await
+    }
+
+    /// As [`Self::ask_for`], and an outdated catalog gets the same time to be recovered.
+    pub async fn ask_through_recovery<T, F: Future<Output = Result<T, Unknown>>>(
+        &self,
+        patience: Duration,
+        ask: impl Fn() -> F,
+    ) -> Result<T, Failure> {
+        let may_pass =
+            |unknown: &Unknown| matches!(unknown, Unknown::Unreachable(_) | Unknown::Outdated(_));
+        self.ask_while(patience, may_pass, ask).await
+    }
+
+    async fn ask_while<T, F: Future<Output = Result<T, Unknown>>>(
+        &self,
+        patience: Duration,
+        may_pass: fn(&Unknown) -> bool,
+        ask: impl Fn() -> F,
+    ) -> Result<T, Failure> {
         let mut waited = Duration::ZERO;
         let mut backoff = Backoff::up_to(Duration::from_millis(500));
         loop {
             let began = self.host.now();
             match ask().await {
-                Err(Unknown::Unreachable(_)) if waited < patience => backoff.wait(&self.host).await,
+                Err(unknown) if may_pass(&unknown) && waited < patience => {
+                    backoff.wait(&self.host).await
+                }
                 result => return Ok(result?),
             }
             waited += (self.host.now() - began).min(PATIENCE);

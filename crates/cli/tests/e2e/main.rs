@@ -18,6 +18,7 @@ mod full_disk;
 mod hung_disks;
 mod image;
 mod in_job;
+mod joining;
 mod launcher;
 mod old_files;
 mod operating;

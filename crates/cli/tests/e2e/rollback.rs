@@ -16,12 +16,12 @@ use sheaf_local::{Client, LocalCluster, Process, Role, Shape};
 use crate::image::{Image, whole};
 use crate::rig::*;
 
-fn with_role(rig: &Rig, role: Role) -> Vec<Process> {
+pub fn with_role(rig: &Rig, role: Role) -> Vec<Process> {
     rig.processes().into_iter().filter(|process| process.role == role).collect()
 }
 
 /// Copies the embedded catalog's folder to `name`.
-fn back_up(rig: &Rig, name: &str) -> PathBuf {
+pub fn back_up(rig: &Rig, name: &str) -> PathBuf {
     let (catalog, backup) = (Role::Catalog.number(0), rig.dir().join(name));
     rig.kill(catalog).unwrap();
     succeeds(Command::new("cp").arg("-a").args([&rig.folder(catalog), &backup]));
@@ -29,7 +29,7 @@ fn back_up(rig: &Rig, name: &str) -> PathBuf {
     backup
 }
 
-fn restore(rig: &Rig, backup: &PathBuf) {
+pub fn restore(rig: &Rig, backup: &PathBuf) {
     let catalog = Role::Catalog.number(0);
     rig.destroy(catalog);
     fs::rename(backup, rig.folder(catalog)).unwrap();

@@ -4,6 +4,8 @@
 //! the job's name. The others read it there and ask the root for a seat. What they read may be
 //! left over from an earlier run, so they keep reading until a live root takes them. From then on
 //! everything is named by the run, which is new every time, and runs cannot mix.
+//!
+//! The servers keep no copy of that address, so the root writes it again if the catalog loses it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,6 +26,8 @@ use super::{Leader, State};
 const MAX_NAMES: usize = MAX_HEAD - 1024;
 /// After a rank with bad settings, the rest get this long to arrive and be told.
 const LINGER: Duration = Duration::from_secs(5);
+/// How often the root checks that the catalog still has its address, while ranks are missing.
+const RECHECK: Duration = Duration::from_millis(500);
 
 /// The root's record of who has arrived.
 pub struct Roll {
@@ -32,6 +36,8 @@ pub struct Roll {
     nodes: Vec<(Node, String)>,
     arrived: BTreeSet<Rank>,
     flaw: Option<Failure>,
+    /// The generation of the catalog in which the root last left its address.
+    generation: u64,
 }
 
 impl Roll {
@@ -112,14 +118,51 @@ impl Leader {
     async fn found_run(&self) -> Result<RunId, Failure> {
         let run = RunId(self.context.host.random());
         let nodes = vec![(self.node.clone(), self.tree_address.clone())];
-        let roll = Roll { size: self.settings.size, nodes, arrived: BTreeSet::new(), flaw: None };
+        let roll = Roll {
+            size: self.settings.size,
+            nodes,
+            arrived: BTreeSet::new(),
+            flaw: None,
+            generation: 0,
+        };
         self.state.update(|state| state.roll = Some(roll));
+        self.ask_catalog(|| self.publish(run)).await.map(|()| run)
+    }
+
+    /// Records the run, with the root's address.
+    async fn publish(&self, run: RunId) -> Result<(), Unknown> {
         // Links to the servers of its own, which close again: the other nodes need descriptors first.
         let Context { host, cluster, ledger, .. } = &self.context;
         let Context { ledger, .. } = Context::new(host, cluster.clone(), ledger.clone());
-        self.ask_catalog(|| ledger.start_run(&self.settings.job, run, Some(&self.tree_address)))
-            .await?;
-        Ok(run)
+        let generation =
+            ledger.start_run(&self.settings.job, run, Some(&self.tree_address)).await?;
+        self.state.update(|state| state.roll.iter_mut().for_each(|it| it.generation = generation));
+        Ok(())
+    }
+
+    async fn publish_if_lost(&self, run: RunId) -> Result<(), Unknown> {
+        let generation = self.state.read(|state| state.roll.as_ref().map_or(0, |it| it.generation));
+        if self.context.ledger.may_lack_rendezvous(run, generation).await? {
+            self.publish(run).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the root's address in the catalog. Ends if the catalog was away for so long that other
+    /// nodes may have given up on it, and gives the failure that their ranks got.
+    async fn stay_published(&self, run: RunId) -> Failure {
+        let Context { host, ledger, .. } = &self.context;
+        // The root notices an outage up to one check later than the others do.
+        let patience = self.settings.link_silence() - 2 * RECHECK;
+        loop {
+            host.sleep(RECHECK).await;
+            let publish = || self.publish_if_lost(run);
+            if let Err(failure) = ledger.ask_through_recovery(patience, publish).await {
+                // Nodes that have not given up may still complete the job.
+                ledger.insist(publish).await;
+                return failure;
+            }
+        }
     }
 
     async fn enlist_somewhere(&self) -> Result<(RunId, Seat), Failure> {
@@ -151,7 +194,7 @@ impl Leader {
         &self,
         ask: impl Fn() -> F,
     ) -> Result<T, Failure> {
-        self.context.ledger.ask_for(self.settings.link_silence(), ask).await
+        self.context.ledger.ask_through_recovery(self.settings.link_silence(), ask).await
     }
 
     /// Connects to the parent that the seat names.
@@ -171,11 +214,18 @@ impl Leader {
     }
 
     /// As the root, waits for every rank. Gives the run's nodes, or what is wrong with its ranks.
-    pub(super) async fn call_the_roll(&self) -> Result<Vec<Node>, Failure> {
+    pub(super) async fn call_the_roll(&self, run: RunId) -> Result<Vec<Node>, Failure> {
         let roll_is =
             |holds: fn(&Roll) -> bool| move |state: &State| state.roll.as_ref().is_some_and(holds);
-        self.state.wait_until(roll_is(|roll| roll.is_full() || roll.flaw.is_some())).await;
-        self.context.host.timeout(LINGER, self.state.wait_until(roll_is(Roll::is_full))).await;
+        let outage = tokio::select! {
+            biased;
+            () = self.state.wait_until(roll_is(|roll| roll.is_full() || roll.flaw.is_some())) => None,
+            failure = self.stay_published(run) => Some(failure),
+        };
+        let filled = self.state.wait_until(roll_is(Roll::is_full));
+        if let (None, Some(failure)) = (self.context.host.timeout(LINGER, filled).await, outage) {
+            return Err(failure);
+        }
         self.state.wait_for(|state| state.roll.as_ref().map(Roll::verdict)).await
     }
 
@@ -248,7 +298,7 @@ mod tests {
     fn is_admitted(nodes: usize, name_length: usize, crowd: usize) -> bool {
         let node = Node { name: "n".repeat(name_length), address: "10.0.0.1:1".into() };
         let nodes = vec![(node, String::new()); nodes];
-        let mut roll = Roll { size: 1, nodes, arrived: BTreeSet::new(), flaw: None };
+        let mut roll = Roll { size: 1, nodes, arrived: BTreeSet::new(), flaw: None, generation: 0 };
         roll.count(Arrive { rank: Rank(0), size: 1, crowd });
         roll.verdict().is_ok()
     }

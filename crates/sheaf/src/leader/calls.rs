@@ -189,7 +189,7 @@ impl Leader {
         if let (Some(coordinator), Some(summary)) = (coordinator.as_mut(), summary) {
             return coordinator.conduct(id, summary, self).await;
         }
-        let joined = self.call_the_roll().await.map(|nodes| {
+        let joined = self.call_the_roll(id.run).await.map(|nodes| {
             let crate::Settings { silence, domains, .. } = self.settings;
             *coordinator = Some(Coordinator::new(self.context.clone(), nodes, silence, domains));
             Report::default()
