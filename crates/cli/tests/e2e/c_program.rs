@@ -12,11 +12,16 @@ use crate::rig::*;
 
 /// Builds `source`, a path in the repository, as `program` in the cluster's folder.
 pub fn rig_with(source: &str) -> Rig {
+    let rig = Rig::new();
+    link(&rig, source);
+    rig
+}
+
+/// As [`rig_with`], in a cluster that is there already.
+pub fn link(rig: &Rig, source: &str) {
     // Cargo builds the library for this test, and leaves it beside the test's program.
     let library = std::env::current_exe().unwrap().with_file_name("libsheaf.so");
-    let rig = Rig::new();
-    compile(&rig, source, &[library.as_ref()], "program");
-    rig
+    compile(rig, source, &[library.as_ref()], "program");
 }
 
 pub fn compile(rig: &Rig, source: &str, arguments: &[&OsStr], program: &str) {

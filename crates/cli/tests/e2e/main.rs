@@ -25,6 +25,7 @@ mod operating;
 mod patterns;
 mod rig;
 mod rollback;
+mod shared_windows;
 mod stalled_jobs;
 mod strangers;
 mod watching;
