@@ -106,3 +106,7 @@ The two took turns on a busy machine, so only processor time is compared.
 Seen in the profile, and left alone: the aggregator's copy from a parcel into the window (17%); its
 clearing of a window before a restart fills it; the server's two checksum passes; and TCP between an
 aggregator and the leader of its own node.
+
+## Later
+
+The socket is now only the fallback, and the way of windows that many nodes share: see [shared windows](shared-windows.md).
