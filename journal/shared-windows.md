@@ -38,7 +38,9 @@ takes 0.42 on a quiet node. The third and fourth rows save with the same code, w
 
 Exchanges among 8 nodes, tiny pieces and saves of 4 MB were no slower, within that noise, with two exceptions. The
 first save of a job whose aggregators used both kinds of window took 1.4 to 2.4 more processor seconds on 8 nodes. And a
-skewed restart through separate aggregators took 7 and 23% longer in two runs.
+skewed restart through separate aggregators took 7 and 23% longer in two runs. Five more pairs of skewed runs varied fourfold
+with the machine's load, and the shared path was the slower in four of their restarts, for about the same processor time. That is
+unsettled. If it is real, the suspect is that a heavy node has only four slots for other aggregators.
 
 In a profile of the shared path, over half of the leader's time is the kernel's TCP, and a fifth is checksums and
 parity, which read the window from memory. A rank's time is mostly its one copy.
