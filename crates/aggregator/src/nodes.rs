@@ -1,6 +1,7 @@
 //! The aggregator's side of the exchange: asking a run's node leaders for lists and bytes.
 //!
-//! Whatever goes wrong here is a [`Trouble::Node`]. Only the job can say that a node is dead.
+//! Whatever goes wrong here is a [`Trouble::Node`] or a [`Trouble::Unreachable`].
+//! Only the job can say that a node is dead.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -166,14 +167,15 @@ impl Nodes {
         bulk: Vec<Bytes>,
     ) -> Result<(R::Answer, Bytes), Trouble> {
         let Leader { name, peer, local, .. } = self.leader(node)?;
-        let trouble =
-            |why: String| Trouble::Node(format!("node {name} does not serve its pieces: {why}"));
+        let story = |why: String| format!("node {name} does not serve its pieces: {why}");
+        let trouble = |why| Trouble::Node(story(why));
         if let Some(local) = local {
             let answer = request.ask_directly(&**local, bulk).await;
             return answer.map_err(|stale| trouble(stale.to_string()));
         }
         let answer = peer.exchange(&request, bulk).await.inspect_err(|_| self.stalls.suspect(node));
-        let (reply, bulk) = answer.map_err(|error| trouble(error.to_string()))?;
+        let (reply, bulk) =
+            answer.map_err(|error| Trouble::Unreachable(node, story(error.to_string())))?;
         Ok((reply.map_err(|stale| trouble(stale.to_string()))?, bulk))
     }
 }

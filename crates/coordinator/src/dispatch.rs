@@ -117,7 +117,8 @@ impl Attempt<'_> {
 
         let mut schedule = Schedule::of(&self.context.cluster, &tallies, queues, self.last_epoch);
         down.into_iter().for_each(|worker| schedule.distrust(worker, self.context.host.now()));
-        schedule
+        let work: Vec<_> = chores.iter().map(|chore| chore.work.clone()).collect();
+        schedule.with_needs(move |task, node| work[task].needs(node))
     }
 }
 
@@ -213,7 +214,10 @@ impl Round<'_, '_> {
 
     fn failed(&mut self, grant: Grant, trouble: Trouble, was_sent: bool) -> Result<(), Failure> {
         let now = self.attempt.context.host.now();
-        let revoked = self.schedule.failed(grant.epoch, now);
+        let revoked = match trouble {
+            Trouble::Unreachable(node, _) => self.schedule.could_not_reach(grant.epoch, node, now),
+            _ => self.schedule.failed(grant.epoch, now),
+        };
         let (unsent, revoked): (Vec<_>, _) =
             revoked.into_iter().partition(|g| !was_sent && *g == grant);
         unsent.into_iter().for_each(|grant| self.schedule.fenced(grant));

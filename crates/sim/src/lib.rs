@@ -62,6 +62,8 @@ pub enum Scenario {
     Wide,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
     LostServer,
+    /// A node is cut off from the aggregators, which must go on with the other nodes.
+    SilentNode,
 }
 
 /// What users may rely on.
@@ -134,6 +136,7 @@ pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<L
         Scenario::Straggler if dice.one_in(3) => cluster.aggregators.clear(),
         Scenario::Wide => world::widen(&mut cluster, &dice),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&dice),
+        Scenario::SilentNode => cluster = scripted::silent_node::cluster(&dice),
         _ => {}
     }
     let world = World::new(dice, Arc::new(cluster), flaw);

@@ -2,8 +2,8 @@
 
 use sheaf_net::{Flaw, Step};
 use sheaf_sim::Scenario::{
-    self, Bystander, Drafts, Jobs, LostServer, Recovery, Relapse, Relay, Retiring, Stampede,
-    Straggler, Wide,
+    self, Bystander, Drafts, Jobs, LostServer, Recovery, Relapse, Relay, Retiring, SilentNode,
+    Stampede, Straggler, Wide,
 };
 use sheaf_sim::{Promise, simulate, sweep};
 
@@ -59,6 +59,11 @@ fn every_promise_holds_with_the_widest_groups() {
 #[test]
 fn a_lost_or_crawling_server_adds_little_to_a_save() {
     holds(LostServer, 32, "timed Restart, timed PowerLoss, timed Isolation, timed Crawl");
+}
+
+#[test]
+fn a_silent_node_holds_up_only_its_own_cells() {
+    holds(SilentNode, 50, "revoked");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::codec::{at_most, checked};
 use crate::image::{Lost, Manifest, Segment};
 use crate::plan::NodeSet;
 use crate::table::MAX_BUFFER;
-use crate::{AttemptId, ByteRange, Epoch, Failure, ServerId, Status, Traffic, requests};
+use crate::{AttemptId, ByteRange, Epoch, Failure, NodeId, ServerId, Status, Traffic, requests};
 
 /// The most nodes that a run may have.
 pub const MAX_NODES: usize = 1 << 17;
@@ -59,6 +59,16 @@ pub enum Work {
     Mend(Arc<Segment>, Lost),
 }
 
+impl Work {
+    /// Whether it cannot be done without `node`.
+    pub fn needs(&self, node: NodeId) -> bool {
+        match self {
+            Self::Save(cell) | Self::Load(cell) => cell.nodes.contains(node),
+            Self::Mend(..) => false,
+        }
+    }
+}
+
 /// A range of the file, and where its bytes are.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Cell {
@@ -99,13 +109,18 @@ pub enum Trouble {
     /// The run's nodes were not answering, and another job needed the memory.
     #[error("its nodes stalled, so it made way for another job")]
     Preempted,
+    /// The aggregator's link to this node failed. Its other tasks may still succeed.
+    #[error("{1}")]
+    Unreachable(NodeId, String),
 }
 
 impl Trouble {
     /// What the ranks are told if it does not pass.
     pub fn into_failure(self) -> Failure {
         match self {
-            Self::Node(message) => Status::Unavailable.because(message),
+            Self::Node(message) | Self::Unreachable(_, message) => {
+                Status::Unavailable.because(message)
+            }
             Self::Failed(failure) => failure,
             Self::Preempted => Status::Unavailable.because(self.to_string()),
         }

@@ -42,6 +42,12 @@ impl NodeSet {
         }
     }
 
+    /// Whether it has `node`.
+    pub fn contains(&self, node: NodeId) -> bool {
+        let found = self.0.binary_search_by_key(&(node.0 / 64), |(word, _)| u32::from(*word));
+        found.is_ok_and(|index| self.0[index].1 >> (node.0 % 64) & 1 == 1)
+    }
+
     /// Its nodes, in order.
     pub fn iter(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.0.iter().flat_map(|&(word, bits)| {

@@ -14,6 +14,7 @@ mod domains;
 mod locality;
 mod schedule;
 mod sketch;
+mod unreachable;
 
 pub use cells::cut;
 pub use census::{Census, NodeSet, Tally};

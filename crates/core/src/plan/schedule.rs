@@ -2,6 +2,8 @@
 //!
 //! - Every grant has a new epoch, and a task counts as done by exactly one grant.
 //! - A failed grant is fenced before its task is granted again.
+//! - A worker that fails loses all its grants. One that only cannot reach a node loses those that
+//!   need the node, and goes on with other tasks ([`Unreachable`]).
 //! - A worker with nothing left takes the tail of the longest queue. When no queue is left, it
 //!   races a grant that is overdue, and the loser is fenced.
 //!
@@ -11,7 +13,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::Tally;
-use crate::{Cluster, Epoch};
+use super::unreachable::Unreachable;
+use crate::{Cluster, Epoch, NodeId};
 
 /// How long a worker rests after a first failure. It doubles with each further one.
 const FIRST_REST: Duration = Duration::from_millis(100);
@@ -21,6 +24,13 @@ const OVERDUE: f64 = 2.0;
 const GRACE: Duration = Duration::from_millis(150);
 /// Or after this long, while nothing has finished to compare it with.
 const BLIND_GRACE: Duration = Duration::from_secs(3);
+/// How far a worker looks into a queue for a task that needs no node which it cannot reach.
+const LOOKAHEAD: usize = 256;
+
+/// The rest that follows a failure, after this many `earlier` ones.
+pub(super) fn rest_after(earlier: u32) -> Duration {
+    (FIRST_REST * (1 << earlier.min(8))).min(LONGEST_REST)
+}
 
 /// Permission for one worker to do one task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,6 +52,7 @@ struct Worker {
     /// Failures and lost races since its last success.
     strikes: u32,
     rests_until: Duration,
+    unreachable: Unreachable,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -54,7 +65,6 @@ struct TaskState {
 }
 
 /// The state of one round of tasks.
-#[derive(Debug)]
 pub struct Schedule {
     workers: Vec<Worker>,
     tasks: Vec<TaskState>,
@@ -66,6 +76,7 @@ pub struct Schedule {
     last_epoch: Epoch,
     /// The seconds that each finished grant took for a unit of work, sorted.
     paces: Vec<f64>,
+    needs: Box<dyn Fn(usize, NodeId) -> bool + Send + Sync>,
 }
 
 impl Schedule {
@@ -98,7 +109,13 @@ impl Schedule {
             depth,
             last_epoch,
             paces: Vec::new(),
+            needs: Box::new(|_, _| true),
         }
+    }
+
+    /// Tells it whether a task `needs` a node. Otherwise every task is taken to need every node.
+    pub fn with_needs(self, needs: impl Fn(usize, NodeId) -> bool + Send + Sync + 'static) -> Self {
+        Self { needs: Box::new(needs), ..self }
     }
 
     /// Whether every task is done.
@@ -116,6 +133,10 @@ impl Schedule {
         let (worker, task) = self.choose(now)?;
         self.last_epoch.0 += 1;
         let grant = Grant { epoch: self.last_epoch, task, worker, since: now };
+        let unreachable = &mut self.workers[worker].unreachable;
+        if unreachable.any(|node| (self.needs)(task, node)) {
+            unreachable.trial = Some(grant.epoch);
+        }
         self.workers[worker].running += 1;
         self.tasks[task].running += 1;
         self.running.insert(grant.epoch, grant);
@@ -123,32 +144,64 @@ impl Schedule {
     }
 
     fn choose(&mut self, now: Duration) -> Option<(usize, usize)> {
-        let freest = self.ready(now).next()?;
-        if let Some(task) = self.orphans.pop_front() {
-            return Some((freest, task));
+        let ready: Vec<_> = self.ready(now).collect();
+        let first_for = |worker: usize, queue: &VecDeque<usize>| {
+            let may_take = |task: &usize| self.may_take(worker, *task, now);
+            Some((worker, queue.iter().take(LOOKAHEAD).position(may_take)?))
+        };
+        if let Some((worker, at)) = ready.iter().find_map(|w| first_for(*w, &self.orphans)) {
+            return Some((worker, self.orphans.remove(at)?));
         }
-        let busy = self.ready(now).find(|worker| !self.workers[*worker].queue.is_empty());
-        if let Some(worker) = busy {
-            return Some((worker, self.workers[worker].queue.pop_front()?));
+        if let Some((worker, at)) =
+            ready.iter().find_map(|w| first_for(*w, &self.workers[*w].queue))
+        {
+            return Some((worker, self.workers[worker].queue.remove(at)?));
         }
-        let longest =
-            self.workers.iter_mut().max_by_key(|w| (!w.queue.is_empty(), w.strikes, w.queue.len()));
-        if let Some(task) = longest?.queue.pop_back() {
-            return Some((freest, task));
+        if let Some((taker, giver, at)) = self.choose_to_steal(&ready, now) {
+            return Some((taker, self.workers[giver].queue.remove(at)?));
         }
-        let idle = self.ready(now).find(|worker| self.workers[*worker].running == 0)?;
-        let late = self.running.values().find(|grant| self.due(grant) <= now);
-        Some((idle, late?.task))
+        let mut idle =
+            ready.into_iter().filter(|worker| self.workers[*worker].running == 0).peekable();
+        idle.peek()?;
+        let late: Vec<_> = self.running.values().filter(|grant| self.due(grant) <= now).collect();
+        idle.find_map(|worker| {
+            let grant =
+                late.iter().take(LOOKAHEAD).find(|grant| self.may_take(worker, grant.task, now))?;
+            Some((worker, grant.task))
+        })
+    }
+
+    /// One of the `ready` workers, another whose queue it can take from, and the place in that queue.
+    fn choose_to_steal(&self, ready: &[usize], now: Duration) -> Option<(usize, usize, usize)> {
+        ready.first()?;
+        let can_give = |(_, worker): &(usize, &Worker)| !worker.queue.is_empty();
+        let mut givers: Vec<_> = self.workers.iter().enumerate().filter(can_give).collect();
+        givers.sort_by_key(|(_, worker)| (worker.strikes, worker.queue.len()));
+        ready.iter().find_map(|&taker| {
+            let mut givers = givers.iter().rev().take(LOOKAHEAD);
+            givers.find_map(|(giver, Worker { queue, .. })| {
+                let tail = queue.len() - 1;
+                self.may_take(taker, queue[tail], now).then_some((taker, *giver, tail))
+            })
+        })
+    }
+
+    fn may_take(&self, worker: usize, task: usize, now: Duration) -> bool {
+        self.workers[worker].unreachable.allows(|node| (self.needs)(task, node), now)
     }
 
     /// The workers that can take a task, the most trusted and least busy first. One that has
-    /// failed gets one task at a time, until it has finished one.
+    /// failed gets one task at a time, until it has finished one. A trial takes no room.
     fn ready(&self, now: Duration) -> impl Iterator<Item = usize> + use<> {
-        let has_room =
-            |worker: &Worker| worker.running < if worker.strikes == 0 { self.depth } else { 1 };
+        let has_room = |worker: &Worker| match worker.strikes {
+            0 => worker.running < self.depth + usize::from(worker.unreachable.trial.is_some()),
+            _ => worker.running == 0,
+        };
         let mut ready: Vec<_> = (self.workers.iter().enumerate())
             .filter(|(_, worker)| worker.rests_until <= now && has_room(worker))
-            .map(|(index, worker)| (worker.strikes, worker.running, index))
+            .map(|(index, worker)| {
+                (worker.strikes, !worker.unreachable.is_empty(), worker.running, index)
+            })
             .collect();
         ready.sort_unstable();
         ready.into_iter().map(|(.., index)| index)
@@ -170,7 +223,10 @@ impl Schedule {
 
     /// When [`Self::grant`] might have something new to give, if nothing else happens first.
     pub fn next_wake(&self, now: Duration) -> Option<Duration> {
-        let rested = self.workers.iter().map(|worker| worker.rests_until);
+        let rested = self
+            .workers
+            .iter()
+            .flat_map(|worker| worker.unreachable.rests().chain([worker.rests_until]));
         let due = self.running.values().map(|grant| self.due(grant));
         rested.chain(due).filter(|time| *time > now).min()
     }
@@ -178,6 +234,7 @@ impl Schedule {
     fn end(&mut self, epoch: Epoch) -> Option<Grant> {
         let grant = self.running.remove(&epoch)?;
         self.workers[grant.worker].running -= 1;
+        self.workers[grant.worker].unreachable.trial.take_if(|trial| *trial == epoch);
         self.tasks[grant.task].running -= 1;
         Some(grant)
     }
@@ -194,6 +251,7 @@ impl Schedule {
         let grant = self.end(epoch)?;
         self.tasks[grant.task].done = true;
         self.workers[grant.worker].strikes = 0;
+        self.workers[grant.worker].unreachable.remove(|node| (self.needs)(grant.task, node));
         let pace = (now - grant.since).as_secs_f64() / self.tasks[grant.task].work as f64;
         self.paces.insert(self.paces.partition_point(|other| *other < pace), pace);
         let rivals = self.revoke_all(|other| other.task == grant.task);
@@ -210,10 +268,22 @@ impl Schedule {
         self.revoke_all(|grant| grant.worker == worker)
     }
 
+    /// A grant has failed because its worker could not reach `node`. Gives only that grant, which
+    /// the caller must withdraw and fence.
+    pub fn could_not_reach(&mut self, epoch: Epoch, node: NodeId, now: Duration) -> Vec<Grant> {
+        match self.running.get(&epoch) {
+            Some(&Grant { worker, task, .. }) if (self.needs)(task, node) => {
+                self.workers[worker].unreachable.add(node, now);
+                self.revoke(epoch).into_iter().collect()
+            }
+            _ => self.failed(epoch, now),
+        }
+    }
+
     /// Rests a worker, and then has it prove itself on one task.
     pub fn distrust(&mut self, worker: usize, now: Duration) {
         let worker = &mut self.workers[worker];
-        worker.rests_until = now + (FIRST_REST * (1 << worker.strikes.min(8))).min(LONGEST_REST);
+        worker.rests_until = now + rest_after(worker.strikes);
         worker.strikes += 1;
     }
 
@@ -263,6 +333,33 @@ mod tests {
         assert_eq!(schedule.finished(Epoch(1), at(30)), None);
         assert_eq!(schedule.finished(Epoch(2), at(30)), Some(vec![]));
         assert!(schedule.is_done());
+    }
+
+    #[test]
+    fn a_silent_node_costs_a_worker_only_the_tasks_that_need_it() {
+        let schedule = Schedule::new(&[1; 6], vec![(0..6).collect()], 2, Epoch(0));
+        let mut schedule = schedule.with_needs(|task, node| node.0 as usize == task % 2);
+        assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (0, 1, 2)]);
+        let [revoked] = schedule.could_not_reach(Epoch(1), NodeId(0), at(10))[..] else { panic!() };
+        schedule.fenced(revoked);
+        assert_eq!(grants(&mut schedule, at(10)), [(0, 3, 3)]);
+        schedule.finished(Epoch(2), at(110)).unwrap();
+        // One task tries the node again, beside a full load of others.
+        assert_eq!(grants(&mut schedule, at(110)), [(0, 0, 4), (0, 5, 5)]);
+        schedule.finished(Epoch(3), at(120));
+        schedule.finished(Epoch(5), at(120));
+        assert_eq!(grants(&mut schedule, at(120)), []);
+        schedule.finished(Epoch(4), at(130));
+        assert_eq!(grants(&mut schedule, at(130)), [(0, 2, 6), (0, 4, 7)]);
+    }
+
+    #[test]
+    fn a_worker_that_has_not_failed_to_reach_a_node_is_preferred() {
+        let mut schedule = Schedule::new(&[1; 2], vec![vec![0], vec![1]], 2, Epoch(0));
+        grants(&mut schedule, at(0));
+        let revoked = schedule.could_not_reach(Epoch(1), NodeId(0), at(10));
+        schedule.fenced(revoked[0]);
+        assert_eq!(grants(&mut schedule, at(500)), [(1, 0, 3)]);
     }
 
     #[test]

@@ -6,6 +6,7 @@ pub mod lost_server;
 pub mod recovery;
 pub mod relapse;
 pub mod relay;
+pub mod silent_node;
 pub mod stampede;
 pub mod straggler;
 

@@ -1,0 +1,59 @@
+//! The nodes that one worker has failed to reach.
+//!
+//! The fault may be the node's, or that of the one link. Either way the worker is as good as any for
+//! tasks that need other nodes. It tries those that need such a node one at a time, after a rest,
+//! until one succeeds.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::schedule::rest_after;
+use crate::{Epoch, NodeId};
+
+#[derive(Debug, Default)]
+pub struct Unreachable {
+    nodes: BTreeMap<NodeId, Rest>,
+    /// The running grant that was given although it needs one of them.
+    pub trial: Option<Epoch>,
+}
+
+#[derive(Debug, Default)]
+struct Rest {
+    failures: u32,
+    until: Duration,
+}
+
+impl Unreachable {
+    pub fn is_empty(&self) -> bool {
+        self.nodes.is_empty()
+    }
+
+    /// Grants that fail together count as one failure.
+    pub fn add(&mut self, node: NodeId, now: Duration) {
+        let rest = self.nodes.entry(node).or_default();
+        if rest.until <= now {
+            *rest = Rest { failures: rest.failures + 1, until: now + rest_after(rest.failures) };
+        }
+    }
+
+    /// Forgets the nodes that a task has `used` with success.
+    pub fn remove(&mut self, used: impl Fn(NodeId) -> bool) {
+        self.nodes.retain(|node, _| !used(*node));
+    }
+
+    /// Whether a task `needs` any of them.
+    pub fn any(&self, needs: impl Fn(NodeId) -> bool) -> bool {
+        self.nodes.keys().copied().any(needs)
+    }
+
+    /// Whether the worker may now be given a task that `needs` these nodes.
+    pub fn allows(&self, needs: impl Fn(NodeId) -> bool, now: Duration) -> bool {
+        let is_barred = |rest: &Rest| self.trial.is_some() || rest.until > now;
+        !self.nodes.iter().any(|(node, rest)| is_barred(rest) && needs(*node))
+    }
+
+    /// When each rest ends.
+    pub fn rests(&self) -> impl Iterator<Item = Duration> {
+        self.nodes.values().map(|rest| rest.until)
+    }
+}
