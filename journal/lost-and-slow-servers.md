@@ -1,0 +1,67 @@
+# What a lost or slow server adds to a save
+
+## The problem
+
+On 16 real servers, a save of 16 GB took 3.8 s. A server that lost power or was cut off added up to 10.6 s, and one
+whose disk did 5 MiB/s added 3.9 s. The targets are 6 s and 1 s.
+
+## Where the time went
+
+`sheaf-sim --scenario lost-server` gives each disk a rate, and times a save in virtual time. Writers move a late
+stripe elsewhere, so the transfer lost under half a second. The rest came after it:
+
+1. **The seal waited 4 s for a silent server**, however long that had been silent.
+2. **The seal waited for a crawling disk.** A server drops the abandoned writes in its queue, but up to 32 have been
+   given to the disk, which is 6.4 s at 5 MiB/s.
+3. **A server that was back was rebuilt whole.** The coordinator's link to its last life broke on the manifest's
+   write. The server then counted as down for 100 ms, in which it was not even asked to seal. We had not guessed this one.
+4. **Rebuilding** reads eight stripes for each one lost: over half the checkpoint, on 16 servers.
+
+## What was built
+
+- **A late seal is hedged** (`coordinator/late_seal.rs`). When parity covers the servers that have yet to answer,
+  they get as long again as the others took, at least 200 ms, and half of what a rebuild is expected to take. Then
+  their parts are rebuilt while the seal stays outstanding, and the first to succeed counts. A whole round of
+  sealing and confirming follows a rebuild, so promise 1 rests on what it did before.
+- **A broken link is dialled again** before its server counts as down for a seal or a confirmation.
+- **A rebuild** keeps up to eight groups going and skips intact ones. It used to wait for batches of four.
+
+Seconds added to a simulated save of 16 GiB that takes 3.2 s, with the first two changes switched off and on:
+
+| the server | when, s | before | after |
+| --- | ---: | ---: | ---: |
+| is cut off | 0.4 | 4.7 | 1.1 |
+| loses power | 1.3 | 5.1 | 1.9 |
+| loses power | 2.7 | 6.0 | 3.2 |
+| loses power, and is back at once | 0.6 | 2.8 | 0.7 |
+| loses power, and is back at once | 2.6 | 2.4 | 2.2 |
+| does 5 MiB/s | | 0.7 | 0.7 |
+| does 5 MiB/s, in a save of 4 GiB | | 1.6 | under 1 |
+
+The simulator did not reproduce the 10.6 s or the 3.9 s. Its crawling disk had worked off its queue by the end of
+the longer save. `make test` runs the shorter one, with bounds of 2 s and 1 s. Seven of eight seeds break those
+without the changes.
+
+## Options that were not built
+
+| option | why not |
+| --- | --- |
+| watch the servers during the transfer | It hides the 4 s only behind a transfer that has 4 s left, and does nothing for a crawling disk. The hedge needs no diagnosis |
+| rebuild during the transfer | The servers are the limit in both, so the time would mostly move |
+| pull lost stripes from the ranks again | It reads an eighth as much, and would remove most of what is left. But it is a second way to rebuild, lost parity needs its whole window, and the target is met without it |
+| seal segments as they finish | It was slower ([domains.md](domains.md)), and a silent server's sealed parts must be rebuilt all the same |
+| do not wait a fence's lease for a server that is down | Promise 5 needs the wait: a server that the coordinator cannot reach may still hear the old aggregator. A lost server revokes no grant, so that wait was not among the costs |
+
+## Limits
+
+- Only the seal is hedged. A server that falls silent after it, or holds only inherited parts, still costs 4 s.
+- There is no hedge if too few servers would be left for full groups, or in a round that has already found a part lacking.
+
+## One silent node
+
+An aggregator that could not reach one node used to lose all its grants, and then had to prove itself on one task.
+Failed tasks are granted first, so that was usually one which needed the silent node again. Now it loses only the
+grants that need the node, and tries it with one cell at a time beside its other work (`core/plan/unreachable.rs`).
+
+In `--scenario silent-node`, one node of eight is cut off from the aggregators for 18 s. Its own bytes take 1 s. In
+twelve seeds, the save ended 1.4 to 4.4 s after the cut before this change, and 1.4 to 2.0 s after it since.
