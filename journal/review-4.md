@@ -90,3 +90,32 @@ a failing sync, and the library's memory.
 - The `SHEAF_CORRUPT` in `storm etcd 1 5 60` follows from finding 3: the script wiped a second server, though the first was never repaired.
 - Four things in the scripts were corrected and run again. `each_step` and `frozen` took rank 0 for the coordinator on a node with two ranks.
   `full_with_crashed_jobs` guessed a file's stored size, and now measures it. The record's clock was too coarse to catch one doctored record.
+
+## What was done
+
+By the authors, after the review. Each scenario was run again unchanged, and `results/` now has those runs.
+
+**3.** The reviewer's guess was right. An etcd client now takes the era from each answer, also if it is lower, and a swap judges
+by the era in its own answer. Separately, a server held one lock from its read of the catalog to its sync, so a slow catalog
+kept a recovery from the copy. That lock now covers only the disk. An update that a recovery has overtaken starts again, so the copy
+still cannot move after it was described. `sheaf recover` took 0.2 s, where it had failed after 120 s. Tests: `catalog/etcd.rs`, `server/copy.rs`.
+
+**5.** While ranks are missing, the root checks twice a second whether the catalog was recovered or has lost the run, and then
+writes its address again. It does not overwrite whatever address differs from its own, since a paused root would then displace
+a later run of the same name. Copying addresses to the servers would not help a join that they never saw. A join now gives an
+outdated catalog the 22 s that it gives a silent one. If the root has seen an outage that long, and ranks are still missing 5 s after it,
+it decides `SHEAF_UNAVAILABLE`, which is what those who gave up were told. What is left: a rank that starts only after rank 0
+has given up finds no run to ask, and gets `SHEAF_PEER_LOST` after `SHEAF_LATENESS`. Tests: `e2e/joining.rs`.
+
+**6.** More spare room would only move the limit, refusing joins would stop reads, and deleting without a copy would break promise 8.
+So a copy that does not fit on a full disk leaves out the runs whose last call changed no file. Those outcomes were never promised
+copies, and they are what grows while saves are refused. The price is that such a job gets `SHEAF_PEER_LOST` if the catalog is then
+recovered from that copy. A removal that cannot be confirmed, as when most servers are down, now says that it may have taken effect.
+Test: `server/copy.rs`.
+
+**7.** A run without a record is now lost in every generation, so the job gets `SHEAF_PEER_LOST`. An empty catalog that no server
+has yet noticed also lacks the record, so this outcome is given only once servers in parity + 1 failure domains vouch for
+the catalog. Tests: `e2e/joining.rs`, `catalog/ledger.rs`.
+
+All five storms were run again too. `storm etcd 1 5 60` first got `SHEAF_NO_SPACE`, during 80 s in which every cluster on the machine
+reported a full disk (`results/storm-etcd-1-5-60-full-machine.txt`). It was run once more, with the free space watched, and passed.
