@@ -42,6 +42,10 @@ The simulator did not reproduce the 10.6 s or the 3.9 s. Its crawling disk had w
 the longer save. `make test` runs the shorter one, with bounds of 2 s and 1 s. Seven of eight seeds break those
 without the changes.
 
+Real processes on one busy machine agree. With 16 servers and a debug build, a save of 1 GB took 0.9 s. With a server
+paused about half way (`sheaf bench --fault pause-server`), it took 5.2 to 5.4 s before, and 1.4 to 1.5 s after.
+Each is three saves.
+
 ## Options that were not built
 
 | option | why not |
