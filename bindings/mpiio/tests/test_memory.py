@@ -104,7 +104,8 @@ class Memory(Rig):
             peak = list(map(max, peak, measure(ids)))
         self.assertEqual(job.stdout.readline(), "done\n")
         sampled, private, resident = (most - least for most, least in zip(peak, before))
-        bound, limit = private + layer_size(ids[0]), (128 + 4 * ranks) * MB
+        aggregator = 0 if self.aggregators else 256
+        bound, limit = private + layer_size(ids[0]), (128 + aggregator + 4 * ranks) * MB
         self.finish(job)
         print(
             f"proportional: {sampled // MB} MB sampled, {bound // MB} MB from peaks, of "
@@ -117,7 +118,7 @@ class Memory(Rig):
         self.assertLessEqual(*self.footprint(ranks, mebibytes, how))
 
     def test_a_short_peak_is_seen(self):
-        self.assertGreater(*self.footprint(1, 150, "spike"))
+        self.assertGreater(*self.footprint(1, 150 if self.aggregators else 400, "spike"))
 
     def test_a_node_of_independent_ranks_stays_within_the_limit(self):
         self.stays_within_the_limit(32, 12, "alone")

@@ -100,7 +100,7 @@ pub struct Args {
     /// Storage servers
     #[arg(long, default_value_t = 10, conflicts_with = "cluster", help_heading = THROWAWAY)]
     servers: u16,
-    /// Aggregators, on nodes n0, n1 and so on
+    /// Aggregators, on nodes n0, n1 and so on. With 0, the job runs its own
     #[arg(long, default_value_t = 8, conflicts_with = "cluster", help_heading = THROWAWAY)]
     aggregators: u16,
     /// The servers' cost model

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
 use sheaf_local::{Life, LocalCluster, Process, Role, Signal};
 
@@ -40,6 +40,10 @@ impl<'a> Victim<'a> {
             Fault::KillServer => (Role::Server, Signal::SIGKILL),
             Fault::PauseServer => (Role::Server, Signal::SIGSTOP),
         };
+        ensure!(
+            role != Role::Aggregator || !cluster.site().cluster.aggregators.is_empty(),
+            "--fault {fault} needs separate aggregators: one inside the job shares a rank's fate"
+        );
         let life = cluster.life(Process { role, id: 0 });
         let life = life.context("--fault needs a throwaway cluster, or one made by `sheaf up`")?;
         Ok(Self { cluster, life, signal })

@@ -17,10 +17,14 @@ const HEADER: [&str; 13] = [
 impl Display for Series {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let Self { method, load, ranks, nodes, servers, aggregators, join_seconds, .. } = self;
+        let aggregators = match aggregators {
+            0 => "aggregators inside the job".into(),
+            count => format!("{count} aggregators"),
+        };
         writeln!(
             out,
             "{method}, {load}: {ranks} ranks on {nodes} nodes, joined in {join_seconds:.2} s; \
-             {servers} servers, {aggregators} aggregators"
+             {servers} servers, {aggregators}"
         )?;
         let caveats = [
             self.note,

@@ -125,6 +125,8 @@ thread_local! {
 }
 
 /// Runs one seed, perhaps with a deliberate bug. If there is a `log` level, prints what happens.
+///
+/// Every third seed has a cluster without aggregators, unless the scenario is about those.
 pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<Level>) -> Record {
     notice_panics();
     let dice = Dice::new(seed);
@@ -138,6 +140,9 @@ pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<L
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&dice),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&dice),
         _ => {}
+    }
+    if seed % 3 == 2 && !matches!(scenario, Scenario::Stampede | Scenario::Bystander) {
+        cluster.aggregators.clear();
     }
     let world = World::new(dice, Arc::new(cluster), flaw);
     let logger = |level| {

@@ -7,7 +7,8 @@ use sheaf_sim::Scenario::{
 };
 use sheaf_sim::{Promise, simulate, sweep};
 
-const SEEDS: u64 = 10_000;
+/// Two thirds of them have separate aggregators.
+const SEEDS: u64 = 15_000;
 
 /// What the seeds must reach between them, besides a fault at every step.
 const WORTH_REACHING: &str = "\
@@ -22,6 +23,7 @@ const WORTH_REACHING: &str = "\
     status Unavailable, status NoSpace, status Corrupt, status Conflict, \
     folded, mended, regrouped, repaired, revoked, replaced epochs, \
     memory mapped, memory not mapped, memory not shared, \
+    aggregated in the job, replaced in the job, rebuilt without aggregators, \
     deaths timed, second acts, removed files, repeated layouts, trees of two levels";
 
 /// Runs `seeds` of a scenario, which must keep every promise, and reach all that is `listed`.
@@ -47,7 +49,7 @@ fn every_promise_holds_for_drafts() {
     let listed = "\
         begin Ok(()), begin Err(NotCommitted), begin Err(Conflict), begin Err(Unavailable), \
         close Ok(()), close Err(Conflict), close Err(PeerLost), close Err(Unavailable), \
-        untouched drafts, removed drafts";
+        untouched drafts, removed drafts, aggregated in the job, rebuilt without aggregators";
     holds(Drafts, SEEDS / 4, listed);
 }
 
@@ -68,7 +70,7 @@ fn a_silent_node_holds_up_only_its_own_cells() {
 
 #[test]
 fn whatever_holds_a_checkpoint_follows_its_repairs() {
-    holds(Relay, 300, "held by Load, held by Save, held by Begin, held by Close, held by Listing");
+    holds(Relay, 450, "held by Load, held by Save, held by Begin, held by Close, held by Listing");
 }
 
 #[test]
@@ -78,7 +80,7 @@ fn every_promise_holds_while_the_list_of_servers_changes() {
 
 #[test]
 fn a_mend_that_is_lost_does_not_condemn_what_it_was_made_from() {
-    holds(Relapse, 300, "relapses");
+    holds(Relapse, 450, "relapses");
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! The worst moments, staged one by one before the load starts, so that no run misses them.
 
-use std::fs;
+use std::{fs, thread};
 
 use anyhow::Result;
+use sheaf_core::Rank;
 use sheaf_local::{Role, Signal};
 use sheaf_net::Step;
 
@@ -14,11 +15,9 @@ use crate::record::{Harm, Promise, now};
 
 impl Stage {
     pub fn drill(&self) -> Result<()> {
-        for drill in [
-            Self::lose_everything_after_a_success,
-            Self::silence_the_verdict,
-            Self::wake_the_replaced,
-        ] {
+        let wake =
+            if self.aggregates_in_jobs() { Self::pause_a_leader } else { Self::wake_the_replaced };
+        for drill in [Self::lose_everything_after_a_success, Self::silence_the_verdict, wake] {
             drill(self)?;
             self.read_back(&self.slots[0])?;
         }
@@ -79,6 +78,27 @@ impl Stage {
                 Harm::Death,
             ),
         }
+    }
+
+    /// Promises 5 and 7. A leader stops with a full window for long enough that its cells are
+    /// granted again, and the job must survive that.
+    fn pause_a_leader(&self) -> Result<()> {
+        let (since, mut run) = (now(), self.start_saving()?);
+        let mut ranks = run.living();
+        ranks.retain(|(rank, _)| run.machine(*rank) != run.machine(Rank(0)));
+        let pids: Vec<_> = ranks.iter().map(|(_, pid)| *pid).collect();
+        let trap = Trap::set(self, &pids, Step::WindowFilled, false)?;
+        eventually(Promise::Progress, "a window was filled", || {
+            trap.has_sprung() || run.has_ended()
+        })?;
+        let (sleepers, number) = (trap.lift()?, run.number);
+        if sleepers.is_empty() {
+            return run.finish();
+        }
+        thread::sleep(self.suspicion() * 2);
+        sleepers.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
+        run.finish()?;
+        self.note_drill("a leader resumed after its replacement", since, Some(number), Harm::Delay)
     }
 
     /// Promise 5. Aggregators stop with full windows, and go on when the save is long over.

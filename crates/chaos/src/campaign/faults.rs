@@ -58,14 +58,6 @@ const DISK_BLOWS: [DiskBlow; 10] = [
 ];
 
 impl Blow {
-    fn draw_cut(random: &mut Rng) -> Self {
-        let direction = pick(random, &[Direction::Both, Direction::Inbound, Direction::Outbound]);
-        Self::Cut(
-            direction,
-            pick(random, &["", "", "", "", "job", "server", "catalog", "aggregator"]),
-        )
-    }
-
     fn name(self) -> String {
         match self {
             Self::Kill => "killed".into(),
@@ -90,9 +82,18 @@ pub fn around(limit: Duration, random: &mut Rng) -> Duration {
 }
 
 impl Stage {
+    fn draw_cut(&self, random: &mut Rng) -> Blow {
+        let direction = pick(random, &[Direction::Both, Direction::Inbound, Direction::Outbound]);
+        let aggregator = if self.aggregates_in_jobs() { "job" } else { "aggregator" };
+        Blow::Cut(
+            direction,
+            pick(random, &["", "", "", "", "job", "server", "catalog", aggregator]),
+        )
+    }
+
     /// A blow that this build and this network can deal.
     fn draw(&self, steps: &[Step], random: &mut Rng) -> Blow {
-        let cut = Blow::draw_cut(random);
+        let cut = self.draw_cut(random);
         let mut menu = vec![Blow::Kill, Blow::Pause, Blow::Crawl];
         if self.network.is_some() {
             menu.extend([cut; 2]);
@@ -244,7 +245,8 @@ impl Stage {
         sleep(self.suspicion().mul_f64(random.f64() / 2.0));
         let _floor = self.floor.read();
         let mut run = self.slots[random.usize(..self.slots.len())].run.lock();
-        let elsewhere = [SERVER_STEPS, AGGREGATOR_STEPS].concat();
+        let of_aggregators = if self.aggregates_in_jobs() { &[] } else { AGGREGATOR_STEPS };
+        let elsewhere = [SERVER_STEPS, of_aggregators].concat();
         let steps: Vec<_> =
             Step::ALL.into_iter().filter(|step| !elsewhere.contains(step)).collect();
         // A few steps to a draw, or there would be little but traps.
@@ -263,7 +265,7 @@ impl Stage {
     /// Cuts off a node of the job in `slot`, for nearly as long as the job must survive.
     pub fn cut_rank(&self, slot: &Slot, random: &mut Rng) -> Result<()> {
         sleep(BREAK.mul_f64(1.0 + random.f64()));
-        let blow = Blow::draw_cut(random);
+        let blow = self.draw_cut(random);
         let length = self.silence().mul_f64(0.999 - random.f64() / 10.0);
         let mut run = slot.run.lock();
         run.as_mut().map_or(Ok(()), |run| self.strike_run(run, blow, length, random.fork()))

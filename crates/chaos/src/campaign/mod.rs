@@ -62,6 +62,9 @@ struct Plan {
     /// One process, or three etcd members
     #[arg(long, default_value = "embedded", value_parser = options::catalog_kind())]
     catalog: CatalogKind,
+    /// How many separate aggregators each cluster has. With 0, jobs run their own
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = aggregator_count)]
+    aggregators: u16,
     /// Divide the default times for suspicion, repair and a rank's silence by this
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     haste: u32,
@@ -74,6 +77,13 @@ struct Plan {
     /// After the drills, do nothing but cut the jobs' nodes off for just under the silence limit
     #[arg(long, conflicts_with = "no_partitions")]
     only_rank_cuts: bool,
+}
+
+/// Two lanes of faults strike one each, and one must be left.
+fn aggregator_count(text: &str) -> Result<u16> {
+    let count = text.parse()?;
+    ensure!(count == 0 || (3..=64).contains(&count), "it must be 0, or from 3 to 64");
+    Ok(count)
 }
 
 impl Args {

@@ -46,7 +46,9 @@ impl Stage {
         let _floor = self.floor.write();
         self.cluster.processes().into_iter().try_for_each(|process| self.require_alive(process))?;
         let possible = &OUTAGES[..OUTAGES.len() - usize::from(!cfg!(debug_assertions))];
-        let (since, outage) = (now(), pick(random, possible));
+        let has_victims = |outage: &Outage| !matches!(*outage, Outage::Killed(role, _) if self.all(role).is_empty());
+        let possible: Vec<_> = possible.iter().copied().filter(has_victims).collect();
+        let (since, outage) = (now(), pick(random, &possible));
         let what = self.inflict(outage, random)?;
         let is_long = now() - since >= self.silence().as_secs_f64();
         let harm = match outage {

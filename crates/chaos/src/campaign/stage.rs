@@ -25,7 +25,6 @@ use crate::record::{Event, Fault, Harm, Promise, Recorder, Time};
 use crate::work::STRIDE;
 
 const SERVERS: u16 = 7;
-const AGGREGATORS: u16 = 4;
 const TRAPS: &str = "traps";
 const SILENCE: Duration = Duration::from_secs(20);
 /// In a run that goes on for this long without a new checkpoint, waiting for more is pointless.
@@ -48,7 +47,7 @@ impl Stage {
     pub fn new(plan: Plan, dir: &Path) -> Result<Self> {
         let shape = Shape {
             servers: SERVERS,
-            aggregators: AGGREGATORS,
+            aggregators: plan.aggregators,
             catalog: plan.catalog,
             ..Shape::default()
         };
@@ -102,8 +101,8 @@ impl Stage {
         type Lane<'a> = Box<dyn Fn(&mut Rng) -> Result<()> + Send + 'a>;
         let mut lanes: Vec<Lane> = vec![Box::new(|random| self.cause_outage(random))];
         let (aggregators, members) = (self.all(Role::Aggregator), self.all(Role::Catalog));
-        let mut flocks =
-            vec![self.all(Role::Server), aggregators[..2].into(), aggregators[2..].into()];
+        let mut flocks = vec![self.all(Role::Server)];
+        flocks.extend(aggregators.chunks(aggregators.len().div_ceil(2).max(1)).map(Vec::from));
         flocks.extend((members.len() > 1).then_some(members));
         for flock in flocks {
             lanes.push(Box::new(move |random| self.strike_process(&flock, random)));
@@ -172,6 +171,11 @@ impl Stage {
 
     pub fn all(&self, role: Role) -> Vec<Process> {
         self.cluster.processes().into_iter().filter(|process| process.role == role).collect()
+    }
+
+    /// Whether the jobs run their own aggregators.
+    pub fn aggregates_in_jobs(&self) -> bool {
+        self.plan.aggregators == 0
     }
 
     pub fn suspicion(&self) -> Duration {

@@ -40,6 +40,9 @@ pub struct Records {
 pub struct Sampler {
     host: Host,
     cluster: Arc<Cluster>,
+    /// Whether the cluster file lists aggregators. Otherwise those in the servers are asked, which
+    /// only rebuild. Those in jobs are known to nobody outside.
+    are_listed: bool,
     interval: Duration,
     ledger: Ledger,
     snapshot: Snapshot,
@@ -50,10 +53,16 @@ pub struct Sampler {
 
 impl Sampler {
     pub fn new(host: &Host, site: &Site, interval: Duration) -> Self {
-        let (cluster, peer) = (&site.cluster, |address| Peer::new(host, address, 2 * PATIENCE));
+        let are_listed = !site.cluster.aggregators.is_empty();
+        let cluster = match are_listed {
+            true => site.cluster.clone(),
+            false => Arc::new(site.cluster.with_aggregators_in_servers()),
+        };
+        let peer = |address| Peer::new(host, address, 2 * PATIENCE);
         Self {
             host: host.clone(),
             cluster: cluster.clone(),
+            are_listed,
             interval,
             ledger: Ledger::new(host, sheaf_catalog::connect(host, site)),
             snapshot: Snapshot::default(),
@@ -72,7 +81,8 @@ impl Sampler {
         self.host.sleep(self.interval).await;
         let now = self.sample().await;
         let is_refused = matches!(now.catalog, Err(Unknown::Denied));
-        (!is_refused).then(|| View::between(&self.cluster, &before, self.last.insert(now)))
+        let view = View::between(&self.cluster, &before, self.last.insert(now));
+        (!is_refused).then(|| if self.are_listed { view } else { view.without_aggregators() })
     }
 
     async fn sample(&mut self) -> Sample {

@@ -47,7 +47,10 @@ impl View {
             [save, load, mend, server_write, server_read].map(rate);
         let aggregators = roll(self.aggregators.iter().map(|one| (one.id.0, one.up)));
         let servers = roll(self.servers.iter().map(|one| (one.id.0, one.up)));
-        writeln!(out, "Aggregators  {aggregators}: saving {save}, loading {load}")?;
+        match self.aggregators.is_empty() {
+            true => writeln!(out, "Aggregators  inside the jobs")?,
+            false => writeln!(out, "Aggregators  {aggregators}: saving {save}, loading {load}")?,
+        }
         writeln!(out, "Servers      {servers}: writing {write}, reading {read}")?;
         for Server { id, .. } in self.servers.iter().filter(|one| one.disk_hung).take(FEW) {
             writeln!(out, "             the disk of server {id} has hung")?;

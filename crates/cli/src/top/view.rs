@@ -121,6 +121,16 @@ impl View {
             catalog_unknown: now.catalog.as_ref().err().map(ToString::to_string),
         }
     }
+
+    /// For a cluster whose jobs run their own aggregators, so that a call's progress is not known.
+    pub fn without_aggregators(mut self) -> Self {
+        self.aggregators.clear();
+        self.calls
+            .iter_mut()
+            .filter(|call| call.phase == "plan")
+            .for_each(|call| call.phase = "running");
+        self
+    }
 }
 
 impl Call {

@@ -46,6 +46,11 @@ fn every_promise_is_kept_with_etcd() {
 }
 
 #[test]
+fn every_promise_is_kept_with_aggregators_in_the_jobs() {
+    keeps_every_promise("--aggregators 0");
+}
+
+#[test]
 fn jobs_survive_cuts_of_nearly_the_silence_limit() {
     keeps_every_promise("--only-rank-cuts --clusters 2");
 }

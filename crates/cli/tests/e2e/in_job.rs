@@ -3,9 +3,11 @@
 use std::fs;
 
 use fastrand::Rng;
-use sheaf_local::{Role, Shape, Share};
+use sheaf_core::Cluster;
+use sheaf_local::{LocalCluster, Role, Shape, Share};
 
 use crate::image::{Image, dealt, overlapping, same_bytes, scattered, whole};
+use crate::operating::{holds_objects, publish};
 use crate::rig::*;
 
 const SIZE: u64 = 40 * MIB + 11;
@@ -71,5 +73,58 @@ fn the_commands_need_no_aggregator() {
     succeeds(&mut rig.sheaf("import flat g"));
     rig.expect("g", &image);
     assert_eq!(rig.json("status")["processes"].as_array().unwrap().len(), 11);
+    mentions(&succeeds(&mut rig.sheaf("top --interval 100ms")), &["inside the jobs", "10 of 10"]);
     mentions(&fails(&mut rig.sheaf("up . --aggregators 2")), &["0 aggregators"]);
+}
+
+#[test]
+fn init_needs_no_aggregator_hosts() {
+    let dir = tempfile::tempdir_in(SCRATCH).unwrap();
+    let said = succeeds(&mut sheaf(dir.path(), "init . --catalog c0 --servers s0,s1,s2"));
+    mentions(&said, &["Jobs run their own aggregators"]);
+    let file = fs::read_to_string(dir.path().join("cluster.toml")).unwrap();
+    assert_eq!(Cluster::parse(&file).unwrap().aggregators, []);
+}
+
+#[test]
+fn the_benchmark_allows_a_node_one_aggregator_and_no_more() {
+    let rig = without_aggregators();
+    let load = "bench --bytes 400MB --ranks 4 --nodes 2 --saves 2";
+    let series = rig.json(&format!("{load} --fault kill-server --fault-after 0"));
+    let limit = series["memory"]["node"]["limit"].as_u64().unwrap();
+    assert!((392_000_000..394_000_000).contains(&limit), "{series}");
+    let refusal = fails(&mut rig.sheaf("bench --bytes 3MB --saves 1 --fault kill-aggregator"));
+    mentions(&refusal, &["needs separate aggregators"]);
+}
+
+#[test]
+fn a_running_job_follows_the_cluster_file_as_aggregators_and_servers_come() {
+    let rig = Rig::shaped(Shape { servers: 6, aggregators: 1, ..Shape::default() });
+    let all = Cluster::clone(&rig.site().cluster);
+    let bare = Cluster { aggregators: Vec::new(), ..all.clone() };
+    LocalCluster::down(rig.dir()).unwrap();
+    publish(rig.dir(), &Cluster { servers: all.servers[..4].to_vec(), ..bare.clone() });
+    succeeds(&mut rig.sheaf("up ."));
+    let layout = whole(SIZE, 1);
+    let numbers = rig.job(1, |job, _| {
+        let mut number = 0;
+        let mut save = || {
+            number += 1;
+            write(job, "f", number, SIZE, &layout[0]).unwrap();
+        };
+        save();
+        publish(rig.dir(), &bare);
+        succeeds(&mut rig.sheaf("up ."));
+        eventually("the new servers are written to", || {
+            save();
+            holds_objects(&rig, 4) && holds_objects(&rig, 5)
+        });
+        for cluster in [&all, &bare] {
+            publish(rig.dir(), cluster);
+            succeeds(&mut rig.sheaf("up ."));
+            save();
+        }
+        number
+    });
+    rig.expect("f", &Image::default().updated(numbers[0], SIZE, &layout));
 }

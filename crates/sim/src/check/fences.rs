@@ -54,6 +54,14 @@ impl Fences {
     pub fn overhear(&self, world: &World, frame: &Frame, first_grant: &mut Option<Duration>) {
         let Some(Task { attempt, epoch, work, .. }) = request(frame) else { return };
         let prompt_since = *first_grant.get_or_insert(world.now());
+        if world.cluster.aggregators.is_empty() {
+            let is_mend = matches!(*work, Work::Mend(..));
+            world.count(if is_mend {
+                "rebuilt without aggregators"
+            } else {
+                "aggregated in the job"
+            });
+        }
         let range = match &*work {
             Work::Save(cell) => {
                 (!cell.image.layers.is_empty()).then(|| world.count("folded"));
@@ -70,6 +78,7 @@ impl Fences {
         let is_fenced = |epoch| fenced_at.get(epoch).is_some_and(|at| *at > prompt_since);
         if has_heard_all && !earlier.is_empty() && earlier.iter().all(is_fenced) {
             world.count("replaced epochs");
+            world.cluster.aggregators.is_empty().then(|| world.count("replaced in the job"));
             replaced.extend(earlier);
         }
         granted.insert(epoch, range);

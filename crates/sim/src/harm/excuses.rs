@@ -98,8 +98,10 @@ impl Harms {
                 harm.from <= moment && harm.is_felt(moment) && is_noticed && !is_usable
             };
             let is_gone = |site| self.any(|harm| harm.site == site && is_out(harm));
+            // A job that runs its own aggregators never lacks one.
+            let listed = &self.cluster.aggregators;
             self.domains(is_out).len() > parity.min(domains.len() - parity - 1)
-                || self.cluster.aggregators.iter().all(|one| is_gone(Site::Aggregator(one.id)))
+                || !listed.is_empty() && listed.iter().all(|one| is_gone(Site::Aggregator(one.id)))
         };
         let onsets: Vec<_> = self.all.lock().iter().map(|harm| harm.from).collect();
         onsets.into_iter().any(|onset| is_short_at(onset.max(span.call_began)))
