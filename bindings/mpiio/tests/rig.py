@@ -30,14 +30,14 @@ def library(mpi):
 class Rig(unittest.TestCase):
     """Each test has a cluster, and works in its folder."""
 
-    aggregators = 2
+    server_count, aggregators = 5, 2
 
     def setUp(self):
         self.dir = Path(tempfile.mkdtemp(prefix="mpiio-", dir=BUILD))
         self.env = {**os.environ, "SHEAF_CLUSTER": str(self.dir / "cluster.toml")}
         self.addCleanup(shutil.rmtree, self.dir)
         self.addCleanup(self.sheaf, "down", ".")
-        self.sheaf("up", ".", "--servers", "5", "--aggregators", self.aggregators)
+        self.sheaf("up", ".", "--servers", self.server_count, "--aggregators", self.aggregators)
 
     def start(self, *command):
         words, pipe = [str(word) for word in command], subprocess.PIPE

@@ -5,7 +5,13 @@ import test_promises
 
 
 class Memory(test_memory.Memory):
-    aggregators = 0
+    # Enough servers for groups of the full width.
+    server_count, aggregators = 10, 0
+
+    def test_small_writes_that_must_rebuild_what_they_inherit_stay_within_the_limit(self):
+        self.finish(self.gather(48, 24, "own")[0])
+        self.destroy(self.servers()[0])
+        self.stays_within_the_limit(48, 1, "touch")
 
 
 class Promises(test_promises.Promises):

@@ -3,10 +3,10 @@
 //! A node's leader hosts one for its own job, and a storage server one that only rebuilds. Each
 //! answers on its host's listener, and is not made until a coordinator introduces itself.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble};
+use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble, Work};
 use sheaf_core::message::job::Node;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::{Cluster, ServerId};
@@ -47,6 +47,29 @@ struct Hosted {
     meter: Meter,
     /// The aggregator, and when it last looked at the cluster file.
     started: Mutex<Option<(Arc<Aggregator>, Duration)>>,
+    /// What the large tasks of a small aggregator in a job share.
+    reservation: Mutex<Weak<Reservation>>,
+}
+
+/// A node's memory for one small aggregator. Its buffers go back to the kernel with it.
+struct Reservation {
+    _held: Box<dyn Send + Sync>,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        sheaf_net::release_buffers();
+    }
+}
+
+/// Whether a task may hold more bytes than the limit of a single rank has room for.
+fn is_large(task: &Task, stripe: u64) -> bool {
+    let inherited = match &*task.work {
+        Work::Save(cell) => cell.image.estimated_bytes(),
+        Work::Load(_) => 0,
+        Work::Mend(..) => return true,
+    };
+    task.goal.saturating_add(inherited) > stripe / 2
 }
 
 impl Hosted {
@@ -57,8 +80,9 @@ impl Hosted {
         size: Size,
         writer: Option<(usize, usize)>,
     ) -> Service {
-        let (meter, started) = (Meter::new(host), Mutex::default());
-        let hosted = Self { host: host.clone(), cluster, home, size, writer, meter, started };
+        let (meter, (started, reservation)) = (Meter::new(host), Default::default());
+        let hosted =
+            Self { host: host.clone(), cluster, home, size, writer, meter, started, reservation };
         Router::new(Arc::new(hosted)).on(Self::introduce).on(Self::task).on(Self::probe).build()
     }
 
@@ -93,7 +117,20 @@ impl Hosted {
 
     async fn task(self: Arc<Self>, incoming: Incoming<Task>) -> Result<Done, Trouble> {
         let aggregator = self.current().await.ok_or_else(crate::not_introduced)?;
+        let _reservation = self.reserve_for(&incoming.request).await;
         aggregator.task(incoming).await
+    }
+
+    async fn reserve_for(&self, task: &Task) -> Option<Arc<Reservation>> {
+        let is_needed = self.size == Size::Small && is_large(task, self.cluster.stripe);
+        let (_, node) = self.home.local.as_ref().filter(|_| is_needed)?;
+        let mut shared = self.reservation.lock().await;
+        let reservation = match shared.upgrade() {
+            Some(held) => held,
+            None => Arc::new(Reservation { _held: node.wait_for_memory().await }),
+        };
+        *shared = Arc::downgrade(&reservation);
+        Some(reservation)
     }
 
     /// The aggregator, with a cluster file that is no older than a separate aggregator's would be.

@@ -11,8 +11,8 @@ use sheaf_core::message::job::{
 };
 use sheaf_net::{Buffer, Lease};
 
-/// The leader in whose process an aggregator runs. Each method answers as the request of its name
-/// does over a link, and may be dropped at any `await`. The caller has made room for the bytes.
+/// The leader in whose process an aggregator runs. A method that is named after a request answers
+/// as that does over a link. Each may be dropped at any `await`. The caller has made room for the bytes.
 #[async_trait]
 pub trait LocalNode: Send + Sync {
     /// The start of the ranks' piece lists in a range.
@@ -37,6 +37,10 @@ pub trait LocalNode: Send + Sync {
 
     /// Ends once every rank of the node has answered.
     async fn ping_ranks(&self) -> Result<(), Stale>;
+
+    /// Waits until the node has memory for one more [small](crate::Size::Small) aggregator with
+    /// large tasks. That memory is reserved until the result is dropped.
+    async fn wait_for_memory(&self) -> Box<dyn Send + Sync>;
 }
 
 /// The node that an aggregator runs on.

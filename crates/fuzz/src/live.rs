@@ -117,7 +117,7 @@ async fn join(context: &Context, rank: Rank) -> Result<Member, Failure> {
     let (job, node, size) = ("job".into(), format!("n{}", rank.0 % 2), RANKS as u32);
     let (silence, lateness) = (Duration::from_secs(5), Duration::from_secs(10));
     let (cluster, domains) = (Default::default(), Domains::Contiguous);
-    let (shares_memory, shared_windows) = (false, true);
+    let (memory_group, shared_windows) = (None, true);
     let settings = Settings {
         cluster,
         job,
@@ -127,7 +127,7 @@ async fn join(context: &Context, rank: Rank) -> Result<Member, Failure> {
         silence,
         lateness,
         domains,
-        shares_memory,
+        memory_group,
         shared_windows,
     };
     Member::join(context.clone(), &settings, &[]).await

@@ -31,9 +31,9 @@ pub struct Settings {
     pub lateness: Duration,
     /// `SHEAF_DOMAINS`: how the file is split among aggregators. Rank zero's node decides.
     pub domains: Domains,
-    /// Whether several jobs share this node's limit on memory, as MPI-IO's do. If the job runs its
-    /// own aggregators, they are then smaller.
-    pub shares_memory: bool,
+    /// Jobs with the same number here share their node's limit on memory, as MPI-IO's do. If they
+    /// run their own aggregators, those are small, and only a few do large tasks at once.
+    pub memory_group: Option<u128>,
     /// `SHEAF_SHARED_WINDOWS`, `true` or `false`: whether ranks copy straight to and from shared
     /// memory where they can, instead of using local sockets. Each node's leader decides.
     pub shared_windows: bool,
@@ -79,7 +79,7 @@ impl Settings {
             silence: Duration::from_secs(20),
             lateness: Duration::from_secs(600),
             domains: Domains::default(),
-            shares_memory: false,
+            memory_group: None,
             shared_windows: true,
         }
     }

@@ -138,7 +138,7 @@ impl Job {
         self.dawdle(rank).await;
         let context = Context::new(&host, self.world.cluster.clone(), self.world.ledger(&host));
         let settings = Settings {
-            shares_memory: self.lane % 2 == 1,
+            memory_group: (self.lane % 2 == 1).then_some(0),
             cluster: Default::default(),
             job: format!("job{}", self.lane),
             rank: Rank(rank as u32),

@@ -1,5 +1,6 @@
 /* crowd HOW MIB: each rank moves MIB at a time, in ways that take buffers: mostly "alone", in many
- * "files" at once, or in "pairs". A "spike" only takes MIB for a moment.
+ * "files" at once, or in "pairs". A "spike" only takes MIB for a moment. "own" writes a
+ * file for each rank, and "touch" then changes a few bytes of it.
  * Rank 0 prints all the ranks' process ids before the work and "done" after it, and each time
  * waits for a line on its standard input, or for its end. */
 #include "check.h"
@@ -32,6 +33,15 @@ static void use_own_file(void) {
     memset(bytes, rank, length);
     OK(MPI_File_write_at(file, 0, bytes, length, MPI_BYTE, MPI_STATUS_IGNORE));
     expect(file, 0, length, rank);
+    OK(MPI_File_close(&file));
+}
+
+static void touch_own_file(void) {
+    char name[32];
+    snprintf(name, sizeof name, "sheaf:own-%d", rank);
+    MPI_File file = open_file(MPI_COMM_SELF, name, MPI_MODE_RDWR);
+    MPI_Barrier(MPI_COMM_WORLD);
+    OK(MPI_File_write_at(file, 0, bytes, CRUMB, MPI_BYTE, MPI_STATUS_IGNORE));
     OK(MPI_File_close(&file));
 }
 
@@ -112,6 +122,8 @@ int main(int count, char **arguments) {
     for (int other = 0; other < size && rank == 0; other++) printf("%d ", ids[other]);
     wait_for_a_line("");
     if (!strcmp(arguments[1], "alone")) use_own_file(), use_common_file();
+    if (!strcmp(arguments[1], "own")) use_own_file();
+    if (!strcmp(arguments[1], "touch")) touch_own_file();
     if (!strcmp(arguments[1], "files")) use_many_files(pair, rank / 2);
     if (!strcmp(arguments[1], "spike")) munmap(mmap(NULL, length, PROT_WRITE, SPIKE, -1, 0), length);
     if (!strcmp(arguments[1], "pairs")) use_pairs_file(pair);

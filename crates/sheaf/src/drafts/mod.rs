@@ -6,7 +6,7 @@
 //!
 //! Any process may come to lead one of those jobs, so none keeps a leader's buffers between calls.
 
-mod places;
+pub(crate) mod places;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,7 +54,7 @@ impl Session {
     /// program has a subscriber. The environment's rank and size are not used.
     pub fn from_env() -> Result<Self, Failure> {
         crate::log_to_stderr();
-        let settings = Settings { shares_memory: true, ..Settings::alone()? };
+        let settings = Settings::alone()?;
         let (site, runtime, context) = crate::job::connect(&settings.cluster)?;
         let keeper = Keeper::new(&context.host, site.cluster.clone(), context.ledger.clone());
         // If the launcher names its run, other runs on this node have places of their own.
@@ -62,6 +62,7 @@ impl Session {
         let name = xxh3_128(&encode(&(site.keys.authority(), run, &settings.node)));
         let (host, patience) = (context.host.clone(), site.cluster.suspicion());
         let places = Places { host, name, patience, calls: Arc::default() };
+        let settings = Settings { memory_group: Some(!name), ..settings };
         Ok(Self { keeper, context, places, site, settings, runtime })
     }
 

@@ -5,6 +5,9 @@
 //! its ranks have entered, and is free as soon as its holder dies. If no holder answers, as when all
 //! are paused, whoever waits allows itself one more place. Only memory depends on any of this, and
 //! never an answer.
+//!
+//! Even a small call may have much to fold or rebuild. So the aggregators inside such jobs have a
+//! second set of places, which they take for large tasks.
 
 use std::io::ErrorKind;
 use std::sync::{Arc, Weak};

@@ -18,6 +18,7 @@ use sheaf_core::message::job::{
 use sheaf_net::{Answer, Buffer, Incoming, Lease, Link, Permit, Router, Service};
 
 use super::{Leader, State, ping_all};
+use crate::drafts::places::{Holder, Places};
 
 /// The most pieces that one listing has, however many are asked for.
 const MAX_LISTED: u32 = 1 << 16;
@@ -31,7 +32,7 @@ impl State {
 impl Leader {
     pub(super) fn exchange_service(self: &Arc<Self>) -> Service {
         let Context { host, cluster, .. } = &self.context;
-        let size = if self.settings.shares_memory { Size::Small } else { Size::Full };
+        let size = if self.settings.memory_group.is_some() { Size::Small } else { Size::Full };
         let aggregator = sheaf_aggregator::in_leader(
             host,
             cluster.clone(),
@@ -155,6 +156,12 @@ impl LocalNode for Leader {
         lease: Lease,
     ) -> Result<Sharing, Stale> {
         self.have_ranks_copy(map, direction, Some(lease)).await
+    }
+
+    async fn wait_for_memory(&self) -> Box<dyn Send + Sync> {
+        let Some(name) = self.settings.memory_group else { return Box::new(()) };
+        let (host, patience) = (self.context.host.clone(), self.context.cluster.suspicion());
+        Box::new(Places { host, name, patience, calls: Arc::default() }.take(Holder::Alone).await)
     }
 
     async fn ping_ranks(&self) -> Result<(), Stale> {

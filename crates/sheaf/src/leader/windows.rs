@@ -36,9 +36,9 @@ impl Arenas {
     pub fn new(host: &Host, cluster: &Cluster, settings: &Settings) -> Self {
         let size = cluster.group_bytes();
         let arena = |room| Arena::new(host, (room * cluster.stripe / size) as usize, size as usize);
-        let own = if settings.shares_memory { SMALL_OWN_ROOM } else { OWN_ROOM };
+        let own = if settings.memory_group.is_some() { SMALL_OWN_ROOM } else { OWN_ROOM };
         let arenas = Self { own: arena(own), guests: arena(GUEST_ROOM) };
-        if settings.shares_memory {
+        if settings.memory_group.is_some() {
             // Several leaders then share the node's 128 MB, which leaves no room for these.
             arenas.guests.close();
         }
