@@ -1,6 +1,6 @@
 #!/bin/bash
 # A model that saves its checkpoints with Sheaf: sbatch deploy/job.sbatch ./model --steps 100
-# The cluster runs already, with its aggregators as services on the compute nodes.
+# The cluster runs already. Unless it lists aggregators, the job runs its own.
 
 #SBATCH --nodes=512
 #SBATCH --ntasks-per-node=16

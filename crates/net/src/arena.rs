@@ -24,6 +24,7 @@ pub struct Arena {
 struct Slot {
     memory: SharedMemory,
     tenancy: Weak<Tenancy>,
+    is_discarded: bool,
 }
 
 /// One use of a slot.
@@ -74,9 +75,12 @@ impl Arena {
                 self.free.close();
                 return None;
             };
-            slots.push(Slot { memory, tenancy: Weak::new() });
+            slots.push(Slot { memory, tenancy: Weak::new(), is_discarded: false });
         }
         let slot = slots.iter_mut().find(|slot| is_free(slot))?;
+        if std::mem::take(&mut slot.is_discarded) {
+            slot.memory.refill();
+        }
         let tenancy = Arc::new(Tenancy { name: slot.memory.name(), _permit: permit });
         slot.tenancy = Arc::downgrade(&tenancy);
         Some(Buffer::shared(slot.memory.clone(), Lease(tenancy), length))
@@ -86,6 +90,15 @@ impl Arena {
     pub fn lease(&self, bytes: &[u8]) -> Option<Lease> {
         let slots = self.slots.lock();
         slots.iter().find(|slot| slot.memory.starts(bytes))?.tenancy.upgrade().map(Lease)
+    }
+
+    /// Gives the pages of the slots that are free now back to the kernel.
+    pub fn release(&self) {
+        let is_idle = |slot: &&mut Slot| slot.tenancy.strong_count() == 0 && !slot.is_discarded;
+        for slot in self.slots.lock().iter_mut().filter(is_idle) {
+            slot.memory.discard();
+            slot.is_discarded = true;
+        }
     }
 
     /// Gives out no more buffers, ever. Those that are out stay good.

@@ -105,6 +105,16 @@ impl SharedMemory {
         self.0.name
     }
 
+    /// Gives its pages back to the kernel, in every process. Nobody may be using its bytes.
+    pub(crate) fn discard(&self) {
+        self.0.advise(0..self.0.size(), libc::MADV_REMOVE);
+    }
+
+    /// Gets new pages for those that were discarded, which is quicker than touching each.
+    pub(crate) fn refill(&self) {
+        self.0.populate(true);
+    }
+
     /// Whether `bytes` start where this memory does.
     pub(crate) fn starts(&self, bytes: &[u8]) -> bool {
         ptr::eq(bytes.as_ptr(), self.0.start)
@@ -155,22 +165,35 @@ impl Mapping {
             return Err(error);
         }
         mapping.advise(0..size, libc::MADV_DONTFORK);
-        if is_creator {
+        mapping.populate(is_creator);
+        Ok(mapping)
+    }
+
+    /// What the kernel has mapped, which is nothing in a simulation.
+    fn size(&self) -> usize {
+        match self.backing {
+            Backing::Kernel { .. } => (self.name.length as usize).next_multiple_of(HUGE_PAGE),
+            Backing::Heap { .. } => 0,
+        }
+    }
+
+    fn populate(&self, is_empty: bool) {
+        let size = self.size();
+        if is_empty {
             // Most systems give shared memory no huge pages unless asked, and the kernel collapses
             // only a range that has a page already.
             for page in (0..size).step_by(HUGE_PAGE) {
-                mapping.advise(page..page + 1, libc::MADV_POPULATE_WRITE);
+                self.advise(page..page + 1, libc::MADV_POPULATE_WRITE);
             }
-            mapping.advise(0..size, MADV_COLLAPSE);
+            self.advise(0..size, MADV_COLLAPSE);
         }
         // A read fault maps many pages at once, and maps them writable. A write fault maps one.
-        mapping.advise(0..size, libc::MADV_POPULATE_READ);
-        Ok(mapping)
+        self.advise(0..size, libc::MADV_POPULATE_READ);
     }
 
     /// Advice that an old kernel does not know costs only time.
     fn advise(&self, range: Range<usize>, advice: libc::c_int) {
-        // SAFETY: the range is mapped, and none of the advice that is used here changes a byte.
+        // SAFETY: the range is mapped. Only removal changes bytes, and nobody is using them then.
         unsafe { libc::madvise(self.start.wrapping_add(range.start).cast(), range.len(), advice) };
     }
 }

@@ -170,6 +170,7 @@ impl Leader {
         let entered = || self.state.wait_until(move |state| state.stirred >= call);
         if cluster.aggregators.is_empty() && host.timeout(KEEP_BUFFERS, entered()).await.is_none() {
             sheaf_net::release_buffers();
+            self.arenas.release();
         }
         entered().await;
     }

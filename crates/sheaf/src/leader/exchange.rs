@@ -17,6 +17,7 @@ use sheaf_core::message::job::{
 };
 use sheaf_net::{Answer, Buffer, Incoming, Lease, Link, Permit, Router, Service};
 
+use super::windows::ReleaseSlots;
 use super::{Leader, State, ping_all};
 use crate::drafts::places::{Holder, Places};
 
@@ -145,6 +146,11 @@ impl LocalNode for Leader {
     }
 
     fn shared_buffer(&self, length: usize) -> Option<(Buffer, Lease)> {
+        // A small task has not waited for memory, and a slot takes much more than it needs.
+        let is_small = length as u64 <= self.context.cluster.stripe / 2;
+        if is_small && self.settings.memory_group.is_some() {
+            return None;
+        }
         let buffer = self.arenas.own.try_buffer(length)?;
         self.arenas.own.lease(&buffer).map(|lease| (buffer, lease))
     }
@@ -161,7 +167,8 @@ impl LocalNode for Leader {
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync> {
         let Some(name) = self.settings.memory_group else { return Box::new(()) };
         let (host, patience) = (self.context.host.clone(), self.context.cluster.suspicion());
-        Box::new(Places { host, name, patience, calls: Arc::default() }.take(Holder::Alone).await)
+        let places = Places { host, name, patience, calls: Arc::default() };
+        Box::new((ReleaseSlots(self.arenas.clone()), places.take(Holder::Alone).await))
     }
 
     async fn ping_ranks(&self) -> Result<(), Stale> {

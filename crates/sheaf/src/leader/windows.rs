@@ -48,9 +48,24 @@ impl Arenas {
         arenas
     }
 
+    /// Gives the memory of idle slots back to the kernel.
+    pub fn release(&self) {
+        self.own.release();
+        self.guests.release();
+    }
+
     fn close(&self) {
         self.own.close();
         self.guests.close();
+    }
+}
+
+/// Releases the idle slots when it is dropped.
+pub struct ReleaseSlots(pub Arc<Arenas>);
+
+impl Drop for ReleaseSlots {
+    fn drop(&mut self) {
+        self.0.release();
     }
 }
 
