@@ -71,7 +71,7 @@ between requests. A frame may now carry 16 MiB instead of 2.
 
 ## What it costs
 
-- Up to 112 MiB a node, kept until the job leaves. Every rank's resident size includes the slots that it has mapped, although the
+- Up to 112 MiB a node, given back 5 s after a call. Every rank's resident size includes the slots that it has mapped, although the
   node gives them up only once.
 - A descriptor in the leader for each slot, 14 at most with groups of 8.
 - The benchmark now subtracts shared memory from a rank's peak. In a job's first call, that could hide an earlier, passing peak.
