@@ -39,7 +39,10 @@ Now a task of over half a stripe first takes one of four places on its node, wha
 | and four at a time | 234 MB | 576 MB |
 
 Shared windows then broke the limit again: each of 32 independent ranks kept its slots, 651 MB of 512. Now an
-aggregator gives their pages back with its place, and small tasks use none.
+aggregator gives their pages back with its place, and small tasks use none. The sampled peak is then 175 MB. But the
+bound that the test takes from peak resident sizes is 509 MB, because a slot that has been given back counts as private
+in every rank that had mapped it. With sockets that bound is 264 MB. Until the gain has been measured and the bound can
+tell the difference, MPI-IO uses shared windows only if asked to.
 
 The price is that one large collective call through MPI-IO has three windows in flight on a node, instead of eight.
 

@@ -95,6 +95,8 @@ impl Settings {
             "SHEAF_JOB" => Some("alone".into()),
             "SHEAF_RANK" => Some("0".into()),
             "SHEAF_SIZE" => Some("1".into()),
+            // MPI-IO would have to make its slots anew in every call.
+            "SHEAF_SHARED_WINDOWS" => environment(name).or(Some("false".into())),
             _ => environment(name),
         })
     }
