@@ -7,8 +7,9 @@ use sheaf_sim::Scenario::{
 };
 use sheaf_sim::{Promise, simulate, sweep};
 
-/// Two thirds of them have separate aggregators.
-const SEEDS: u64 = 15_000;
+/// Two thirds of them have separate aggregators, and seven in ten disk faults are not hangs. That
+/// leaves 10,000 seeds' worth of each other fault.
+const SEEDS: u64 = 21_500;
 
 /// What the seeds must reach between them, besides a fault at every step.
 const WORTH_REACHING: &str = "\

@@ -54,7 +54,7 @@ struct Plan {
     #[arg(long, value_name = "N", default_value_t = fastrand::u32(..).into(), hide_default_value = true)]
     seed: u64,
     /// Go on until this many faults have hit at random
-    #[arg(long, value_name = "N", default_value_t = 50)]
+    #[arg(long, value_name = "N", default_value_t = 61)]
     faults: u64,
     /// Go on until this many checkpoints are committed
     #[arg(long, value_name = "N", default_value_t = 50)]

@@ -24,7 +24,8 @@ fn is_empty(folder: &Path) -> bool {
 }
 
 fn keeps_every_promise(arguments: &str) {
-    let (mut command, scratch) = chaos(&format!("--faults 20 --checkpoints 20 {arguments}"));
+    // Enough for 20 faults other than hung disks, which are three in 17 of a server's.
+    let (mut command, scratch) = chaos(&format!("--faults 25 --checkpoints 20 {arguments}"));
     let summary = command.output().unwrap();
     let text = String::from_utf8_lossy(&summary.stdout) + String::from_utf8_lossy(&summary.stderr);
     assert!(summary.status.success(), "{text}\nThe evidence is in {:?}", scratch.keep());
