@@ -65,5 +65,9 @@ first served, but only as its tasks end. Equal shares among running jobs would f
 
 Seed 407 of the `bystander` scenario later failed the general limit of 30 s for a call: a pause of 19 s, and then eight jobs of
 1.2 s each through one aggregator. That limit assumes that a call has the cluster nearly to itself. It now has the other stopped jobs'
-measured work added, in this scenario only. In exchange the script has a limit of its own, which is tighter on all but the slowest
-clusters: a resumed job must end within 6 s and twice the work that is queued.
+measured work added, in this scenario only. The script also has a limit of its own: a resumed job must end within 6 s and
+twice the work of all the stopped jobs.
+
+**Overall the limit after resuming is now looser than it was at first.** Seed 407 has about 20 s, where it had 12. The script's own
+limit is the tighter one only when the number of jobs times the time of one call is under 3 s. For a while the script also ran at
+most four jobs on two aggregators, to stay within the old limit. It runs up to eight again.

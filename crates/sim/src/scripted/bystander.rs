@@ -39,9 +39,7 @@ pub async fn tell(world: &Arc<World>, host: &Host, file: &File) {
     let began = world.now();
     save(world, &input, 1).await;
     let one_call = world.now() - began;
-    // More would keep the slowest clusters busy for longer than a call may take, with no fault.
-    let most = 8 / cluster.aggregators.len();
-    let lanes = 1..=dice.pick(&[1, 2, 2, 3, most]);
+    let lanes = 1..=dice.pick(&[1, 2, 2, 3, 8]);
     let began = world.now();
     save(world, &File::dense("alone", file.limit), 1).await;
     // Until they are stopped, the other jobs rightly compete for the disks.
