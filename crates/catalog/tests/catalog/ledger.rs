@@ -10,6 +10,7 @@ use sheaf_core::catalog_log::{Copies, LogPosition};
 use sheaf_core::message::server::Replicate;
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::{AttemptId, Call, Checkpoint, Failure, FileName, Report, RunId, Status};
+use sheaf_net::Watched;
 
 use crate::rig::Rig;
 
@@ -27,7 +28,51 @@ async fn with_the_first_call_open(rig: &Rig) -> Ledger {
     ledger
 }
 
+/// A server whose copy is at `position`, and which cannot reach the catalog to mark it.
+struct OutOfTouch {
+    position: LogPosition,
+    times_asked: Watched<u32>,
+}
+
+#[async_trait::async_trait]
+impl Replicas for OutOfTouch {
+    fn cluster(&self) -> &str {
+        "cluster"
+    }
+
+    async fn replicate(
+        &self,
+        _: Replicate,
+        _: Option<u8>,
+        _: Copies,
+        _: Duration,
+    ) -> (Copies, Vec<LogPosition>) {
+        self.times_asked.update(|times| *times += 1);
+        (Copies::Few, vec![self.position])
+    }
+}
+
 pub async fn an_open_call_does_not_hide_a_rollback(rig: &Rig) {
+    for changes_lost in [0, 1] {
+        let ledger = with_the_first_call_open(rig).await;
+        let here = ledger.snapshot().await.unwrap().head.position;
+        let position = LogPosition { index: here.index + changes_lost, ..here };
+        let server = Arc::new(OutOfTouch { position, times_asked: Watched::new(0) });
+        let ledger = ledger.replicated_to(server.clone(), Duration::from_millis(8));
+        tokio::select! {
+            answer = open(&ledger, 2, Purpose::Load(None)) => {
+                assert_eq!((changes_lost, answer.unwrap_err().status), (0, Status::NotCommitted));
+            }
+            () = server.times_asked.wait_until(|times| *times >= 3) => {
+                assert_eq!(changes_lost, 1, "a catalog that lacks nothing is refused");
+                let refusal = ledger.snapshot().await.unwrap_err();
+                assert!(refusal.to_string().contains("ROLLED BACK"), "{refusal}");
+            }
+        }
+    }
+}
+
+pub async fn a_catalog_that_is_marked_as_outdated_decides_nothing(rig: &Rig) {
     let ledger = with_the_first_call_open(rig).await;
     let here = ledger.snapshot().await.unwrap().head.position;
     assert_eq!(ledger.mark_outdated("cluster", here, "why").await, Ok(false));
