@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::future::join_all;
 use sheaf_catalog::Unknown;
 use sheaf_core::message::server::{Delete, DescribeCopy, FetchCopy, Hello, Refusal};
 use sheaf_core::{AttemptId, Call, FileName, Report, RunId, ServerId, Status};
@@ -38,6 +39,27 @@ async fn the_copy_keeps_what_it_confirmed_through_failed_writes_and_syncs() {
         assert!(rig.ask(DescribeCopy).await.unwrap().includes(confirmed));
         assert!(keys(&rig).await.len() >= 2 + seed as usize);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_newest_change_is_kept_when_requests_come_together_and_out_of_order() {
+    let rig = Rig::new().await;
+    let Site { catalog, host, disk, .. } = &rig.site;
+    let mut requests = Vec::new();
+    for _ in 0..=200 {
+        requests.push(catalog.change(host).await);
+    }
+    let newest = requests[200].position;
+    assert_ne!(rig.health().await.position, newest, "the requests have nothing left to do");
+    let answers = join_all([3, 200, 7].map(|change| rig.ask(requests[change].clone()))).await;
+    assert_eq!(answers, [Ok(()), Ok(()), Ok(())]);
+    disk.fail_writes(1);
+    assert!(rig.ask(catalog.change(host).await).await.is_err());
+    disk.fail_syncs(1);
+    assert!(rig.ask(catalog.change(host).await).await.is_err());
+    catalog.down.store(true, Relaxed);
+    disk.crash(0);
+    assert_eq!(rig.restart().await.health().await.position, newest);
 }
 
 #[tokio::test(start_paused = true)]
