@@ -1,9 +1,10 @@
 //! A catalog that has lost commits is not believed, and `sheaf recover` rebuilds it.
 
 use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
-use std::{fs, thread};
+use std::process::{Child, Command};
+use std::{env, thread};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -82,6 +83,12 @@ fn a_rolled_back_catalog_is_refused_loudly_and_nothing_is_reclaimed() {
     }
     let Client { keeper, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
     mentions(&refused(runtime.block_on(keeper.reclaim()), Status::Unavailable), &["ROLLED BACK"]);
+    let log = |server: &Process| fs::read_to_string(rig.log_file(*server)).unwrap();
+    eventually("the keeper declined to reclaim", || {
+        servers
+            .iter()
+            .any(|server| log(server).contains("reclaiming must wait: THE CATALOG HAS BEEN"))
+    });
     assert_eq!(stored(), before);
 
     restore(&rig, &newest);
@@ -147,10 +154,34 @@ fn a_recovery_is_refused_while_most_servers_are_away() {
     rig.expect("lost", &lost);
 }
 
-/// Runs `work` while the catalog is outdated, and recovers the catalog once that has been noticed.
+fn worker_log(rig: &Rig) -> PathBuf {
+    rig.dir().join("worker.log")
+}
+
+fn worker_logger(rig: &Rig) -> impl tracing::Subscriber + use<> {
+    tracing_subscriber::fmt().with_writer(File::create(worker_log(rig)).unwrap()).finish()
+}
+
+/// Runs the calling test again in a process of its own, in which no other test logs.
+fn in_own_process(body: impl FnOnce()) {
+    const INSIDE: &str = "SHEAF_TEST_IN_OWN_PROCESS";
+    if env::var_os(INSIDE).is_some() {
+        return body();
+    }
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args(["--exact", thread::current().name().unwrap()]).env(INSIDE, "1");
+    mentions(&succeeds(&mut command), &["1 passed"]);
+}
+
+/// Runs `work` while the catalog is outdated. Recovers the catalog only once `work` has met it:
+/// it has ended, or says in the [`worker_log`] that it is waiting.
 fn while_recovering<T: Send>(rig: &Rig, work: impl FnOnce() -> T + Send) -> T {
+    const WAITING: &str = "waiting to learn the outcome, because THE CATALOG HAS BEEN";
     thread::scope(|scope| {
         let worker = scope.spawn(work);
+        eventually("the worker has met the old catalog", || {
+            worker.is_finished() || fs::read_to_string(worker_log(rig)).unwrap().contains(WAITING)
+        });
         mentions(&fails(&mut rig.sheaf("ls")), &["ROLLED BACK"]);
         succeeds(&mut rig.sheaf("recover"));
         worker.join().unwrap()
@@ -159,7 +190,12 @@ fn while_recovering<T: Send>(rig: &Rig, work: impl FnOnce() -> T + Send) -> T {
 
 #[test]
 fn a_job_that_joined_after_the_backup_waits_for_the_recovery_and_goes_on() {
+    in_own_process(waits_for_the_recovery_and_goes_on);
+}
+
+fn waits_for_the_recovery_and_goes_on() {
     let rig = Rig::new();
+    tracing::subscriber::set_global_default(worker_logger(&rig)).unwrap();
     rig.save_whole("f", 1, MIB);
     let (backup, pieces) = (back_up(&rig, "old"), whole(MIB, 1));
     rig.job(1, |job, _| {
@@ -181,7 +217,9 @@ fn a_draft_neither_believes_a_rolled_back_catalog_nor_makes_it_seem_whole() {
     let draft = runtime.block_on(keeper.draft(&file, Opening::default())).unwrap();
     let lost = lose_a_commit(&rig);
     // For all that the draft's owner knows, the commit that was lost was a save to the draft.
-    while_recovering(&rig, || runtime.block_on(draft.commit(0))).unwrap_err();
+    let logger = worker_logger(&rig);
+    let commit = || tracing::subscriber::with_default(logger, || runtime.block_on(draft.commit(0)));
+    while_recovering(&rig, commit).unwrap_err();
     assert_eq!(checkpoints(&rig), [("f".into(), 1), ("lost".into(), 1)]);
     rig.expect("lost", &lost);
 }
@@ -191,7 +229,8 @@ fn paused_import(rig: &Rig) -> Child {
     fs::write(rig.dir().join("flat"), vec![1; MIB as usize]).unwrap();
     let mut import = Command::new("sh");
     import.args(["-c", "echo stop > $$.Confirmed; exec \"$0\" import flat f"]);
-    import.arg(env!("CARGO_BIN_EXE_sheaf")).current_dir(rig.dir()).stderr(Stdio::piped());
+    import.arg(env!("CARGO_BIN_EXE_sheaf")).current_dir(rig.dir());
+    import.stderr(File::create(worker_log(rig)).unwrap());
     import.env("SHEAF_CLUSTER", &rig.site().path).env("SHEAF_TRAPS", rig.dir());
     let import = import.env("SHEAF_SILENCE", "600").spawn().unwrap();
     eventually("the save is about to commit, and is paused", || is_paused(&import));
@@ -206,7 +245,7 @@ fn a_save_that_began_before_the_lost_commit_does_not_take_its_place() {
     let lost = lose_a_commit(&rig);
     kill(Pid::from_raw(import.id().cast_signed()), Signal::SIGCONT).unwrap();
     let output = while_recovering(&rig, || import.wait_with_output().unwrap());
-    assert!(!output.status.success(), "{output:?}");
+    assert!(!output.status.success(), "{:?}", fs::read_to_string(worker_log(&rig)));
     assert_eq!(checkpoints(&rig), [("lost".into(), 1)]);
     rig.expect("lost", &lost);
 }

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use sheaf_catalog::Unknown;
 use sheaf_core::records::{Duty, OpenAttempt, Purpose};
 use sheaf_core::{Failure, ServerId};
 
@@ -73,9 +74,15 @@ impl Keeper {
         let Context { host, cluster, ledger, .. } = &self.context;
         let place = cluster.servers.iter().position(|server| server.id == on).unwrap_or(0) as u32;
         let mut seen: Option<(Duty, Duration)> = None;
+        let mut has_warned = false;
         loop {
             let lapsed = seen.filter(|(_, since)| host.now() > *since + self.tick() * TAKE_OVER);
-            seen = match ledger.claim_duty(on, lapsed.map(|(duty, _)| duty)).await {
+            let claim = ledger.claim_duty(on, lapsed.map(|(duty, _)| duty)).await;
+            if let (Err(why @ Unknown::Outdated(_)), false) = (&claim, has_warned) {
+                tracing::warn!("repair and reclaiming must wait: {why}");
+            }
+            has_warned = matches!(claim, Err(Unknown::Outdated(_)));
+            seen = match claim {
                 Ok(duty) if duty.keeper == on => return,
                 Ok(duty) => seen.filter(|(last, _)| *last == duty).or(Some((duty, host.now()))),
                 Err(_) => None,
