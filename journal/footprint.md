@@ -42,6 +42,8 @@ Once the benchmark could fail, `--pattern tiny --update 10` did, and the fault w
 library with spare room in its own list of pieces, and with lists that it had freed and the allocator had kept:
 466 MB, against 316 without them. Its limit also counted only the update's few pieces, although the library enters
 that call with the last call's table. The limit now takes the greater of the two calls' pieces, and is 416 MB there.
+The first cure for the freed lists was `malloc_trim` before each call. That also released what the library had retained,
+and so could hide growth from call to call. Now another process makes each list, and the rank reads it into a mapping.
 
 ## The 32 bytes a piece
 

@@ -36,6 +36,8 @@ pub struct Args {
     pub(crate) json: bool,
     #[arg(long, hide = true)]
     pub(crate) as_rank: bool,
+    #[arg(long, hide = true)]
+    pub(crate) as_lister: bool,
 
     /// A built-in pattern
     #[arg(long, default_value = "cirrus", help_heading = WHAT)]

@@ -17,6 +17,7 @@ mod load;
 mod machines;
 mod observer;
 mod orders;
+mod piece_list;
 mod rank;
 mod results;
 mod series;
@@ -40,6 +41,9 @@ use self::series::Driver;
 pub fn run(args: Args) -> Result<()> {
     if args.as_rank {
         return rank::obey();
+    }
+    if args.as_lister {
+        return piece_list::serve();
     }
     let load = args.load()?;
     if let Some(dir) = &args.emit {

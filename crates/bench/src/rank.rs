@@ -16,6 +16,7 @@ use sheaf_net::os::{Site, processor_time};
 
 use crate::load::{Reading, content};
 use crate::orders::{Call, Channel, Method, Order, Plan, Reply, Visit};
+use crate::piece_list::PieceList;
 use crate::yardstick::Yardstick;
 
 /// What a buffer holds before a restart, so that a hole that is left unfilled shows.
@@ -55,9 +56,7 @@ enum Route {
 struct Application {
     plan: Plan,
     route: Route,
-    pieces: Vec<Piece>,
-    /// How many of the pieces, at the end, must read as zeros.
-    holes: usize,
+    pieces: PieceList,
     buffer: Memory,
     /// This process's memory just before the call.
     prepared: Sizes,
@@ -75,22 +74,16 @@ impl Application {
         };
         let (prepared, buffer) = (Sizes::now()?, Memory::new(0, None)?);
         let carried = RankFootprint::of_joining(&prepared).using(&cluster);
-        Ok(Self { plan, route, pieces: Vec::new(), holes: 0, buffer, prepared, carried })
+        Ok(Self { plan, route, pieces: PieceList::zeroed(0, 0)?, buffer, prepared, carried })
     }
 
     fn prepare(&mut self, call: Call) -> Result<()> {
-        let Plan { load, rank, .. } = &self.plan;
-        self.pieces = Vec::new();
-        let whole = |pieces| Reading { pieces, holes: 0 };
-        let Reading { pieces, holes } = match (&self.route, call) {
-            (Route::Library(_), Call::Save(checkpoint)) => whole(load.to_save(*rank, checkpoint)?),
-            (Route::Library(_), Call::Restart(_)) => load.to_restart(*rank)?,
-            (Route::Yardstick(yardstick), _) => whole(yardstick.pieces()?),
+        self.pieces = match &self.route {
+            Route::Library(_) => PieceList::of_call(&self.plan, call)?,
+            Route::Yardstick(yardstick) => {
+                PieceList::copy_of(&Reading { pieces: yardstick.pieces()?, holes: 0 })?
+            }
         };
-        let piece = |range: ByteRange| Piece { offset: range.start, length: range.len() };
-        (self.pieces, self.holes) = (pieces.into_iter().map(piece).collect(), holes);
-        // Spare room in the list would be charged to the library.
-        self.pieces.shrink_to_fit();
         let length = self.pieces.iter().map(|piece| piece.length as usize).sum();
         if length != self.buffer.0.len() {
             self.buffer = Memory::new(length, self.plan.buffers.as_deref())?;
@@ -104,7 +97,6 @@ impl Application {
         }
         // A mapped file must not be written back while the call is timed.
         buffer.flush()?;
-        return_freed_memory();
         // Forgets the peak that preparing made. Without this the figure is only too high.
         fs::write("/proc/self/clear_refs", "5").ok();
         self.prepared = Sizes::now()?;
@@ -154,7 +146,7 @@ impl Application {
     }
 
     fn check(&self, checkpoint: Checkpoint) -> Result<()> {
-        let first_hole = self.pieces.len() - self.holes;
+        let first_hole = self.pieces.len() - self.pieces.holes;
         packed(&self.pieces).enumerate().try_for_each(|(index, (piece, place))| {
             let found = &self.buffer.0[place.indices()];
             match self.route {
@@ -165,16 +157,6 @@ impl Application {
                 Route::Library(_) => self.plan.load.check(checkpoint, piece, found),
             }
         })
-    }
-}
-
-/// The allocator keeps the lists that preparing has freed, and the library would be charged for them.
-fn return_freed_memory() {
-    #[cfg(target_env = "gnu")]
-    #[allow(unsafe_code)]
-    // SAFETY: The call takes no pointer, and frees nothing that is in use.
-    unsafe {
-        libc::malloc_trim(0);
     }
 }
 
