@@ -54,6 +54,10 @@ those servers where their copies are, and checks that against the catalog itself
 but not from the catalog, and waited 35 s to see copies that already existed. Now the keeper writes into the catalog, once a second,
 how far the log has redundant copies, and that will do for a caller which cannot ask.
 
+**The scenario's own excuses hid a bug.** Each rollback counted as an outage of 1,000 s, so any later join was allowed to fail.
+Once the outage ended with `recover`, 21 of 3,425 seeds failed: a recovery lost the record that says where a job gathers, so nodes
+that came later never found rank 0. The root now writes that record again. A join may fail only after 20 s without a usable catalog.
+
 ## Old cluster files
 
 - **A link begins with `Hello`**, which names the cluster, the server and its failure domain. Naming them in every request would

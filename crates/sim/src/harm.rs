@@ -29,6 +29,8 @@ pub enum Effect {
     /// Each of its frames and disk calls takes up to this much longer.
     Slowed(Duration),
     Full,
+    /// The catalog has lost changes, and has not been recovered yet.
+    Outdated,
     /// A rank has died.
     Fatal,
     /// A connection between two ranks has been broken, or a rank is too late or too silent.
@@ -79,6 +81,12 @@ impl Harms {
 
     pub fn add(&self, site: Site, effect: Effect, from: Duration, length: Duration) {
         self.all.lock().push(Harm { site, effect, from, until: from + length, lane: None });
+    }
+
+    /// Moves the end of the latest harm that has this `effect`.
+    pub fn set_end(&self, effect: Effect, until: Duration) {
+        let mut all = self.all.lock();
+        all.iter_mut().rfind(|harm| harm.effect == effect).expect("it was added").until = until;
     }
 
     /// Records a cut between two sites as harm to the one that a call can do without.

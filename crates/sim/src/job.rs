@@ -190,7 +190,6 @@ impl Job {
         }
         let span = Span { is_join: true, ..self.span(self.began) };
         if let Some(failure) = failure
-            && !(self.world.history.is_blind() && failure.message.contains("ROLLED BACK"))
             && !self.world.harms.excuse(failure.status, span)
         {
             self.world.violate(Promise::Progress, format!("joining failed: {failure:?}"));

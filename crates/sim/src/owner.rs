@@ -87,7 +87,7 @@ impl Program {
         let verdict = world.history.draft_began(world, (file, opening), (since, span), owner);
         self.report("begin", span, &result, verdict);
         // It may be gone already.
-        world.history.observe(world, &world.records.snapshot(host));
+        world.history.observe(world, &world.snapshot(host));
         result.ok()
     }
 

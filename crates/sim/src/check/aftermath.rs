@@ -15,7 +15,7 @@ use super::check_durability;
 use crate::Promise;
 use crate::job::{Job, Script};
 use crate::pattern::{File, Plan, Verb};
-use crate::scripted::recovery::recover;
+use crate::scripted::recovery::{recover, while_outdated};
 use crate::world::World;
 
 /// How long the cluster has to put itself right.
@@ -65,8 +65,7 @@ async fn examine(
     host: &Host,
     keeper: &Keeper,
 ) -> Result<(), Box<dyn std::error::Error>> {
-    let (servers, snapshot) =
-        (Servers::new(host, &world.cluster, 0, 1), world.records.snapshot(host));
+    let (servers, snapshot) = (Servers::new(host, &world.cluster, 0, 1), world.snapshot(host));
     if let Some(open) = snapshot.open.first() {
         return Err(format!("attempt {} is open", open.id).into());
     }
@@ -121,17 +120,21 @@ async fn roll_back(world: &Arc<World>, host: &Host, file: &File) {
     world.count("fault Rollback");
     world.history.blind(true);
     world.records.restore(&old);
-    let statuses = run(&[save, Verb::Load(None)]).await;
-    if !statuses.is_empty() {
-        world.violate(Promise::NoMixing, format!("a rolled-back catalog gave {statuses:?}"));
-    }
-    world.sleep(2 * world.cluster.suspicion()).await;
-    if world.dice.one_in(2) {
-        world.records.restore(&new);
-        world.sleep(world.cluster.suspicion()).await;
-    }
-    recover(world, host).await;
+    while_outdated(world, async {
+        let statuses = run(&[save, Verb::Load(None)]).await;
+        if !statuses.is_empty() {
+            world.violate(Promise::NoMixing, format!("a rolled-back catalog gave {statuses:?}"));
+        }
+        world.sleep(2 * world.cluster.suspicion()).await;
+        // No recovery follows the right catalog's return: it would hide a wrong refusal.
+        match world.dice.one_in(2) {
+            true => world.records.restore(&new),
+            false => recover(world, host).await,
+        }
+    })
+    .await;
     world.history.blind(false);
-    world.history.require_reported(world, &world.records.snapshot(host));
+    world.sleep(world.cluster.suspicion()).await;
+    world.history.require_reported(world, &world.snapshot(host));
     run(&[Verb::Load(None)]).await;
 }

@@ -28,7 +28,7 @@ pub fn check_durability(
     attempt: AttemptId,
     sealed: Duration,
 ) {
-    let record = world.records.snapshot(host).files.remove(&file.key()).unwrap_or_default();
+    let record = world.snapshot(host).files.remove(&file.key()).unwrap_or_default();
     let kept = record.kept.into_iter().find(|kept| kept.attempt == attempt);
     let image = world.history.kept(&file.name).into_iter().find(|image| image.attempt == attempt);
     if let Some((kept, image)) = kept.zip(image).filter(|_| !world.harms.is_ruinous()) {

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `PEER_LOST` | a rank that died, came too late, or was silent for 20 s without a break |
 //! | `UNAVAILABLE` | too few servers or aggregators at one moment; in a join, 20 s without a catalog |
+//! | `UNAVAILABLE`, for an attempt that the catalog lost | a catalog that was outdated during the call |
 //! | `NO_SPACE` | too few servers, of which one is full |
 //! | `CORRUPT` | more lost than parity covers |
 //!
@@ -12,7 +13,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sheaf_core::Status;
+use sheaf_core::{Failure, Status};
 
 use super::{Effect, Harm, Harms, Span};
 use crate::job::SILENCE;
@@ -44,6 +45,13 @@ impl Harms {
             Status::Corrupt => self.is_ruinous(),
             _ => false,
         }
+    }
+
+    /// Whether `failure` says that a rollback lost its attempt, and there was one during the call.
+    pub fn excuse_by_rollback(&self, failure: &Failure, span: Span) -> bool {
+        failure.status == Status::Unavailable
+            && failure.message.contains("restored or recovered")
+            && self.any(|harm| harm.effect == Effect::Outdated && harm.until >= span.call_began)
     }
 
     /// How long a call in `span` may take, unless it may fail. It may wait for its own nodes and

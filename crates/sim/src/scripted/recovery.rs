@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use sheaf_coordinator::Keeper;
 use sheaf_core::Status;
@@ -21,8 +22,8 @@ use crate::pattern::File;
 use crate::world::{Condition, Cue, Process, Site, World};
 
 const SECOND: Duration = Duration::from_secs(1);
-/// Longer than any disaster lasts, with its recovery.
-const OUTAGE: Duration = Duration::from_secs(1000);
+/// How long an operator keeps trying to recover the catalog.
+const PATIENCE: Duration = Duration::from_secs(1000);
 
 pub async fn tell(world: &Arc<World>, host: &Host) {
     let names = &["climate", "ocean", "ice"][..=world.dice.below(3)];
@@ -46,7 +47,7 @@ pub async fn tell(world: &Arc<World>, host: &Host) {
     host.sleep(3 * world.cluster.suspicion()).await;
     recover(world, host).await;
     world.history.blind(false);
-    world.history.require_reported(world, &world.records.snapshot(host));
+    world.history.require_reported(world, &world.snapshot(host));
     check_aftermath(world, host, &files).await;
 }
 
@@ -81,13 +82,30 @@ async fn disaster(world: &Arc<World>, host: &Host, jobs_are_over: &Watched<bool>
         host.sleep(dice.time(dice.pick(&[SECOND / 1000, SECOND / 10, 3 * SECOND]))).await;
         tracing::info!("FAULT: the catalog goes back to its swap {}", backup.len());
         world.count(if backup.is_empty() { "lost catalogs" } else { "restored catalogs" });
-        world.harms.add(Site::Catalog, Effect::Impaired, world.now(), OUTAGE);
         world.switch_off(Site::Catalog);
         world.records.restore(&backup);
-        host.sleep(dice.time(dice.pick(&[SECOND, 10 * SECOND, 60 * SECOND]))).await;
-        recover(world, host).await;
+        let unnoticed = host.sleep(dice.time(dice.pick(&[SECOND, 10 * SECOND, 60 * SECOND])));
+        while_outdated(world, unnoticed.then(|()| recover(world, host))).await;
     };
     tokio::join!(biased; hinder(world, witness), restore);
+}
+
+/// Records the catalog as outdated until `remedy` ends. The record grows as time passes, so a call
+/// that fails meanwhile is not excused by what is still to come.
+pub async fn while_outdated(world: &World, remedy: impl Future<Output = ()>) {
+    const STEP: Duration = Duration::from_millis(100);
+    world.harms.add(Site::Catalog, Effect::Outdated, world.now(), STEP);
+    let prolong = async {
+        loop {
+            world.sleep(STEP).await;
+            world.harms.set_end(Effect::Outdated, world.now() + STEP);
+        }
+    };
+    tokio::select! {
+        biased;
+        () = remedy => world.harms.set_end(Effect::Outdated, world.now()),
+        () = prolong => {}
+    }
 }
 
 /// Waits for a moment in some call, and gives the process that has reached it.
@@ -133,7 +151,7 @@ async fn hinder(world: &World, process: Option<Arc<Process>>) {
 
 /// What an operator does: runs the command until it succeeds.
 pub async fn recover(world: &World, host: &Host) {
-    let deadline = world.now() + OUTAGE;
+    let deadline = world.now() + PATIENCE;
     while world.now() < deadline {
         match Keeper::new(host, world.cluster.clone(), world.ledger(host)).recover().await {
             Ok(recovered) => {

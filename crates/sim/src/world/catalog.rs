@@ -10,6 +10,7 @@ use sheaf_catalog::{Catalog, Item, Ledger, Memory, Selector, Snapshot, Swap, Unk
 use sheaf_net::Host;
 
 use super::{Condition, Site, World};
+use crate::Promise;
 
 /// The latest that a swap lands after its caller was told that nothing is known.
 const LATEST: Duration = Duration::from_secs(40);
@@ -51,11 +52,19 @@ impl Records {
         (*self.applied.lock(), *self.memory.lock()) = Default::default();
         backup.iter().for_each(|swap| _ = self.apply(swap));
     }
+}
 
-    /// What it holds, seen from outside the world. That is nothing while it is marked as outdated.
+impl World {
+    /// What the catalog holds, seen from outside the world. It may be marked as outdated only while
+    /// the model ignores it, and then seems empty.
     pub fn snapshot(&self, host: &Host) -> Snapshot {
-        match Ledger::new(host, self.memory()).snapshot().now_or_never() {
-            Some(Err(Unknown::Outdated(_))) => Snapshot::default(),
+        match Ledger::new(host, self.records.memory()).snapshot().now_or_never() {
+            Some(Err(Unknown::Outdated(why))) => {
+                if !self.history.is_blind() {
+                    self.violate(Promise::Recoverable, format!("the catalog is refused: {why}"));
+                }
+                Snapshot::default()
+            }
             answer => at_once(std::future::ready(answer.expect("memory answers at once"))),
         }
     }
@@ -75,7 +84,7 @@ impl Served {
         let is_applied = world.records.apply(&swap);
         // The keepers' duty changes often, and concerns no check.
         if is_applied && swap.expect.iter().any(|(key, _)| key != "duty") {
-            let snapshot = world.records.snapshot(&host);
+            let snapshot = world.snapshot(&host);
             world.fences.observe(&world, &snapshot);
             world.history.observe(&world, &snapshot);
         }

@@ -343,7 +343,7 @@ impl Model {
         if self.committed.contains(&call.attempt) {
             return Err((Promise::SameOutcome, format!("{failure:?}, but it is committed")));
         }
-        let is_interrupted = self.is_blind && failure.message.contains("restored or recovered");
+        let is_interrupted = world.harms.excuse_by_rollback(failure, call.span);
         if is_interrupted || self.is_deserved(call, failure.status) {
             Ok(())
         } else {
