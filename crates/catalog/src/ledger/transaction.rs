@@ -330,6 +330,8 @@ impl Ledger {
     }
 
     /// As [`Self::ask_for`], and an outdated catalog gets the same time to be recovered.
+    ///
+    /// The first try does not count: it may have waited for servers while the catalog was well.
     pub async fn ask_through_recovery<T, F: Future<Output = Result<T, Unknown>>>(
         &self,
         patience: Duration,
@@ -337,7 +339,10 @@ impl Ledger {
     ) -> Result<T, Failure> {
         let may_pass =
             |unknown: &Unknown| matches!(unknown, Unknown::Unreachable(_) | Unknown::Outdated(_));
-        self.ask_while(patience, may_pass, ask).await
+        match ask().await {
+            Err(unknown) if may_pass(&unknown) => self.ask_while(patience, may_pass, ask).await,
+            result => Ok(result?),
+        }
     }
 
     async fn ask_while<T, F: Future<Output = Result<T, Unknown>>>(
