@@ -58,7 +58,8 @@ how far the log has redundant copies, and that will do for a caller which cannot
 Once the outage ended with `recover`, 21 of 3,425 seeds failed: a recovery lost the record that says where a job gathers, so nodes
 that came later never found rank 0. The root now writes that record again. A join may fail only after 20 s without a usable catalog.
 That check then found three seeds in 3,575 whose join gave up after 18 to 19.9 s. Its first try had waited for a lost server
-before the rollback, and that time counted against the catalog.
+before the rollback, and that time counted against the catalog. A fourth seed added up two rollbacks with 2 s between them,
+so the count now starts again when the catalog gives another reason for being outdated.
 
 ## Old cluster files
 

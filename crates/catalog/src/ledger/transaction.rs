@@ -351,11 +351,18 @@ impl Ledger {
         may_pass: fn(&Unknown) -> bool,
         ask: impl Fn() -> F,
     ) -> Result<T, Failure> {
-        let mut waited = Duration::ZERO;
+        let (mut waited, mut last_mark) = (Duration::ZERO, None);
         let mut backoff = Backoff::up_to(Duration::from_millis(500));
         loop {
             let began = self.host.now();
-            match ask().await {
+            let answer = ask().await;
+            // Another reason for being outdated shows that a recovery has come in between.
+            if let Err(Unknown::Outdated(mark)) = &answer
+                && last_mark.replace(mark.clone()).is_some_and(|last| last != *mark)
+            {
+                waited = Duration::ZERO;
+            }
+            match answer {
                 Err(unknown) if may_pass(&unknown) && waited < patience => {
                     backoff.wait(&self.host).await
                 }
