@@ -141,7 +141,9 @@ pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<L
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&dice),
         _ => {}
     }
-    if seed % 3 == 2 && !matches!(scenario, Scenario::Stampede | Scenario::Bystander) {
+    if seed % 3 == 2
+        && !matches!(scenario, Scenario::Stampede | Scenario::Bystander | Scenario::LostServer)
+    {
         cluster.aggregators.clear();
     }
     let world = World::new(dice, Arc::new(cluster), flaw);
