@@ -158,6 +158,7 @@ impl Aggregator {
             match &*task.work {
                 Work::Save(cell) => save::save(walker(cell), task).await,
                 Work::Load(cell) => load::load(walker(cell)).await,
+                Work::Check(cell) => save::check(walker(cell)).await,
                 Work::Mend(segment, lost) => self.mend(task, segment, lost, counter).await,
             }
         };

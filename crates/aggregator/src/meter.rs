@@ -51,7 +51,7 @@ impl Meter {
 
     pub fn begin(&self, task: &Task) -> MeteredTask {
         let labour = match *task.work {
-            Work::Save(_) => Labour::Save,
+            Work::Save(_) | Work::Check(_) => Labour::Save,
             Work::Load(_) => Labour::Load,
             Work::Mend(..) => Labour::Mend,
         };

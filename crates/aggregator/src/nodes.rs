@@ -62,7 +62,7 @@ impl Nodes {
     /// and bounds what is collected.
     pub fn holders(&self, work: &Work) -> Vec<NodeId> {
         match work {
-            Work::Save(cell) | Work::Load(cell) => {
+            Work::Save(cell) | Work::Load(cell) | Work::Check(cell) => {
                 cell.nodes.iter().take(self.leaders.len() + 1).collect()
             }
             Work::Mend(..) => Vec::new(),

@@ -100,3 +100,10 @@ async fn pull(walker: &Walker, mut parcel: Parcel) -> Result<(Parcel, Bytes, Per
     walker.count(node, parcel.bytes, 0);
     Ok((parcel, bytes, permit))
 }
+
+/// Merges the nodes' lists as a save would, which fails if any pieces overlap.
+pub async fn check(walker: Arc<Walker>) -> Result<Done, Trouble> {
+    let mut walk = walker.walk(Overlaps::Refuse);
+    while walker.next_layout(&mut walk).await?.is_some() {}
+    Ok(walker.done())
+}

@@ -78,10 +78,18 @@ impl Walker {
 
     /// The next window, and the room for it, once there is some.
     pub async fn next_window(&self, walk: &mut Walk) -> Result<Option<(Window, Permit)>, Trouble> {
+        match self.next_layout(walk).await? {
+            Some(window) => Ok(Some(self.with_room(window).await)),
+            None => Ok(None),
+        }
+    }
+
+    /// Where the bytes of the next window are.
+    pub async fn next_layout(&self, walk: &mut Walk) -> Result<Option<Window>, Trouble> {
         loop {
             match walk.step()? {
                 Next::Done => return Ok(None),
-                Next::Window(window) => return Ok(Some(self.with_room(window).await)),
+                Next::Window(window) => return Ok(Some(window)),
                 Next::List { sources, limit } => {
                     let list = |(source, range)| self.list(source, range, limit);
                     few_at_a_time(sources.into_iter().map(list), |(source, page)| match page {

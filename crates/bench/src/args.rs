@@ -86,6 +86,9 @@ pub struct Args {
     /// Restart from every checkpoint, not only from the last
     #[arg(long, help_heading = HOW)]
     pub(crate) check_each: bool,
+    /// Have each rank read back the pieces that it saved, and not another tiling of the file
+    #[arg(long, help_heading = HOW)]
+    same_grid: bool,
     /// Only restart, with any number of ranks, from what a run with the same pattern left behind
     #[arg(long, requires = "cluster", conflicts_with_all = ["method", "fault"], help_heading = HOW)]
     pub(crate) read_only: bool,
@@ -147,8 +150,8 @@ impl Args {
         let is_percentage = [0.0, self.update.unwrap_or(0.0), self.within, 100.0].is_sorted();
         ensure!(is_percentage, "--update must be between 0 and --within, which is at most 100");
         ensure!((0.0..=1.0).contains(&self.fault_after), "--fault-after must be between 0 and 1");
-        let Self { placement, seed, update, within, .. } = *self;
-        Ok(Load { source, ranks, placement, seed, update, within })
+        let Self { placement, seed, update, within, same_grid, .. } = *self;
+        Ok(Load { source, ranks, placement, seed, update, within, same_grid })
     }
 
     pub(crate) fn shape(&self) -> Shape {

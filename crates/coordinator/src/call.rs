@@ -1,16 +1,16 @@
 //! One collective call, once every rank has entered it: plan, transfer, secure, decide.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::image::{Manifest, Root};
-use sheaf_core::layers::{Fold, plan_folds, stack};
-use sheaf_core::message::aggregator::{Cell, Done, Work};
+use sheaf_core::layers::stack;
+use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::job::Node;
-use sheaf_core::plan::{self, Census, Domains, Tally};
+use sheaf_core::plan::{Census, Domains};
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::summary::{Demand, Intent, Summary};
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, Failure, FileName, Outcome, Status};
@@ -21,6 +21,7 @@ use crate::crew::Crew;
 use crate::dispatch::Chore;
 use crate::hold::Hold;
 use crate::patience::Patience;
+use crate::planner::{Planner, SavePlan};
 use crate::secure::Fallback;
 use crate::{Context, events};
 
@@ -39,6 +40,8 @@ pub struct Coordinator {
     crew: Crew,
     silence: Duration,
     domains: Domains,
+    /// The pieces of the last save that had no overlaps, so that a repeat need not be checked.
+    checked: Option<Fingerprint>,
 }
 
 impl Coordinator {
@@ -46,7 +49,7 @@ impl Coordinator {
     pub fn new(context: Context, nodes: Vec<Node>, silence: Duration, domains: Domains) -> Self {
         let context = context.or_with_aggregators(|cluster| cluster.with_aggregators_on(&nodes));
         let crew = Crew::new(&context, nodes);
-        Self { context, crew, silence, domains }
+        Self { context, crew, silence, domains, checked: None }
     }
 
     /// Brings a call to an outcome that the catalog has recorded.
@@ -61,7 +64,13 @@ impl Coordinator {
         self.crew.muster();
         let attempt = Attempt::new(&self.context, &self.crew, id, self.silence);
         let pings = keep_pinging(&self.context, tree, attempt.patience.clone());
-        let mut call = Conduct { attempt, tree, domains: self.domains, phase_began: host.now() };
+        let mut call = Conduct {
+            attempt,
+            tree,
+            domains: self.domains,
+            checked: &mut self.checked,
+            phase_began: host.now(),
+        };
         let result = tokio::select! {
             biased;
             result = call.run(summary) => result,
@@ -100,6 +109,7 @@ struct Conduct<'a> {
     attempt: Attempt<'a>,
     tree: &'a dyn Surveyor,
     domains: Domains,
+    checked: &'a mut Option<Fingerprint>,
     phase_began: Duration,
 }
 
@@ -153,22 +163,17 @@ impl<'a> Conduct<'a> {
             Some(base) => self.attempt.manifest(&base.root).await?.cut_to(ByteRange::new(0, size)),
             None => Manifest::default(),
         };
-        let cells = self.survey(demand, &old, size).await;
-        let folds = plan_folds(&self.attempt.context.cluster, &old, &cells);
-        drop(cells);
-        let chore = |Fold { range, mut tally, absorbed: image, .. }| {
-            tally.bytes = tally.bytes.max(image.estimated_bytes());
-            let cell = Cell { range, nodes: std::mem::take(&mut tally.nodes), image };
-            Chore { work: Arc::new(Work::Save(cell)), tally }
-        };
-        let chores: Vec<_> = folds.iter().cloned().map(chore).collect();
-        let mut written =
-            self.transfer(&chores).await?.into_iter().flat_map(|done| done.segments).peekable();
+        let SavePlan { chores, old, folds, fingerprint } =
+            self.planner().save(demand.sketch, size, old, *self.checked).await;
+        let done = self.transfer(&chores).await?;
+        *self.checked = fingerprint;
         self.attempt.context.host.step(Step::Written).await;
 
+        let written: Vec<_> =
+            chores.iter().zip(done).flat_map(|(chore, done)| chore.slices(done)).collect();
         // If nothing was written, the top layer is an old one, and no chore can make it again.
-        let redoable = if written.peek().is_some() { &chores[..] } else { &[] };
-        let manifest = stack(&old, &folds, written);
+        let redoable = if written.is_empty() { &[] } else { &chores[..] };
+        let manifest = stack(&old, &folds, written.into_iter());
         drop((old, folds));
         let mut roots = self.attempt.secure(vec![manifest], Fallback::Redo(redoable)).await?;
         self.attempt.report.phases.sync = self.end_phase();
@@ -205,26 +210,14 @@ impl<'a> Conduct<'a> {
             return Ok(());
         }
         let image = self.attempt.manifest(&kept.root).await?;
-        let cells = self.survey(demand, &image, kept.size).await;
-        let chore = |(range, mut tally): (_, Tally)| {
-            let cell =
-                Cell { range, nodes: std::mem::take(&mut tally.nodes), image: image.cut_to(range) };
-            Chore { work: Arc::new(Work::Load(cell)), tally }
-        };
-        let chores: Vec<_> =
-            cells.into_iter().filter(|(_, tally)| tally.bytes > 0).map(chore).collect();
+        let chores = self.planner().load(demand.sketch, kept.size, image).await;
         self.transfer(&chores).await.map(drop)
     }
 
-    /// Cuts the file into cells, and finds out what the ranks hold of each.
-    async fn survey(&self, demand: Demand, old: &Manifest, size: u64) -> Vec<(ByteRange, Tally)> {
-        let cluster = &self.attempt.context.cluster;
-        let cells = plan::cut(cluster, demand.sketch, old, size);
-        let stretches = match self.domains {
-            Domains::Contiguous => cells.clone(),
-            Domains::Local => plan::stretches(cluster, &cells),
-        };
-        plan::settle(cluster, &cells, &stretches, self.tree.census(stretches.clone()).await)
+    fn planner(&self) -> Planner<'_> {
+        let Self { attempt, tree, domains, .. } = self;
+        let (cluster, nodes) = (&*attempt.context.cluster, attempt.crew.node_count());
+        Planner { cluster, tree: *tree, domains: *domains, nodes }
     }
 
     /// Has the chores done, and checks that what was moved adds up to what was declared.

@@ -9,6 +9,8 @@ use futures::StreamExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::FuturesUnordered;
 use sheaf_core::codec::scramble;
+use sheaf_core::fingerprint::Fingerprint;
+use sheaf_core::image::{Segment, Slice};
 use sheaf_core::message::aggregator::{Done, Task, Trouble, Work};
 use sheaf_core::plan::{Domains, Grant, Schedule, Tally, deal};
 use sheaf_core::{ByteRange, Epoch, Failure, Status};
@@ -23,6 +25,8 @@ use crate::fencer::Fencer;
 pub struct Chore {
     pub work: Arc<Work>,
     pub tally: Tally,
+    /// If it is for the bytes of one node, the fingerprint of all that node's pieces.
+    pub owner: Option<Fingerprint>,
 }
 
 impl Chore {
@@ -30,8 +34,25 @@ impl Chore {
     pub fn cell(&self) -> Option<ByteRange> {
         match &*self.work {
             Work::Save(cell) | Work::Load(cell) => Some(cell.range),
-            Work::Mend(..) => None,
+            Work::Check(_) | Work::Mend(..) => None,
         }
+    }
+
+    /// What it adds to an image, once it is `done`. The cells of one band share its range.
+    pub fn slices(&self, done: Done) -> impl Iterator<Item = Slice> + use<> {
+        let (owner, band) = (self.owner, self.owner.and(self.cell()));
+        let slice = move |segment: Arc<Segment>| Slice {
+            range: band.unwrap_or(segment.hull),
+            segment,
+            owner,
+        };
+        done.segments.into_iter().map(slice)
+    }
+
+    /// Whether it has written `slice`, or would write the same bytes again.
+    pub fn makes(&self, slice: &Slice) -> bool {
+        self.owner == slice.owner
+            && self.cell().is_some_and(|cell| cell.intersect(slice.range).is_some())
     }
 }
 
@@ -108,14 +129,29 @@ impl Attempt<'_> {
         let turn =
             scramble(self.id.run.0 ^ u64::from(self.last_epoch.0)) as usize % up.len().max(1);
         up.rotate_left(turn);
-        let tallies: Vec<_> = chores.iter().map(|chore| &chore.tally).collect();
+        // An aggregator in the job has its node's bytes at hand. To give them to another would cost
+        // that node as much as to write them.
+        let cluster = &self.context.cluster;
+        let pinned_to = |chore: &usize| {
+            let Chore { tally, owner, .. } = &chores[*chore];
+            let node = tally.top.first().filter(|_| cluster.aggregators_in_job && owner.is_some());
+            node.map(|(node, _)| node.0 as usize).filter(|node| *node < workers.len())
+        };
+        let free: Vec<_> = (0..chores.len()).filter(|chore| pinned_to(chore).is_none()).collect();
+        let tallies: Vec<_> = free.iter().map(|chore| &chores[*chore].tally).collect();
         let homes: Vec<_> = up.iter().map(|worker| workers[*worker].home).collect();
         let mut queues = vec![Vec::new(); workers.len()];
-        up.into_iter()
-            .zip(deal(domains, &tallies, &homes))
-            .for_each(|(w, queue)| queues[w] = queue);
+        for (worker, dealt) in up.into_iter().zip(deal(domains, &tallies, &homes)) {
+            queues[worker] = dealt.into_iter().map(|index| free[index]).collect();
+            // Checks come first, so that they end long before the transfer does.
+            queues[worker].sort_by_key(|chore| !matches!(*chores[*chore].work, Work::Check(_)));
+        }
 
-        let mut schedule = Schedule::of(&self.context.cluster, &tallies, queues, self.last_epoch);
+        let tallies: Vec<_> = chores.iter().map(|chore| &chore.tally).collect();
+        let mut schedule = Schedule::of(cluster, &tallies, queues, self.last_epoch);
+        for (chore, worker) in (0..chores.len()).filter_map(|it| Some((it, pinned_to(&it)?))) {
+            schedule.pin(chore, worker);
+        }
         down.into_iter().for_each(|worker| schedule.distrust(worker, self.context.host.now()));
         let work: Vec<_> = chores.iter().map(|chore| chore.work.clone()).collect();
         schedule.with_needs(move |task, node| work[task].needs(node))
@@ -259,7 +295,9 @@ impl Round<'_, '_> {
         }
         self.attempt.report.revoked += grants.len() as u32;
         match *self.chores[first.task].work {
-            Work::Load(_) => grants.into_iter().for_each(|grant| self.schedule.fenced(grant)),
+            Work::Load(_) | Work::Check(_) => {
+                grants.into_iter().for_each(|grant| self.schedule.fenced(grant))
+            }
             Work::Save(_) | Work::Mend(..) => self.fencer.add(grants),
         }
     }

@@ -15,6 +15,7 @@ mod keeper;
 mod late_seal;
 mod lease;
 mod patience;
+mod planner;
 mod replicas;
 mod secure;
 mod space;

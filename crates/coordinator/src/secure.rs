@@ -9,11 +9,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use sheaf_core::image::{Lost, Manifest, Part, Root, Segment, Slice, any_lost, distinct_parts};
-use sheaf_core::message::aggregator::Work;
+use sheaf_core::image::{Lost, Manifest, Part, Root, Segment, any_lost, distinct_parts};
+use sheaf_core::message::aggregator::{Done, Work};
 use sheaf_core::message::server::Refusal;
 use sheaf_core::plan::{Domains, Tally};
-use sheaf_core::{AttemptId, ByteRange, Failure, ObjectId, ServerId, Status};
+use sheaf_core::{AttemptId, Failure, ObjectId, ServerId, Status};
 use sheaf_net::{Flaw, Step};
 use sheaf_store::{Lacking, Writer};
 
@@ -201,6 +201,7 @@ impl Attempt<'_> {
             Chore {
                 work: Arc::new(work),
                 tally: Tally { bytes: segment.bytes, ..Tally::default() },
+                owner: None,
             }
         };
         let chores: Vec<_> = harmed.iter().map(chore).collect();
@@ -233,8 +234,8 @@ impl Attempt<'_> {
         let (mut again, mut undone, mut failures) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         for (segment, failure) in unmended {
             let is_old = segment.parts.iter().all(|part| part.object.attempt != self.id);
-            if let Some((cell, save)) = candidate.maker_of(&segment) {
-                again.insert(cell, save.clone());
+            if let Some(save) = candidate.maker_of(&segment) {
+                again.insert((save.cell(), save.owner), save.clone());
             } else if failure.status == Status::Corrupt
                 && let Some(origin) = candidate.origins.remove(&segment.id)
             {
@@ -248,9 +249,9 @@ impl Attempt<'_> {
             }
         }
         candidate.replace(&undone);
-        let (cells, saves): (Vec<_>, Vec<_>) = again.into_iter().unzip();
-        for (cell, done) in cells.into_iter().zip(self.dispatch(&saves, Domains::Local).await?) {
-            candidate.replace_on_top(cell, done?.segments);
+        let saves: Vec<_> = again.into_values().collect();
+        for (save, done) in saves.iter().zip(self.dispatch(&saves, Domains::Local).await?) {
+            candidate.replace_on_top(save, done?);
         }
         // The worst comes first: there is no use in waiting for servers if something is corrupt.
         failures.into_iter().max_by_key(|failure| failure.status).map_or(Ok(()), Err)
@@ -276,20 +277,19 @@ impl<'a> Candidate<'a> {
         }
     }
 
-    /// The save that can make a segment again, and its cell.
-    fn maker_of(&self, segment: &Segment) -> Option<(ByteRange, &'a Chore)> {
+    /// The save that can make a segment again.
+    fn maker_of(&self, segment: &Segment) -> Option<&'a Chore> {
         let Fallback::Redo(saves) = self.fallback else { return None };
         let top = self.manifests[0].layers.first()?;
-        top.iter().find(|slice| slice.segment.id == segment.id)?;
-        let mut cells = saves.iter().filter_map(|save| Some((save.cell()?, save)));
-        cells.find(|(cell, _)| cell.intersect(segment.hull).is_some())
+        let slice = top.iter().find(|slice| slice.segment.id == segment.id)?;
+        saves.iter().find(|save| save.makes(slice))
     }
 
-    /// Has the layer that a save has added hold `segments`, and nothing else, in `cell`.
-    fn replace_on_top(&mut self, cell: ByteRange, segments: Vec<Arc<Segment>>) {
+    /// Has the layer that a save has added hold what `save` has now `done`, and not what it did before.
+    fn replace_on_top(&mut self, save: &Chore, done: Done) {
         let top = &mut self.manifests[0].layers[0];
-        top.retain(|slice| slice.range.intersect(cell).is_none());
-        top.extend(segments.into_iter().map(Slice::whole));
+        top.retain(|slice| !save.makes(slice));
+        top.extend(save.slices(done));
         top.sort_by_key(|slice| slice.range);
     }
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{at_most, checked};
 use crate::extents::Extents;
+use crate::fingerprint::Fingerprint;
 use crate::range::scale;
 use crate::{AttemptId, Boot, ByteRange, Cluster, ObjectId, ServerId};
 
@@ -180,26 +181,37 @@ pub struct Slice {
     pub range: ByteRange,
     /// The segment.
     pub segment: Arc<Segment>,
+    /// If the segment has the bytes of one node, the fingerprint of all that the node saved.
+    pub owner: Option<Fingerprint>,
 }
 
 impl Slice {
     /// All of a segment.
     pub fn whole(segment: Arc<Segment>) -> Self {
-        Self { range: segment.hull, segment }
+        Self { range: segment.hull, segment, owner: None }
     }
 
     /// The part of it that is `within`, if any is.
     pub fn cut_to(&self, within: ByteRange) -> Option<Self> {
-        Some(Self { range: self.range.intersect(within)?, segment: self.segment.clone() })
+        let range = self.range.intersect(within)?;
+        range.intersect(self.segment.hull).map(|_| Self { range, ..self.clone() })
+    }
+
+    /// The range in which it may have bytes. That is less than its own if it shares that with others.
+    pub fn hull(&self) -> ByteRange {
+        self.range.intersect(self.segment.hull).unwrap_or_default()
     }
 
     /// How many bytes it would hold if the segment's were spread evenly.
     pub fn estimated_bytes(&self) -> u64 {
-        scale(self.segment.bytes, self.range.len(), self.segment.hull.len())
+        scale(self.segment.bytes, self.hull().len(), self.segment.hull.len())
     }
 }
 
-/// Layers of slices, the newest first. The slices of a layer are sorted and disjoint.
+/// Layers of slices, the newest first.
+///
+/// The slices of a layer are sorted, and no two have the same byte. Their ranges are disjoint or
+/// else equal: such a *band* has the interleaved bytes of several nodes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Manifest {
@@ -214,12 +226,16 @@ checked! {
 }
 
 impl Manifest {
-    /// Whether its layers are not too many, and their slices sorted, disjoint and within segments.
+    /// Whether its layers are not too many, and their slices are in order and meet their segments.
     pub fn is_sound(&self) -> bool {
-        let is_within =
-            |slice: &Slice| slice.range.intersect(slice.segment.hull) == Some(slice.range);
-        let is_sorted =
-            |layer: &Vec<Slice>| layer.is_sorted_by(|a, b| a.range.end <= b.range.start);
+        let is_within = |slice: &Slice| match slice.owner {
+            Some(_) => !slice.hull().is_empty(),
+            None => slice.range.intersect(slice.segment.hull) == Some(slice.range),
+        };
+        let follows = |a: &Slice, b: &Slice| {
+            a.range.end <= b.range.start || (a.range == b.range && a.owner.and(b.owner).is_some())
+        };
+        let is_sorted = |layer: &Vec<Slice>| layer.is_sorted_by(follows);
         self.layers.len() <= MAX_LAYERS
             && self.layers.iter().all(is_sorted)
             && self.slices().all(is_within)
@@ -247,9 +263,41 @@ impl Manifest {
 
     /// The same image, with nothing outside `range`.
     pub fn cut_to(&self, range: ByteRange) -> Self {
-        let layers =
-            self.layers.iter().map(|layer| slices_within(layer, range).collect::<Vec<_>>());
-        Self { layers: layers.filter(|layer| !layer.is_empty()).collect() }
+        self.select(range, |_| true)
+    }
+
+    /// As [`Self::cut_to`], with only the slices that `is_wanted` picks.
+    pub fn select(&self, range: ByteRange, is_wanted: impl Fn(&Slice) -> bool) -> Self {
+        let select = |layer: &Vec<Slice>| -> Vec<_> {
+            let wanted = meeting(layer, range).iter().filter(|slice| is_wanted(slice));
+            wanted.filter_map(|slice| slice.cut_to(range)).collect()
+        };
+        Self { layers: self.layers.iter().map(select).filter(|layer| !layer.is_empty()).collect() }
+    }
+
+    /// Whether some band has the bytes of more than one node.
+    pub fn is_interleaved(&self) -> bool {
+        self.layers.iter().any(|layer| {
+            layer.windows(2).any(|two| two[0].owner != two[1].owner && two[0].range == two[1].range)
+        })
+    }
+
+    /// Removes any layer that a save of exactly these `pieces` wrote, since another such save hides
+    /// it all. Says whether there was one.
+    pub fn drop_layer_of(&mut self, pieces: Fingerprint) -> bool {
+        let is_hidden = |layer: &mut Vec<Slice>| {
+            let owners: Option<BTreeSet<_>> = layer.iter().map(|slice| slice.owner).collect();
+            owners.is_some_and(|owners| owners.into_iter().sum::<Fingerprint>() == pieces)
+        };
+        self.layers.extract_if(.., is_hidden).count() > 0
+    }
+
+    /// The same image for those who only read it, in a fraction of the memory.
+    pub fn without_parts(mut self) -> Self {
+        for slice in self.layers.iter_mut().flatten() {
+            Arc::make_mut(&mut slice.segment).parts = Vec::new();
+        }
+        self
     }
 
     /// Swaps segments for the ones that hold the same bytes now that they are `mended`.
@@ -272,8 +320,17 @@ pub fn distinct_parts<'a>(manifests: &'a [Manifest], roots: &'a [Root]) -> Vec<&
 
 /// The slices of one layer that meet `range`, cut to it.
 pub fn slices_within(layer: &[Slice], range: ByteRange) -> impl Iterator<Item = Slice> + '_ {
-    let first = layer.partition_point(|slice| slice.range.end <= range.start);
-    layer[first..].iter().map_while(move |slice| slice.cut_to(range))
+    meeting(layer, range).iter().filter_map(move |slice| slice.cut_to(range))
+}
+
+fn meeting(layer: &[Slice], range: ByteRange) -> &[Slice] {
+    let rest = &layer[layer.partition_point(|slice| slice.range.end <= range.start)..];
+    &rest[..rest.partition_point(|slice| slice.range.start < range.end)]
+}
+
+/// The slices of one layer, band by band.
+pub fn bands(layer: &[Slice]) -> impl Iterator<Item = &[Slice]> {
+    layer.chunk_by(|a, b| a.range == b.range)
 }
 
 /// Where a manifest is stored. This is all that the catalog knows of a checkpoint's bytes.

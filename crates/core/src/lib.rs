@@ -8,6 +8,7 @@ pub mod cluster;
 pub mod codec;
 pub mod extents;
 mod failure;
+pub mod fingerprint;
 mod ids;
 pub mod image;
 pub mod layers;

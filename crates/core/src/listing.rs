@@ -58,11 +58,12 @@ impl NodeLists {
     }
 
     /// How much of each cell this node holds.
-    pub fn census(&self, node: NodeId, cells: &[ByteRange]) -> Census {
+    pub fn census(&self, node: NodeId, cells: &[ByteRange], stripe: u64) -> Census {
         Census::of(
             node,
             self.ranks.values().map(|list| list.0.iter().flat_map(Extents::iter)),
             cells,
+            stripe,
         )
     }
 

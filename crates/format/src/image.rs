@@ -7,6 +7,7 @@ use prost::{Message, Oneof};
 use sheaf_core::ByteRange;
 use sheaf_core::codec::Malformed;
 use sheaf_core::extents::Extents;
+use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::image::{Entry, Index, MAX_LAYERS, Manifest, Segment, Slice};
 
 use crate::blob::{DefaultObject, decode_blob, decode_parts, encode_blob, encode_parts};
@@ -57,12 +58,19 @@ struct SliceSchema {
     /// Absent if the slice is all of the segment.
     #[prost(message, optional, tag = 2)]
     range: Option<RangeSchema>,
+    /// Sixteen bytes if the segment has one node's pieces. Slices with an owner may share a range.
+    #[prost(bytes = "vec", optional, tag = 3)]
+    owner: Option<Vec<u8>>,
 }
 
 impl From<&Slice> for SliceSchema {
-    fn from(Slice { range, segment }: &Slice) -> Self {
+    fn from(Slice { range, segment, owner }: &Slice) -> Self {
         let range = (*range != segment.hull).then(|| (*range).into());
-        Self { segment: Some(segment.as_ref().into()), range }
+        Self {
+            segment: Some(segment.as_ref().into()),
+            range,
+            owner: owner.map(|owner| owner.0.to_vec()),
+        }
     }
 }
 
@@ -72,7 +80,8 @@ impl TryFrom<SliceSchema> for Slice {
     fn try_from(slice: SliceSchema) -> Result<Self, Malformed> {
         let segment: Segment = required(slice.segment, "segment")?;
         let range = optional(slice.range, "range")?.unwrap_or(segment.hull);
-        Ok(Self { range, segment: Arc::new(segment) })
+        let owner = optional(slice.owner, "owner")?.map(Fingerprint);
+        Ok(Self { range, segment: Arc::new(segment), owner })
     }
 }
 

@@ -7,7 +7,7 @@ use sheaf_core::codec::{decode, encode};
 use sheaf_core::image::{Index, Manifest, Segment, Slice};
 use sheaf_core::layers::{plan_folds, stack};
 use sheaf_core::listing::NodeLists;
-use sheaf_core::plan::{Census, Domains, Schedule, Sketch, cut, deal, work};
+use sheaf_core::plan::{Census, Domains, Schedule, Sketch, cut, deal, gather, work};
 use sheaf_core::summary::{Demand, Intent};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Walk, Window};
@@ -84,13 +84,17 @@ pub fn plans(dice: &mut Dice) {
     let mut census = Census::default();
     for id in 0..3 {
         let (asked, lists) = (dice.corrupt(&cells), node(dice));
-        census.merge(dice.corrupt(&lists.census(NodeId(id), &asked)));
+        census.merge(dice.corrupt(&lists.census(NodeId(id), &asked, 0)));
     }
+    gather::mirror(&old, &cells, census.clone());
     let tallies: Vec<_> =
-        (0..cells.len() as u32).map(|at| census.0.remove(&at).unwrap_or_default()).collect();
+        (0..cells.len() as u32).map(|at| census.cells.remove(&at).unwrap_or_default()).collect();
     let declared: Vec<_> = cells.iter().copied().zip(tallies.clone()).collect();
+    gather::gather(&small_cluster(1), Domains::Gather, 3, &declared, &census.holdings);
+    gather::checks(&small_cluster(1), &declared);
+    gather::coarsen(&small_cluster(1), &declared);
     let folds = plan_folds(&small_cluster(1), &old, &declared);
-    let new = stack(&old, &folds, cells.iter().map(|cell| segment(0, *cell)));
+    let new = stack(&old, &folds, cells.iter().map(|cell| Slice::whole(segment(0, *cell))));
     assert!(Manifest::decode(&new.encode()).is_ok(), "a save would commit {new:?}");
 
     let domains = if dice.flip() { Domains::Local } else { Domains::Contiguous };

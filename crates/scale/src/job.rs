@@ -114,6 +114,7 @@ impl Job {
         stretches: &[ByteRange],
         cells: &[ByteRange],
         count: usize,
+        stripe: u64,
     ) -> (Vec<Vec<u8>>, Vec<Sample>) {
         let sample = |cell: &ByteRange| Mutex::new(Sample { cell: *cell, holders: Vec::new() });
         let chosen: Vec<_> = cells.iter().step_by(cells.len().div_ceil(count)).collect();
@@ -124,7 +125,12 @@ impl Job {
                 let lists = lists_within(&tables, **cell);
                 sample.lock().expect("no thread has failed").holders.extend(lists);
             }
-            Census::of(NodeId(node), tables.iter().map(|(_, table)| table.ranges()), stretches)
+            Census::of(
+                NodeId(node),
+                tables.iter().map(|(_, table)| table.ranges()),
+                stretches,
+                stripe,
+            )
         };
         let merge = |mut total: Census, more| {
             total.merge(more);

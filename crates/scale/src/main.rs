@@ -54,7 +54,8 @@ fn simulate(job: Job, speeds: Speeds) -> Findings {
     let cluster = &job.cluster();
     let demands = job.demands(cluster);
     let cells = plan::cut(cluster, root::merge(&demands).sketch, &Manifest::default(), job.size());
-    let (censuses, samples) = job.survey(&job.stretches(cluster, &cells), &cells, SAMPLES);
+    let (censuses, samples) =
+        job.survey(&job.stretches(cluster, &cells), &cells, SAMPLES, cluster.stripe);
     let neighbourhoods = root::neighbourhoods(cluster);
     let plan = Plan::make(&job, cluster, &demands, &censuses, &neighbourhoods);
     let flow = Flow { job: &job, cluster, plan: &plan, neighbourhoods: &neighbourhoods, speeds };

@@ -8,11 +8,14 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use sheaf_core::codec::{decode, encode, scramble};
-use sheaf_core::image::{Blob, Group, Index, Manifest, Part, Segment, Stripe, distinct_parts};
-use sheaf_core::layers::{plan_folds, stack};
+use sheaf_core::fingerprint::Fingerprint;
+use sheaf_core::image::{
+    Blob, Group, Index, Manifest, Part, Segment, Slice, Stripe, distinct_parts,
+};
 use sheaf_core::message::aggregator::{Cell, Introduce};
 use sheaf_core::message::server::Confirm;
 use sheaf_core::placement::Placement;
+use sheaf_core::plan::gather::gather;
 use sheaf_core::plan::{self, Census, Domains, Tally};
 use sheaf_core::summary::Demand;
 use sheaf_core::{
@@ -84,7 +87,14 @@ impl Plan {
             let cells = plan::cut(cluster, demand.sketch, &Manifest::default(), job.size());
             let (stretches, mut census) = (job.stretches(cluster, &cells), Census::default());
             receive(censuses).for_each(|part| census.merge(part));
+            let holdings = std::mem::take(&mut census.holdings);
             let cells = plan::settle(cluster, &cells, &stretches, census);
+            let cells = match gather(cluster, job.domains, job.nodes as usize, &cells, &holdings) {
+                Some(cells) => {
+                    cells.into_iter().map(|it| (it.range, it.tally, Some(it.owner))).collect()
+                }
+                None => cells.into_iter().map(|(range, tally)| (range, tally, None)).collect(),
+            };
             let manifest = plan.transfer(job, cluster, cells, neighbourhoods);
             plan.secure(&manifest);
         });
@@ -97,24 +107,27 @@ impl Plan {
         &mut self,
         job: &Job,
         cluster: &Cluster,
-        cells: Vec<(ByteRange, Tally)>,
+        mut cells: Vec<(ByteRange, Tally, Option<Fingerprint>)>,
         neighbourhoods: &[Neighbourhood],
     ) -> Manifest {
-        let old = Manifest::default();
-        let folds = plan_folds(cluster, &old, &cells);
-        self.tallies = folds.iter().map(|fold| fold.tally.clone()).collect();
+        cells.retain(|(_, tally, _)| tally.bytes > 0);
+        self.tallies = cells.iter().map(|(_, tally, _)| tally.clone()).collect();
         let homes: Vec<_> = (0..neighbourhoods.len()).map(|one| Some(job.home(one))).collect();
         self.domains = plan::deal(job.domains, &Vec::from_iter(&self.tallies), &homes);
         let mut written = BTreeMap::new();
         for (domain, neighbourhood) in self.domains.iter().zip(neighbourhoods) {
             for &number in domain {
-                let (range, nodes) = (folds[number].range, folds[number].tally.nodes.clone());
-                let task = encode(&Cell { range, nodes, image: old.clone() });
+                let (range, Tally { bytes, ref nodes, .. }, owner) = cells[number];
+                let task =
+                    encode(&Cell { range, nodes: nodes.clone(), image: Manifest::default() });
                 self.task_size = self.task_size.max(task.len());
-                written.insert(number, segments(cluster, number, range, neighbourhood));
+                let stored = ByteRange::at(range.start, bytes);
+                let segments = segments(cluster, number, stored, neighbourhood);
+                let slice = move |segment| Slice { range, segment, owner };
+                written.insert(number, segments.into_iter().map(slice));
             }
         }
-        stack(&old, &folds, written.into_values().flatten())
+        Manifest { layers: vec![written.into_values().flatten().collect()] }
     }
 
     fn secure(&mut self, manifest: &Manifest) {
@@ -132,7 +145,7 @@ impl Job {
     pub fn stretches(&self, cluster: &Cluster, cells: &[ByteRange]) -> Vec<ByteRange> {
         match self.domains {
             Domains::Contiguous => cells.to_vec(),
-            Domains::Local => plan::stretches(cluster, cells),
+            _ => plan::stretches(cluster, cells),
         }
     }
 }

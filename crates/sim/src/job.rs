@@ -95,7 +95,16 @@ impl Job {
             }
         };
         let (calls, processes, roll) = Default::default();
-        let (began, domains) = (world.now(), dice.pick(&[Domains::Contiguous, Domains::Local]));
+        let (began, domains) = (
+            world.now(),
+            dice.pick(&[
+                Domains::Contiguous,
+                Domains::Local,
+                Domains::Exchange,
+                Domains::Gather,
+                Domains::Gather,
+            ]),
+        );
         tracing::info!("lane {lane} starts a job, with ranks on nodes {nodes:?}");
         let world = world.clone();
         let job =

@@ -22,6 +22,7 @@ const WORTH_REACHING: &str = "\
     struck at Frame, struck at Success, \
     status Ok, status Invalid, status NotCommitted, status Expired, status PeerLost, \
     status Unavailable, status NoSpace, status Corrupt, status Conflict, \
+    gathered, updated gathered images, checks for overlaps, \
     folded, mended, regrouped, repaired, revoked, replaced epochs, \
     memory mapped, memory not mapped, memory not shared, \
     aggregated in the job, replaced in the job, rebuilt without aggregators, \

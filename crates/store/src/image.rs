@@ -10,13 +10,12 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Entry, Manifest, Segment, Slice, slices_within};
-use sheaf_core::{ByteRange, Failure, ObjectId};
+use sheaf_core::image::{Entry, Manifest, Segment, Slice, bands, slices_within};
+use sheaf_core::{ByteRange, Failure, ObjectId, Status};
 use sheaf_net::{Budget, Permit};
 use tokio::sync::OnceCell;
 
@@ -29,7 +28,11 @@ pub struct Image {
     /// What it reads with.
     pub reader: Reader,
     manifest: Manifest,
-    /// The indexes that were last used: about two for each layer.
+    /// From the image's first byte to its last. Entries outside this are not kept.
+    hull: ByteRange,
+    /// How many indexes are kept: about two for each segment that can meet one window.
+    capacity: usize,
+    /// The indexes that were last used.
     recent: Mutex<VecDeque<(ObjectId, Arc<OnceCell<Entries>>)>>,
 }
 
@@ -60,7 +63,17 @@ impl Canvas<'_> {
 impl Image {
     /// The image that `manifest` describes.
     pub fn new(reader: Reader, manifest: Manifest) -> Self {
-        Self { reader, manifest, recent: Mutex::default() }
+        let ranges = manifest.slices().map(|slice| slice.range);
+        let hull = ranges.reduce(|a, b| ByteRange::new(a.start.min(b.start), a.end.max(b.end)));
+        let widest = |layer: &Vec<Slice>| bands(layer).map(<[_]>::len).max().unwrap_or(0);
+        let capacity = 2 * manifest.layers.iter().map(widest).sum::<usize>() + 1;
+        Self {
+            reader,
+            manifest,
+            hull: hull.unwrap_or_default(),
+            capacity,
+            recent: Mutex::default(),
+        }
     }
 
     /// How many layers it has.
@@ -75,15 +88,18 @@ impl Image {
             let used = position.and_then(|position| recent.remove(position));
             let used = used.unwrap_or_else(|| (segment.id, Arc::default()));
             recent.push_front(used.clone());
-            recent.truncate(2 * self.depth() + 1);
+            recent.truncate(self.capacity);
             used.1
         };
-        cell.get_or_try_init(|| async { self.reader.entries(segment).await.map(Arc::new) })
-            .await
-            .cloned()
+        let read = async || {
+            let mut entries = self.reader.entries(segment).await?;
+            Ok(Arc::new(Vec::from_iter(entries.drain(meeting(&entries, self.hull)))))
+        };
+        cell.get_or_try_init(read).await.cloned()
     }
 
-    /// The first `limit` extents that a layer has in `range`, and up to where that is all it has.
+    /// About the first `limit` extents that a layer has in `range`, and up to where that is all it
+    /// has.
     pub async fn list(
         &self,
         layer: usize,
@@ -91,17 +107,44 @@ impl Image {
         limit: usize,
     ) -> Result<(u64, Extents), Failure> {
         let mut listed = Extents::default();
-        for slice in slices_within(&self.manifest.layers[layer], range) {
-            let entries = self.entries(&slice.segment).await?;
-            let meeting = &entries[meeting(&entries, slice.range)];
-            for extent in meeting.iter().flat_map(|entry| entry.extents.within(slice.range)) {
-                if listed.count() == limit {
-                    return Ok((extent.start, listed));
-                }
-                listed.push(extent);
+        for band in bands_within(&self.manifest.layers[layer], range) {
+            if listed.count() >= limit {
+                return Ok((band[0].range.start, listed));
+            }
+            let until = self.list_band(&band, limit - listed.count(), &mut listed).await?;
+            if until < band[0].range.end {
+                return Ok((until, listed));
             }
         }
         Ok((range.end, listed))
+    }
+
+    /// Adds about the first `limit` extents of a band to `listed`, and says where they end.
+    async fn list_band(
+        &self,
+        band: &[Slice],
+        limit: usize,
+        listed: &mut Extents,
+    ) -> Result<u64, Failure> {
+        self.open_indexes(band.to_vec()).await?;
+        let (mut known, quota, mut extents) =
+            (band[0].range, limit.div_ceil(band.len()), Vec::new());
+        for slice in band {
+            let entries = self.entries(&slice.segment).await?;
+            let (meeting, range) = (&entries[meeting(&entries, known)], known);
+            let mut own = meeting.iter().flat_map(|entry| entry.extents.within(range));
+            extents.extend(own.by_ref().take(quota));
+            known.end = own.next().map_or(known.end, |surplus| surplus.start);
+        }
+        extents.sort_unstable();
+        if !extents.is_sorted_by(|a, b| a.end <= b.start) {
+            return Err(Status::Corrupt.because("two segments of one layer have the same byte"));
+        }
+        extents
+            .into_iter()
+            .filter_map(|extent| extent.intersect(known))
+            .for_each(|it| listed.push(it));
+        Ok(known.end)
     }
 
     /// Fills `window` with the `wanted` bytes, back to back. What no layer has is zero.
@@ -136,7 +179,9 @@ impl Image {
         layout: &Extents,
         memory: &Budget,
     ) -> Result<(), Failure> {
-        self.open_indexes(wanted).await?;
+        let first_band = |layer| bands_within(layer, wanted.hull()).next().unwrap_or_default();
+        let firsts = self.manifest.layers.iter().flat_map(|layer| first_band(layer));
+        self.open_indexes(firsts.filter(|slice| has_any(slice, wanted)).collect()).await?;
         let mut fetching = FuturesOrdered::new();
         let mut apply = |(stroke, mut chunks): (Stroke, Chunks)| {
             for (length, from, to) in stroke.copies(wanted, layout) {
@@ -167,12 +212,11 @@ impl Image {
         Ok(())
     }
 
-    /// Gets the first index that each layer needs, all in one round trip.
-    async fn open_indexes(&self, wanted: &Extents) -> Result<(), Failure> {
-        let layers = self.manifest.layers.iter();
-        let firsts = layers.filter_map(|layer| slices_meeting(layer, wanted).next());
+    /// Gets the indexes of `slices` side by side, which would otherwise take a round trip each.
+    async fn open_indexes(&self, slices: Vec<Slice>) -> Result<(), Failure> {
+        const AT_ONCE: usize = 32;
         let open = |slice: Slice| async move { self.entries(&slice.segment).await.map(drop) };
-        try_join_all(firsts.map(open)).await.map(drop)
+        stream::iter(slices).map(open).buffer_unordered(AT_ONCE).try_collect().await
     }
 
     async fn fetch(
@@ -204,13 +248,26 @@ async fn meanwhile<T, U, F: Future<Output = Result<U, Failure>>>(
 
 /// The slices of `layer` in whose range some of the `wanted` bytes are.
 fn slices_meeting(layer: &[Slice], wanted: &Extents) -> impl Iterator<Item = Slice> {
-    slices_within(layer, wanted.hull()).filter(|slice| wanted.within(slice.range).next().is_some())
+    slices_within(layer, wanted.hull()).filter(|slice| has_any(slice, wanted))
+}
+
+fn has_any(slice: &Slice, wanted: &Extents) -> bool {
+    wanted.within(slice.hull()).next().is_some()
+}
+
+/// The slices of `layer` that meet `range`, cut to it, band by band.
+fn bands_within(layer: &[Slice], range: ByteRange) -> impl Iterator<Item = Vec<Slice>> {
+    let mut slices = slices_within(layer, range).peekable();
+    std::iter::from_fn(move || {
+        let range = slices.peek()?.range;
+        Some(std::iter::from_fn(|| slices.next_if(|slice| slice.range == range)).collect())
+    })
 }
 
 /// The numbers of the entries that meet `range`.
 fn meeting(entries: &[Entry], range: ByteRange) -> std::ops::Range<usize> {
     let first = entries.partition_point(|entry| entry.extents.hull().end <= range.start);
-    first..entries.partition_point(|entry| entry.extents.hull().start < range.end)
+    first..entries.partition_point(|entry| entry.extents.hull().start < range.end).max(first)
 }
 
 impl Stroke {

@@ -55,6 +55,8 @@ pub struct Load {
     pub update: Option<f64>,
     /// The percentage of the file, in one stretch, that such an update keeps to.
     pub within: f64,
+    /// Whether a restart reads what each rank saved, and not another tiling.
+    pub same_grid: bool,
 }
 
 /// What one rank asks for in a restart.
@@ -111,8 +113,11 @@ impl Load {
         Ok(written.map(|(_, part)| part).collect())
     }
 
-    /// What `rank` reads back: another tiling, with the ranks reversed, and holes included.
+    /// What `rank` reads back. Another tiling has the ranks reversed, and includes the holes.
     pub fn to_restart(&self, rank: Rank) -> Result<Reading> {
+        if self.same_grid {
+            return Ok(Reading { pieces: self.to_save(rank, Checkpoint(1))?, holes: 0 });
+        }
         let place = self.place(rank);
         let workload = match &self.source {
             Source::Folder(workload) => workload,

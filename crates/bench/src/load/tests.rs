@@ -6,7 +6,15 @@ const FIRST: Checkpoint = Checkpoint(1);
 
 fn load(pattern: Pattern, bytes: u64, ranks: u32) -> Load {
     let source = Source::Pattern(pattern, bytes);
-    Load { source, ranks, placement: Placement::Ordered, seed: 7, update: None, within: 100.0 }
+    Load {
+        source,
+        ranks,
+        placement: Placement::Ordered,
+        seed: 7,
+        update: None,
+        within: 100.0,
+        same_grid: false,
+    }
 }
 
 fn saved(load: &Load, checkpoint: Checkpoint) -> Vec<Vec<ByteRange>> {

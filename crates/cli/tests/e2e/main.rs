@@ -15,6 +15,7 @@ mod damage;
 mod descriptors;
 mod etcd;
 mod full_disk;
+mod gathering;
 mod hung_disks;
 mod image;
 mod in_job;

@@ -1,4 +1,4 @@
-//! The densest slice at each place of an image, whichever layer it is in.
+//! The densest band at each place of an image, whichever layer it is in.
 //!
 //! Folding cannot leave fewer bytes than the backbone has, so the rest count as stale. Its seams
 //! are where the image can be rewritten without leaving part of a large segment behind.
@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::image::{Manifest, Slice, slices_within};
+use crate::image::{Manifest, Slice, bands};
 use crate::range::scale;
 use crate::{ByteRange, Cluster};
 
@@ -15,27 +15,59 @@ const PLOTS_AN_AGGREGATOR: u64 = 32;
 /// The most slices of the backbone in a plot, which bounds the message that grants it.
 const MAX_SLICES: usize = 24;
 
-/// Sorted, disjoint slices.
-pub struct Backbone(Vec<Slice>);
+/// A range, with bytes spread evenly over it.
+#[derive(Clone, Copy)]
+struct Span {
+    range: ByteRange,
+    /// So many bytes in a range of so many.
+    density: (u64, u64),
+}
+
+impl Span {
+    fn of(band: &[Slice]) -> Self {
+        let density = match band {
+            [Slice { segment, owner: None, .. }] => (segment.bytes, segment.hull.len()),
+            _ => (band.iter().map(Slice::estimated_bytes).sum(), band[0].range.len()),
+        };
+        Self { range: band[0].range, density: (density.0.min(density.1), density.1) }
+    }
+
+    fn cut_to(&self, within: ByteRange) -> Option<Self> {
+        Some(Self { range: self.range.intersect(within)?, ..*self })
+    }
+
+    fn estimated_bytes(&self) -> u64 {
+        scale(self.density.0, self.range.len(), self.density.1)
+    }
+}
+
+/// Sorted, disjoint spans.
+pub struct Backbone(Vec<Span>);
 
 impl Backbone {
     pub fn of(image: &Manifest) -> Self {
-        let mut slices: Vec<_> = image.slices().collect();
-        slices.sort_by_key(|Slice { segment, .. }| {
-            Reverse((u128::from(segment.bytes) << 64) / u128::from(segment.hull.len().max(1)))
+        let mut spans: Vec<_> =
+            image.layers.iter().flat_map(|layer| bands(layer)).map(Span::of).collect();
+        spans.sort_by_key(|&Span { density: (bytes, length), .. }| {
+            Reverse((u128::from(bytes) << 64) / u128::from(length.max(1)))
         });
-        let mut by_end = BTreeMap::<u64, Slice>::new();
-        for slice in slices {
-            let later = by_end.range(slice.range.start..).map(|(_, denser)| denser.range);
-            let covered: Vec<_> = later.take_while(|other| other.start < slice.range.end).collect();
-            let uncovered = slice.range.without(&covered).filter_map(|gap| slice.cut_to(gap));
-            by_end.extend(uncovered.map(|slice| (slice.range.end, slice)));
+        let mut by_end = BTreeMap::<u64, Span>::new();
+        for span in spans {
+            let later = by_end.range(span.range.start..).map(|(_, denser)| denser.range);
+            let covered: Vec<_> = later.take_while(|other| other.start < span.range.end).collect();
+            let uncovered = span.range.without(&covered).filter_map(|gap| span.cut_to(gap));
+            by_end.extend(uncovered.map(|span| (span.range.end, span)));
         }
         Self(by_end.into_values().collect())
     }
 
     pub fn bytes_within(&self, range: ByteRange) -> u64 {
-        slices_within(&self.0, range).map(|slice| slice.estimated_bytes()).sum()
+        let first = self.0.partition_point(|span| span.range.end <= range.start);
+        self.0[first..]
+            .iter()
+            .map_while(|span| span.cut_to(range))
+            .map(|it| it.estimated_bytes())
+            .sum()
     }
 
     /// Divides it into *plots*, the units of folding: about a group each, or more in a large image.
@@ -44,7 +76,7 @@ impl Backbone {
         let groups = self.bytes_within(ByteRange::ALL) / most / cluster.group_bytes();
         let grain = groups.max(1) * cluster.group_bytes();
         let (mut plots, mut bytes, mut slices) = (Vec::<ByteRange>::new(), 0, 0);
-        for part in self.0.iter().flat_map(|slice| divide(slice, grain)) {
+        for part in self.0.iter().flat_map(|span| divide(span, grain)) {
             match plots.last_mut() {
                 Some(last) if bytes < grain / 2 && slices < MAX_SLICES => last.end = part.range.end,
                 _ => {
@@ -58,13 +90,13 @@ impl Backbone {
     }
 }
 
-/// Cuts a slice after every `grain` of its bytes, unless less than half of one would be left.
-fn divide(slice: &Slice, grain: u64) -> impl Iterator<Item = Slice> {
-    let (range, bytes) = (slice.range, slice.estimated_bytes());
+/// Cuts a span after every `grain` of its bytes, unless less than half of one would be left.
+fn divide(span: &Span, grain: u64) -> impl Iterator<Item = Span> {
+    let (range, bytes) = (span.range, span.estimated_bytes());
     let count = ((bytes + grain / 2) / grain).max(1);
     let edge = move |index| match index < count {
         true => range.start + scale(range.len(), index * grain, bytes),
         false => range.end,
     };
-    (0..count).filter_map(move |index| slice.cut_to(ByteRange::new(edge(index), edge(index + 1))))
+    (0..count).filter_map(move |index| span.cut_to(ByteRange::new(edge(index), edge(index + 1))))
 }

@@ -14,11 +14,10 @@ mod tests;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use self::backbone::Backbone;
 use crate::codec::scramble;
-use crate::image::{Manifest, Segment, Slice, slices_within};
+use crate::image::{Manifest, Slice, slices_within};
 use crate::plan::Tally;
 use crate::range::scale;
 use crate::{ByteRange, Cluster, ObjectId};
@@ -185,15 +184,15 @@ struct Coverage(BTreeMap<ObjectId, u64>);
 impl Coverage {
     fn of(image: &Manifest) -> Self {
         let mut used = BTreeMap::new();
-        for Slice { range, segment } in image.slices() {
-            *used.entry(segment.id).or_default() += range.len();
+        for slice in image.slices() {
+            *used.entry(slice.segment.id).or_default() += slice.hull().len();
         }
         Self(used)
     }
 
     /// A segment is freed only as a whole, so its slices answer for all its bytes.
-    fn pinned_by(&self, Slice { range, segment }: &Slice) -> u64 {
-        scale(segment.bytes, range.len(), self.0[&segment.id])
+    fn pinned_by(&self, slice: &Slice) -> u64 {
+        scale(slice.segment.bytes, slice.hull().len(), self.0[&slice.segment.id])
     }
 }
 
@@ -224,11 +223,7 @@ fn ranges_of(stacks: &[Stack]) -> Vec<ByteRange> {
 }
 
 /// The image after a save. `folds` and `written` are both in file order.
-pub fn stack(
-    old: &Manifest,
-    folds: &[Fold],
-    written: impl Iterator<Item = Arc<Segment>>,
-) -> Manifest {
+pub fn stack(old: &Manifest, folds: &[Fold], written: impl Iterator<Item = Slice>) -> Manifest {
     let mut removed = vec![Vec::new(); old.layers.len()];
     for fold in folds {
         fold.dropped.iter().for_each(|layer| removed[*layer].push(fold.range));
@@ -236,6 +231,6 @@ pub fn stack(
     let inherited = old.layers.iter().zip(removed).map(|(layer, removed)| {
         ByteRange::ALL.without(&removed).flat_map(|kept| slices_within(layer, kept)).collect()
     });
-    let layers = [written.map(Slice::whole).collect::<Vec<_>>()].into_iter().chain(inherited);
+    let layers = [written.collect::<Vec<_>>()].into_iter().chain(inherited);
     Manifest { layers: layers.filter(|layer| !layer.is_empty()).collect() }
 }

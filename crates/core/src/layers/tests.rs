@@ -43,7 +43,7 @@ impl Series {
         let written = folds.iter().map(|Fold { range, tally, absorbed, .. }| {
             self.segments += 1;
             let bytes = (absorbed.estimated_bytes() + tally.bytes).min(range.len());
-            segment(self.segments, *range, bytes)
+            Slice::whole(segment(self.segments, *range, bytes))
         });
         self.image = stack(&self.image, &folds, written);
         folds.iter().map(|fold| fold.absorbed.estimated_bytes()).sum()

@@ -55,6 +55,8 @@ pub enum Work {
     Save(Cell),
     /// Give the ranks what they ask for of a cell.
     Load(Cell),
+    /// Only look for pieces in a cell that overlap.
+    Check(Cell),
     /// Make a segment with the same bytes and full redundancy, that uses no lost part.
     Mend(Arc<Segment>, Lost),
 }

@@ -4,7 +4,7 @@
 //! old image decide only how even they are, never whether a byte is covered.
 
 use super::{LEAST_GROUPS, Sketch};
-use crate::image::Manifest;
+use crate::image::{Manifest, Slice, bands};
 use crate::{ByteRange, Cluster};
 
 /// Cells for each aggregator, in a large call. More balance better and lose less to a failure;
@@ -29,8 +29,10 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
     let (target, old_target) = (fair_share(sketch.work()), fair_share(old.estimated_bytes()));
     let forced = if old.layers.is_empty() { target } else { target + target / 2 };
 
-    let slices =
-        old.slices().map(|s| (s.range.start, Landmark::OldSlice { bytes: s.estimated_bytes() }));
+    let slices = old.layers.iter().flat_map(|layer| bands(layer)).map(|band| {
+        let bytes = band.iter().map(Slice::estimated_bytes).sum();
+        (band[0].range.start, Landmark::OldSlice { bytes })
+    });
     let points = sketch.points().map(|(offset, work)| (offset, Landmark::Work(work)));
     let mut landmarks: Vec<_> = slices.chain(points).filter(|(at, _)| *at < file_size).collect();
     landmarks.sort_by_key(|(offset, _)| *offset);

@@ -9,12 +9,16 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::checked;
+use crate::fingerprint::Fingerprint;
 use crate::{ByteRange, NodeId};
 
 /// How many of a cell's largest holders are remembered by name.
 const TOP_HOLDERS: usize = 3;
 /// 72 PB: more than any job has in memory, and little enough that sums of it do not overflow.
 const MAX_WORK: u128 = 1 << 56;
+/// Pieces that are smaller than a stripe by this factor, on average, are never gathered. Each would
+/// need a line in an index, and a restart on another grid would handle it twice.
+const STRIPE_TO_LEAST_GATHERED: u64 = 1024;
 
 /// A set of nodes, at about a bit each where they are dense and ten bytes where they are not.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,26 +103,42 @@ impl Tally {
     }
 }
 
-/// The tallies of the cells that are not empty, by the cell's number.
+/// All that one node holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    /// Bytes, counted once for each rank that has them.
+    pub bytes: u64,
+    /// Which bytes, unless the pieces are too small to be gathered.
+    pub fingerprint: Option<Fingerprint>,
+}
+
+/// What some nodes hold.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
-pub struct Census(pub BTreeMap<u32, Tally>);
+pub struct Census {
+    /// The tallies of the cells that are not empty, by the cell's number.
+    pub cells: BTreeMap<u32, Tally>,
+    /// The nodes that have any pieces.
+    pub holdings: BTreeMap<NodeId, Holding>,
+}
 
 checked! {
     /// Its work can be added up.
     census: Census =>
-        census.0.values().map(|tally| u128::from(tally.work())).sum::<u128>() <= MAX_WORK
+        census.cells.values().map(|tally| u128::from(tally.work())).sum::<u128>() <= MAX_WORK
 }
 
 impl Census {
-    /// Counts one node, given the sorted ranges of each of its ranks.
+    /// Counts one node, given the sorted ranges of each of its ranks. It gets a fingerprint unless
+    /// its pieces are tiny beside a `stripe`.
     pub fn of<I: Iterator<Item = ByteRange>>(
         node: NodeId,
-        ranks: impl Iterator<Item = I>,
+        ranks: impl Iterator<Item = I> + Clone,
         cells: &[ByteRange],
+        stripe: u64,
     ) -> Self {
-        let mut counts = vec![(0, 0); cells.len()];
-        for ranges in ranks {
+        let mut counts = vec![(0u64, 0u64); cells.len()];
+        for ranges in ranks.clone() {
             let mut first = 0;
             for range in ranges {
                 if cells.get(first).is_some_and(|cell| cell.end <= range.start) {
@@ -131,6 +151,10 @@ impl Census {
                 }
             }
         }
+        let (bytes, pieces) = counts.iter().fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1));
+        let fingerprint = (bytes / pieces.max(1) >= stripe / STRIPE_TO_LEAST_GATHERED)
+            .then(|| ranks.flatten().map(Fingerprint::of).sum());
+        let holdings = (bytes > 0).then_some((node, Holding { bytes, fingerprint }));
         let held = (0..).zip(counts).filter(|(_, (bytes, _))| *bytes > 0);
         let tally = |(bytes, pieces)| Tally {
             bytes,
@@ -138,13 +162,15 @@ impl Census {
             nodes: NodeSet::of(node),
             top: vec![(node, bytes)],
         };
-        Self(held.map(|(cell, count)| (cell, tally(count))).collect())
+        let cells = held.map(|(cell, count)| (cell, tally(count))).collect();
+        Self { cells, holdings: holdings.into_iter().collect() }
     }
 
     /// Adds the count of other nodes.
     pub fn merge(&mut self, other: Self) {
-        for (cell, tally) in other.0 {
-            self.0.entry(cell).or_default().merge(tally);
+        for (cell, tally) in other.cells {
+            self.cells.entry(cell).or_default().merge(tally);
         }
+        self.holdings.extend(other.holdings);
     }
 }

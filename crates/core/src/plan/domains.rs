@@ -18,9 +18,13 @@ use crate::NodeId;
 pub enum Domains {
     /// One contiguous domain for each aggregator, as in classic two-phase I/O.
     Contiguous,
-    /// Each cell by itself, so that it can go to the node that holds most of it.
+    /// Whichever of the next two suits the call.
     #[default]
     Local,
+    /// Each cell is a range of the file, and goes to the node that holds most of it.
+    Exchange,
+    /// Each cell has the bytes of one node, unless the pieces are tiny or the save inherits.
+    Gather,
 }
 
 impl FromStr for Domains {
@@ -30,7 +34,9 @@ impl FromStr for Domains {
         match name {
             "contiguous" => Ok(Self::Contiguous),
             "local" => Ok(Self::Local),
-            _ => Err("expected \"contiguous\" or \"local\""),
+            "exchange" => Ok(Self::Exchange),
+            "gather" => Ok(Self::Gather),
+            _ => Err("expected local, contiguous, exchange or gather"),
         }
     }
 }
@@ -42,14 +48,14 @@ impl FromStr for Domains {
 pub fn deal(domains: Domains, cells: &[&Tally], homes: &[Option<NodeId>]) -> Vec<Vec<usize>> {
     let runs = match domains {
         Domains::Contiguous => equal_runs(cells, homes.len()),
-        Domains::Local => (0..cells.len()).map(|cell| cell..cell + 1).collect(),
+        _ => (0..cells.len()).map(|cell| cell..cell + 1).collect(),
     };
     let work_of =
         |run: &Range<usize>| cells[run.clone()].iter().map(|cell| cell.work()).sum::<u64>();
     let share = work_of(&(0..cells.len())).div_ceil(homes.len().max(1) as u64);
     let has_room = |load: u64, work: u64| match domains {
         Domains::Contiguous => load == 0,
-        Domains::Local => load == 0 || load + work / 2 <= share,
+        _ => load == 0 || load + work / 2 <= share,
     };
 
     let mut dealt = vec![(0, Vec::new()); homes.len()];

@@ -31,7 +31,7 @@ pub fn settle(
     cluster: &Cluster,
     cells: &[ByteRange],
     stretches: &[ByteRange],
-    Census(mut tallies): Census,
+    Census { cells: mut tallies, .. }: Census,
 ) -> Vec<Counted> {
     let tally =
         |(number, range): (u32, &ByteRange)| (*range, tallies.remove(&number).unwrap_or_default());
@@ -87,7 +87,7 @@ mod tests {
         let (stretches, mut census) = (stretches(&cluster, &cells), Census::default());
         for node in 0..2 {
             let held = (node..128 * MIB / turn).step_by(2).map(|at| ByteRange::at(at * turn, turn));
-            census.merge(Census::of(NodeId(node as u32), [held].into_iter(), &stretches));
+            census.merge(Census::of(NodeId(node as u32), [held].into_iter(), &stretches, 0));
         }
         let settled = settle(&cluster, &cells, &stretches, census);
         assert!(settled.iter().all(|(range, tally)| range.len() == tally.bytes));

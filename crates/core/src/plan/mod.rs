@@ -5,19 +5,21 @@
 //!    is granted to an aggregator, and that is lost if the aggregator is.
 //! 3. A [`Census`] goes up the tree: exactly how much each cell holds, and on which nodes.
 //!    Cells whose [`stretches`] lie on different nodes are then cut further.
+//!    Or, if that pays, cells are made that each [`gather`] the bytes of one node.
 //! 4. Cells are dealt into one domain for each aggregator.
 //! 5. A [`Schedule`] grants them, and moves them away from whoever fails or falls behind.
 
 mod cells;
 mod census;
 mod domains;
+pub mod gather;
 mod locality;
 mod schedule;
 mod sketch;
 mod unreachable;
 
 pub use cells::cut;
-pub use census::{Census, NodeSet, Tally};
+pub use census::{Census, Holding, NodeSet, Tally};
 pub use domains::{Domains, deal};
 pub use locality::{settle, stretches};
 pub use schedule::{Grant, Schedule};

@@ -4,8 +4,8 @@
 //! - A failed grant is fenced before its task is granted again.
 //! - A worker that fails loses all its grants. One that only cannot reach a node loses those that
 //!   need the node, and goes on with other tasks ([`Unreachable`]).
-//! - A worker with nothing left takes the tail of the longest queue. When no queue is left, it
-//!   races a grant that is overdue, and the loser is fenced.
+//! - A worker with nothing left takes the tail of the longest queue, unless that task is pinned and
+//!   its worker is trusted. Otherwise it races a grant that is overdue, and the loser is fenced.
 //!
 //! Dead, paused, cut-off and crawling workers therefore all cost time and nothing else.
 
@@ -59,6 +59,7 @@ struct Worker {
 struct TaskState {
     work: u64,
     done: bool,
+    is_pinned: bool,
     running: u32,
     /// Grants that have failed, and are not yet fenced.
     fencing: u32,
@@ -118,6 +119,12 @@ impl Schedule {
         Self { needs: Box::new(needs), ..self }
     }
 
+    /// Gives `task` to `worker`, and to no other unless that one fails or loses a race.
+    pub fn pin(&mut self, task: usize, worker: usize) {
+        self.tasks[task].is_pinned = true;
+        self.workers[worker].queue.push_back(task);
+    }
+
     /// Whether every task is done.
     pub fn is_done(&self) -> bool {
         self.paces.len() == self.tasks.len()
@@ -174,7 +181,10 @@ impl Schedule {
     /// One of the `ready` workers, another whose queue it can take from, and the place in that queue.
     fn choose_to_steal(&self, ready: &[usize], now: Duration) -> Option<(usize, usize, usize)> {
         ready.first()?;
-        let can_give = |(_, worker): &(usize, &Worker)| !worker.queue.is_empty();
+        let can_give = |(_, worker): &(usize, &Worker)| {
+            let tail = worker.queue.back();
+            tail.is_some_and(|task| worker.strikes > 0 || !self.tasks[*task].is_pinned)
+        };
         let mut givers: Vec<_> = self.workers.iter().enumerate().filter(can_give).collect();
         givers.sort_by_key(|(_, worker)| (worker.strikes, worker.queue.len()));
         ready.iter().find_map(|&taker| {
@@ -320,6 +330,19 @@ mod tests {
         assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 3, 2)]);
         schedule.finished(Epoch(2), at(10));
         assert_eq!(grants(&mut schedule, at(10)), [(1, 2, 3)]);
+    }
+
+    #[test]
+    fn pinned_tasks_are_taken_only_from_a_worker_that_has_lost_a_race() {
+        let mut schedule = Schedule::new(&[1; 3], vec![vec![], vec![2]], 1, Epoch(0));
+        [0, 1].into_iter().for_each(|task| schedule.pin(task, 0));
+        assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 2, 2)]);
+        schedule.finished(Epoch(2), at(100));
+        assert_eq!(grants(&mut schedule, at(100)), []);
+        assert_eq!(grants(&mut schedule, at(350)), [(1, 0, 3)]);
+        schedule.finished(Epoch(3), at(450));
+        schedule.distrust(0, at(450));
+        assert_eq!(grants(&mut schedule, at(450)), [(1, 1, 4)]);
     }
 
     #[test]

@@ -121,6 +121,7 @@ impl Golden {
 fn every_golden_file_is_read_and_written_as_it_always_was() {
     let mut golden = Golden::default();
     golden.check("manifest", samples::manifest());
+    golden.check("manifest-gathered", samples::gathered_manifest());
     golden.check("index", samples::index());
     golden.check("file", samples::file());
     golden.check("job", Rendezvous { run: RunId(u64::MAX - 1), address: "n0:7000".into() });

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::arrays::{Array, Contents, Element, Order};
+use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Part, Root, Segment, Slice, Stripe};
 use sheaf_core::records::{Fate, File, Kept, OpenAttempt, Purpose, Run, Series};
 use sheaf_core::{
@@ -62,7 +63,7 @@ pub fn manifest() -> Manifest {
     };
     let new = segment(3, ByteRange::at(4096, 8192), Index::Stored(blob(3, 777)));
     let old = segment(1, ByteRange::ALL, Index::Inline(index().encode().into()));
-    let cut = |range| Slice { range, segment: old.clone() };
+    let cut = |range| Slice { range, segment: old.clone(), owner: None };
     let under = vec![cut(ByteRange::at(0, 4096)), cut(ByteRange::new(1 << 14, MAX_FILE_SIZE))];
     Manifest { layers: vec![vec![Slice::whole(new)], under] }
 }
@@ -158,4 +159,13 @@ pub fn trailer() -> Trailer {
     let checksums = |length| Checksums::of(&Vec::from_iter(0..length), GEOMETRY);
     let stripes = [(0, checksums(255)), (200, checksums(33))].into();
     Trailer { object: object(5), boot: Boot(0xb007_b007_b007_b007), taken: 800, stripes }
+}
+
+/// Two nodes' segments in one band.
+pub fn gathered_manifest() -> Manifest {
+    let Slice { range, segment, .. } = manifest().layers.remove(0).remove(0);
+    let range = ByteRange::new(range.start, range.end + 9);
+    let slice =
+        |byte| Slice { range, segment: segment.clone(), owner: Some(Fingerprint([byte; 16])) };
+    Manifest { layers: vec![vec![slice(1), slice(0xfe)]] }
 }

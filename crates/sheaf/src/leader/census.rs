@@ -71,11 +71,16 @@ impl Leader {
     /// Starts to count this node's pieces, unless they and the cells are the same as last time.
     fn count_own(&self, node: NodeId, survey: Arc<Survey>) -> Task<Arc<Counted>> {
         let (lists, last) = self.state.read(|state| (state.lists.clone(), state.counted.clone()));
+        let stripe = self.context.cluster.stripe;
         self.context.host.task(async move {
             let edition = lists.edition();
             match last {
                 Some(last) if last.edition == edition && last.survey.0 == survey.0 => last,
-                _ => Arc::new(Counted { edition, census: lists.census(node, &survey.0), survey }),
+                _ => Arc::new(Counted {
+                    edition,
+                    census: lists.census(node, &survey.0, stripe),
+                    survey,
+                }),
             }
         })
     }

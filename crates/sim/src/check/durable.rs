@@ -92,6 +92,9 @@ async fn read_back(
     {
         world.count("regrouped");
     }
+    if manifest.is_interleaved() {
+        world.count(if manifest.layers.len() > 1 { "updated gathered images" } else { "gathered" });
+    }
     let all = image.file.extents(image.size());
     let (mut bytes, memory) = (vec![0; image.bytes.len()], Budget::new(usize::MAX));
     sheaf_store::Image::new(reader, manifest).paint(&all, &all, &mut bytes, &memory).await?;

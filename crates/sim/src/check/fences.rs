@@ -15,6 +15,7 @@ use sheaf_catalog::Snapshot;
 use sheaf_core::codec::decode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{Task, Work};
+use sheaf_core::plan::NodeSet;
 use sheaf_core::{AttemptId, ByteRange, Epoch};
 use sheaf_net::Frame;
 use sheaf_server::format::Kind;
@@ -28,8 +29,8 @@ pub struct Fences(Mutex<BTreeMap<AttemptId, Epochs>>);
 
 #[derive(Default)]
 struct Epochs {
-    /// The range of the file that each was granted.
-    granted: BTreeMap<Epoch, ByteRange>,
+    /// The range of the file that each was granted, and of which nodes.
+    granted: BTreeMap<Epoch, (ByteRange, NodeSet)>,
     fenced_at: BTreeMap<Epoch, Duration>,
     replaced: BTreeSet<Epoch>,
 }
@@ -62,18 +63,23 @@ impl Fences {
                 "aggregated in the job"
             });
         }
-        let range = match &*work {
+        if matches!(*work, Work::Check(_)) {
+            world.count("checks for overlaps");
+        }
+        let (range, nodes) = match &*work {
             Work::Save(cell) => {
                 (!cell.image.layers.is_empty()).then(|| world.count("folded"));
-                cell.range
+                (cell.range, cell.nodes.clone())
             }
-            Work::Mend(..) | Work::Load(_) => ByteRange::default(),
+            Work::Mend(..) | Work::Load(_) | Work::Check(_) => Default::default(),
         };
         let mut attempts = self.0.lock();
         let Epochs { granted, fenced_at, replaced } = attempts.entry(attempt).or_default();
         // A grant that races one still running replaces nothing. An unheard one may be running.
         let has_heard_all = granted.range(..epoch).count() + 1 == epoch.0 as usize;
-        let earlier = granted.iter().filter(|(_, other)| other.intersect(range).is_some());
+        let earlier = granted
+            .iter()
+            .filter(|(_, (other, of))| other.intersect(range).is_some() && *of == nodes);
         let earlier: Vec<_> = earlier.map(|(epoch, _)| *epoch).collect();
         let is_fenced = |epoch| fenced_at.get(epoch).is_some_and(|at| *at > prompt_since);
         if has_heard_all && !earlier.is_empty() && earlier.iter().all(is_fenced) {
@@ -81,7 +87,7 @@ impl Fences {
             world.cluster.aggregators.is_empty().then(|| world.count("replaced in the job"));
             replaced.extend(earlier);
         }
-        granted.insert(epoch, range);
+        granted.insert(epoch, (range, nodes));
     }
 
     fn judge_write(&self, world: &World, file: &str) {

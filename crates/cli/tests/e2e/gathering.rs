@@ -1,0 +1,94 @@
+//! Saves in which each node writes its own bytes, however they interleave with the other nodes'.
+
+use std::fs;
+
+use fastrand::Rng;
+use sheaf_core::{Outcome, Status};
+use sheaf_local::{Role, Shape};
+
+use crate::image::{Image, Layout, dealt, overlapping, piece, same_bytes, scattered};
+use crate::rig::*;
+
+const SIZE: u64 = 150 * MIB + 11;
+const RECORD: u64 = 8200;
+
+fn rig() -> Rig {
+    Rig::shaped(Shape { aggregators: 0, ..Shape::default() })
+}
+
+/// Six ranks on three nodes, each of which has a part of every stripe.
+fn interleaved() -> Layout {
+    dealt(SIZE, 6, RECORD)
+}
+
+/// The exchange would move two thirds of the bytes. A node that lost a race gives some away too.
+#[track_caller]
+fn stayed_on_their_nodes(outcome: Outcome) {
+    let report = outcome.unwrap();
+    assert!(report.traffic.exchange < SIZE / 100 || report.revoked > 0, "{report:?}");
+}
+
+#[test]
+fn neither_a_save_nor_a_restart_on_the_same_grid_exchanges_bytes() {
+    let (rig, layout) = (rig(), interleaved());
+    for number in 1..=2 {
+        stayed_on_their_nodes(rig.save("f", number, SIZE, &layout));
+        let image = Image::default().updated(number, SIZE, &layout);
+        stayed_on_their_nodes(rig.load("f", None, &layout, &image));
+    }
+}
+
+#[test]
+fn other_grids_and_export_read_the_same_bytes_also_after_updates() {
+    let (rig, layout, mut rng) = (rig(), interleaved(), Rng::with_seed(1));
+    stayed_on_their_nodes(rig.save("f", 1, SIZE, &layout));
+    let mut image = Image::default().updated(1, SIZE, &layout);
+    for (number, share) in (2..).zip([0.01, 0.3, 0.9]) {
+        rig.expect("f", &image);
+        rig.load("f", None, &overlapping(&mut rng, SIZE, 4), &image).unwrap();
+        let update = scattered(&mut rng, SIZE, 5, 100_000, share);
+        rig.save("f", number, SIZE, &update).unwrap();
+        image = image.updated(number, SIZE, &update);
+        rig.load("f", None, &layout, &image).unwrap();
+    }
+    succeeds(&mut rig.sheaf("export f flat"));
+    same_bytes(&fs::read(rig.dir().join("flat")).unwrap(), &image.bytes);
+}
+
+#[test]
+fn a_save_with_holes_replaces_one_that_had_the_same_holes() {
+    let (rig, mut layout) = (rig(), interleaved());
+    layout.iter_mut().flatten().for_each(|piece| piece.length -= piece.length / 10);
+    for number in 1..=3 {
+        stayed_on_their_nodes(rig.save("f", number, SIZE, &layout));
+        rig.expect("f", &Image::default().updated(number, SIZE, &layout));
+    }
+}
+
+#[test]
+fn one_byte_that_two_nodes_have_is_refused_even_if_a_hole_makes_up_for_it() {
+    let (rig, layout) = (rig(), interleaved());
+    let image = rig.save_whole("f", 1, 1000);
+    for file in ["f", "new"] {
+        let mut overlapping = layout.clone();
+        overlapping[0][700].length -= 1;
+        overlapping[5].push(piece(layout[0][1500].offset + 17, 1));
+        mentions(&refused(rig.save(file, 2, SIZE, &overlapping), Status::Invalid), &["overlap"]);
+    }
+    rig.expect("f", &image);
+}
+
+#[test]
+fn a_lost_server_is_read_around_and_then_rebuilt() {
+    let (rig, layout) = (rig(), interleaved());
+    stayed_on_their_nodes(rig.save("f", 1, SIZE, &layout));
+    let image = Image::default().updated(1, SIZE, &layout);
+    for id in [3, 7] {
+        rig.destroy(Role::Server.number(id));
+        rig.expect("f", &image);
+        rig.load("f", None, &layout, &image).unwrap();
+        succeeds(&mut rig.sheaf("up ."));
+        eventually("redundancy is whole again", || rig.degraded_bytes() == 0);
+    }
+    succeeds(&mut rig.sheaf("verify f"));
+}

@@ -1,0 +1,117 @@
+//! Turning a call into tasks for the aggregators: by gathering on each node, or by the exchange.
+
+use std::sync::Arc;
+
+use sheaf_core::fingerprint::Fingerprint;
+use sheaf_core::image::Manifest;
+use sheaf_core::layers::{Fold, plan_folds};
+use sheaf_core::message::aggregator::{Cell, Work};
+use sheaf_core::plan::gather::{self, Holdings, NodeCell};
+use sheaf_core::plan::{self, Census, Domains, Sketch, Tally};
+use sheaf_core::{ByteRange, Cluster};
+
+use crate::call::Surveyor;
+use crate::dispatch::Chore;
+
+/// Plans the calls of one run.
+pub struct Planner<'a> {
+    pub cluster: &'a Cluster,
+    pub tree: &'a dyn Surveyor,
+    pub domains: Domains,
+    /// How many nodes the run has.
+    pub nodes: usize,
+}
+
+/// What a save does.
+pub struct SavePlan {
+    /// The tasks. Those that write are in file order.
+    pub chores: Vec<Chore>,
+    /// The layers that the save inherits.
+    pub old: Manifest,
+    /// What the tasks do to those.
+    pub folds: Vec<Fold>,
+    /// The pieces that are known not to overlap once all tasks have succeeded.
+    pub fingerprint: Option<Fingerprint>,
+}
+
+fn chore(work: fn(Cell) -> Work, range: ByteRange, mut tally: Tally, image: Manifest) -> Chore {
+    let cell = Cell { range, nodes: std::mem::take(&mut tally.nodes), image };
+    Chore { work: Arc::new(work(cell)), tally, owner: None }
+}
+
+fn node_chore(work: fn(Cell) -> Work, cell: NodeCell, image: Manifest) -> Chore {
+    Chore { owner: Some(cell.owner), ..chore(work, cell.range, cell.tally, image) }
+}
+
+impl Planner<'_> {
+    /// Plans a save of a file of `size` bytes over the image `old`. `checked` is the fingerprint of
+    /// an earlier save that had no overlaps.
+    pub async fn save(
+        &self,
+        sketch: Sketch,
+        size: u64,
+        mut old: Manifest,
+        checked: Option<Fingerprint>,
+    ) -> SavePlan {
+        let (cells, holdings) = self.survey(sketch, &old, size).await;
+        let fingerprint = gather::fingerprint(&holdings);
+        let was_saved = fingerprint.is_some_and(|pieces| old.drop_layer_of(pieces));
+        // Folding merges old layers with the pieces of all nodes, which only the exchange does.
+        if old.layers.is_empty()
+            && let Some(gathered) =
+                gather::gather(self.cluster, self.domains, self.nodes, &cells, &holdings)
+        {
+            let tiles_the_file = fingerprint == Some(Fingerprint::of(ByteRange::new(0, size)));
+            let checks = match tiles_the_file || was_saved || fingerprint == checked {
+                true => Vec::new(),
+                false => gather::checks(self.cluster, &cells),
+            };
+            let save = |cell| node_chore(Work::Save, cell, Manifest::default());
+            let check = |(range, tally)| chore(Work::Check, range, tally, Manifest::default());
+            let chores = gathered.into_iter().map(save).chain(checks.into_iter().map(check));
+            return SavePlan { chores: chores.collect(), old, folds: Vec::new(), fingerprint };
+        }
+        let folds = plan_folds(self.cluster, &old, &cells);
+        let save = |Fold { range, mut tally, absorbed, .. }| {
+            tally.bytes = tally.bytes.max(absorbed.estimated_bytes());
+            chore(Work::Save, range, tally, absorbed)
+        };
+        SavePlan { chores: folds.iter().cloned().map(save).collect(), old, folds, fingerprint }
+    }
+
+    /// Plans a read of `image`, which has `size` bytes.
+    pub async fn load(&self, sketch: Sketch, size: u64, image: Manifest) -> Vec<Chore> {
+        let image = image.without_parts();
+        let bands = gather::bands_of(&image, size);
+        if let (Some(bands), Domains::Local | Domains::Gather) = (&bands, self.domains)
+            && let Some(cells) =
+                gather::mirror(&image, bands, self.tree.census(bands.clone()).await)
+        {
+            let load = |(cell, image)| node_chore(Work::Load, cell, image);
+            return cells.into_iter().map(load).collect();
+        }
+        let (mut cells, _) = self.survey(sketch, &image, size).await;
+        if image.is_interleaved() {
+            cells = gather::coarsen(self.cluster, &cells);
+        }
+        let load = |(range, tally)| chore(Work::Load, range, tally, image.cut_to(range));
+        cells.into_iter().filter(|(_, tally)| tally.bytes > 0).map(load).collect()
+    }
+
+    /// Cuts the file into cells, and finds out what the ranks hold of each, and each node in all.
+    async fn survey(
+        &self,
+        sketch: Sketch,
+        old: &Manifest,
+        size: u64,
+    ) -> (Vec<(ByteRange, Tally)>, Holdings) {
+        let cells = plan::cut(self.cluster, sketch, old, size);
+        let stretches = match self.domains {
+            Domains::Contiguous => cells.clone(),
+            _ => plan::stretches(self.cluster, &cells),
+        };
+        let mut census: Census = self.tree.census(stretches.clone()).await;
+        let holdings = std::mem::take(&mut census.holdings);
+        (plan::settle(self.cluster, &cells, &stretches, census), holdings)
+    }
+}

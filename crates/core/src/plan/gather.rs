@@ -1,0 +1,241 @@
+//! Cells that gather one node's bytes, however those interleave with other nodes'.
+//!
+//! The file is cut into *bands*, and each node's pieces in a band are one cell. Nothing has to be
+//! exchanged, and the segments' indexes say where the bytes belong. Two things that the exchange
+//! gives for free are then missing:
+//!
+//! - Nobody merges the lists of different nodes, so overlaps need [a pass of their own](checks).
+//! - A reader of a range of the file needs every segment of its band. But a node that reads just
+//!   what some node saved needs only that node's, which [`mirror`] finds by their fingerprint.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Census, Domains, Holding, LEAST_GROUPS, NodeSet, Tally};
+use crate::fingerprint::Fingerprint;
+use crate::image::{Manifest, Slice};
+use crate::range::scale;
+use crate::{ByteRange, Cluster, NodeId};
+
+/// Cells for each node or aggregator, in a large call. An update frees the space of a band only
+/// when it has folded all of it, so there must not be too few.
+const CELLS_A_NODE: u64 = 8;
+/// The most gathering cells that are planned for, which bounds the coordinator's memory.
+const MAX_CELLS: u64 = 1 << 14;
+/// The most nodes that may interleave in a band. A reader on another grid opens an index for each.
+const MAX_INTERLEAVED: usize = 1024;
+/// A node that has more than this many times the mean is relieved by the exchange.
+const MAX_SKEW: u64 = 2;
+/// A restart mirrors the save only if that reads at most one byte in this many in vain.
+const MAX_WASTE: u64 = 4;
+
+/// The nodes that have any pieces, and what each has in all.
+pub type Holdings = BTreeMap<NodeId, Holding>;
+
+/// One node's pieces in one band.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct NodeCell {
+    /// The band.
+    pub range: ByteRange,
+    /// The fingerprint of all the node's pieces, in every band.
+    pub owner: Fingerprint,
+    /// The node, and about how much it holds here.
+    pub tally: Tally,
+}
+
+/// The fingerprint of all the nodes' pieces, unless some node's are too small to have been given one.
+pub fn fingerprint(holdings: &Holdings) -> Option<Fingerprint> {
+    holdings.values().map(|holding| holding.fingerprint).sum()
+}
+
+/// Whether gathering beats the exchange: the nodes are about equally full, and none is nearly empty
+/// on average. `nodes` counts those with no pieces too.
+fn is_worthwhile(cluster: &Cluster, holdings: &Holdings, nodes: usize) -> bool {
+    let bytes = || holdings.values().map(|holding| holding.bytes);
+    let mean = bytes().fold(0, u64::saturating_add) / nodes.max(1) as u64;
+    mean >= cluster.group_bytes() && bytes().all(|bytes| bytes / MAX_SKEW <= mean)
+}
+
+/// The cells of a save by a run on this many `nodes`, given the `cells` that the exchange would use.
+/// There are none if it cannot be gathered, or had better not be.
+pub fn gather(
+    cluster: &Cluster,
+    domains: Domains,
+    nodes: usize,
+    cells: &[(ByteRange, Tally)],
+    holdings: &Holdings,
+) -> Option<Vec<NodeCell>> {
+    match domains {
+        Domains::Gather => {}
+        Domains::Local if is_worthwhile(cluster, holdings, nodes) => {}
+        _ => return None,
+    }
+    let total: u64 = cells.iter().map(|(_, tally)| tally.bytes).sum();
+    let workers = holdings.len().max(cluster.aggregators.len()).max(1) as u64;
+    let least = (total / workers / 2).clamp(1, LEAST_GROUPS * cluster.group_bytes());
+    let share = (total / (workers * CELLS_A_NODE).min(MAX_CELLS)).max(least);
+    let bands = join(cells, |band| band.bytes >= share * band.nodes.iter().count() as u64);
+    by_node(&bands, holdings)
+}
+
+/// The ranges in which to look for overlaps between nodes, about one for each aggregator.
+pub fn checks(cluster: &Cluster, cells: &[(ByteRange, Tally)]) -> Vec<(ByteRange, Tally)> {
+    let pieces: u64 = cells.iter().map(|(_, tally)| tally.pieces).sum();
+    let share = pieces / cluster.aggregators.len().max(1) as u64;
+    let mut checks = join(cells, |check| check.pieces >= share);
+    checks.retain(|(_, tally)| tally.nodes.iter().nth(1).is_some());
+    // No bytes are moved, and every node is asked, so no aggregator has a better claim.
+    checks.iter_mut().for_each(|(_, tally)| (tally.bytes, tally.top) = (0, Vec::new()));
+    checks
+}
+
+/// The cells for reading a gathered image by ranges. Each opens an index for every node in its
+/// band, so they are larger than usual.
+pub fn coarsen(cluster: &Cluster, cells: &[(ByteRange, Tally)]) -> Vec<(ByteRange, Tally)> {
+    let work: u64 = cells.iter().map(|(_, tally)| tally.work()).sum();
+    let share = work / (cluster.aggregators.len().max(1) as u64 * CELLS_A_NODE);
+    join(cells, |cell| cell.work() >= share)
+}
+
+/// The whole file of `size` bytes, cut where the bands of `image` begin, if it has any.
+pub fn bands_of(image: &Manifest, size: u64) -> Option<Vec<ByteRange>> {
+    let gathered = image.slices().filter(|slice| slice.owner.is_some());
+    let mut starts: BTreeSet<_> = gathered.map(|slice| slice.range.start).collect();
+    starts.pop_first()?;
+    let ends = starts.iter().copied().chain([size]);
+    let starts = [0].into_iter().chain(starts.iter().copied());
+    Some(starts.zip(ends).map(|(start, end)| ByteRange::new(start, end)).collect())
+}
+
+/// The cells of a restart in which each node reads what one node saved, and for each the part of
+/// `image` that it needs. There are none for any other restart. `census` is that of the `bands`.
+pub fn mirror(
+    image: &Manifest,
+    bands: &[ByteRange],
+    mut census: Census,
+) -> Option<Vec<(NodeCell, Manifest)>> {
+    let is_gathered = |layer: &&Vec<Slice>| layer.iter().any(|slice| slice.owner.is_some());
+    let (gathered, updates): (Vec<_>, Vec<_>) = image.layers.iter().partition(is_gathered);
+    let [gathered] = gathered[..] else { return None };
+    let owners: BTreeSet<_> = gathered.iter().filter_map(|slice| slice.owner).collect();
+    let is_known = |holding: &Holding| holding.fingerprint.is_some_and(|it| owners.contains(&it));
+    // Updates are stored in file order, so every node reads nearly all of them.
+    let updated: u64 = updates.into_iter().flatten().map(Slice::estimated_bytes).sum();
+    let wasted = updated.saturating_mul(census.holdings.len().saturating_sub(1) as u64);
+    let wanted: u64 = census.cells.values().map(|tally| tally.bytes).sum();
+    if !census.holdings.values().all(is_known) || wasted > wanted / MAX_WASTE {
+        return None;
+    }
+    let tally = |(number, band): (u32, &ByteRange)| Some((*band, census.cells.remove(&number)?));
+    let bands: Vec<_> = (0..).zip(bands).filter_map(tally).collect();
+    let with_image = |cell: NodeCell| {
+        let is_needed = |slice: &Slice| slice.owner.is_none_or(|owner| owner == cell.owner);
+        let image = image.select(cell.range, is_needed);
+        (cell, image)
+    };
+    Some(by_node(&bands, &census.holdings)?.into_iter().map(with_image).collect())
+}
+
+/// Joins neighbouring cells, each run until it `is_enough`, and leaves out those with no pieces.
+fn join(
+    cells: &[(ByteRange, Tally)],
+    is_enough: impl Fn(&Tally) -> bool,
+) -> Vec<(ByteRange, Tally)> {
+    let mut runs = Vec::<(ByteRange, Tally)>::new();
+    for (range, tally) in cells.iter().filter(|(_, tally)| tally.bytes > 0) {
+        match runs.last_mut().filter(|(_, so_far)| !is_enough(so_far)) {
+            Some((run, so_far)) => {
+                run.end = range.end;
+                so_far.merge(tally.clone());
+            }
+            None => runs.push((*range, tally.clone())),
+        }
+    }
+    runs
+}
+
+/// Divides each band among its nodes, taking each node's share to be as in the whole file.
+fn by_node(bands: &[(ByteRange, Tally)], holdings: &Holdings) -> Option<Vec<NodeCell>> {
+    let mut cells = Vec::new();
+    for (range, band) in bands {
+        let holders = band.nodes.iter().take(MAX_INTERLEAVED + 1);
+        let holders: Vec<_> =
+            holders.map(|node| Some((node, holdings.get(&node)?))).collect::<Option<_>>()?;
+        if holders.len() > MAX_INTERLEAVED {
+            return None;
+        }
+        let all = holders.iter().map(|(_, holding)| holding.bytes).fold(0, u64::saturating_add);
+        for (node, holding) in holders {
+            let [bytes, pieces] =
+                [band.bytes, band.pieces].map(|sum| scale(sum, holding.bytes, all));
+            let tally = Tally { bytes, pieces, nodes: NodeSet::of(node), top: vec![(node, bytes)] };
+            cells.push(NodeCell { range: *range, owner: holding.fingerprint?, tally });
+        }
+    }
+    Some(cells)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{cluster, segment};
+
+    const MIB: u64 = 1 << 20;
+
+    /// The census of `cells` if the file is dealt to `nodes` in turn, a MiB at a time.
+    fn dealt(nodes: u64, cells: &[ByteRange]) -> Census {
+        let (mut census, size) = (Census::default(), cells[cells.len() - 1].end);
+        for node in 0..nodes {
+            let pieces = (node..size / MIB).step_by(nodes as usize);
+            let pieces = pieces.map(|number| ByteRange::at(number * MIB, MIB));
+            census.merge(Census::of(NodeId(node as u32), [pieces].into_iter(), cells, MIB));
+        }
+        census
+    }
+
+    fn saved(nodes: u64, size: u64) -> (Vec<NodeCell>, Manifest) {
+        let ranges: Vec<_> = (0..128).map(|n| ByteRange::at(n * size / 128, size / 128)).collect();
+        let Census { cells, holdings } = dealt(nodes, &ranges);
+        let cells: Vec<_> = ranges.into_iter().zip(cells.into_values()).collect();
+        let cluster = cluster(10, nodes as u16);
+        let cells = gather(&cluster, Domains::Local, nodes as usize, &cells, &holdings).unwrap();
+        let slice = |(serial, cell): (u32, &NodeCell)| Slice {
+            range: cell.range,
+            segment: segment(serial, cell.range, cell.tally.bytes),
+            owner: Some(cell.owner),
+        };
+        let image = Manifest { layers: vec![(0..).zip(&cells).map(slice).collect()] };
+        (cells, image)
+    }
+
+    #[test]
+    fn each_node_gets_a_cell_in_each_of_a_few_bands() {
+        let (cells, image) = saved(4, 4096 * MIB);
+        assert!(image.is_sound());
+        assert_eq!(cells.len(), 4 * CELLS_A_NODE as usize);
+        assert!(cells.iter().all(|cell| cell.tally.bytes == 128 * MIB));
+    }
+
+    #[test]
+    fn a_restart_on_the_same_grid_reads_one_segment_a_cell_and_any_other_is_not_mirrored() {
+        let (saved, image) = saved(4, 4096 * MIB);
+        let bands = bands_of(&image, 4096 * MIB).unwrap();
+        let (cells, images): (Vec<_>, Vec<_>) =
+            mirror(&image, &bands, dealt(4, &bands)).unwrap().into_iter().unzip();
+        assert_eq!(cells, saved);
+        assert!(images.iter().all(|image| image.slices().count() == 1));
+        assert_eq!(mirror(&image, &bands, dealt(8, &bands)), None);
+    }
+
+    #[test]
+    fn small_and_uneven_saves_are_left_to_the_exchange() {
+        let worthwhile = |sizes: &[u64]| {
+            let holding = |bytes: &u64| Holding { bytes: bytes * MIB, fingerprint: None };
+            let holdings = (0..).map(NodeId).zip(sizes.iter().map(holding)).collect();
+            is_worthwhile(&cluster(10, 4), &holdings, 4)
+        };
+        assert!(worthwhile(&[100, 150, 80, 120]));
+        assert!(!worthwhile(&[1, 1, 1, 1]));
+        assert!(!worthwhile(&[800, 50, 50, 50]));
+        assert!(!worthwhile(&[400]));
+    }
+}
