@@ -29,7 +29,7 @@ pub struct Settings {
     pub silence: Duration,
     /// `SHEAF_LATENESS`, in seconds: how long the others wait for a rank that is alive.
     pub lateness: Duration,
-    /// `SHEAF_DOMAINS`: how the file is split among aggregators. Rank zero's node decides.
+    /// `SHEAF_DOMAINS`: how a call is split among aggregators. Rank zero's node decides.
     pub domains: Domains,
     /// Jobs with the same number here share their node's limit on memory, as MPI-IO's do. If they
     /// run their own aggregators, those are small, and only a few do large tasks at once.
