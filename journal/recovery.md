@@ -71,9 +71,26 @@ so the count now starts again when the catalog gives another reason for being ou
   one byte in each task.
 - **A keeper that sees its file to be old gives up the duty.** If it gets the duty back, the others are no better, and it stays.
 
+## What the review found
+
+[The fourth review](review-4.md) lost saved checkpoints in three ways. Each came from an assumption that we had not noticed.
+
+- **We took an emptied server's vote to vanish. It changes sides.** With a server that had been down, it followed a restored
+  catalog, and the two outvoted the one that had the commit. A larger quorum would not help on three servers, and a recovery
+  cannot tell afterwards which side was reported. So the fork is now prevented. After a start, a failed read of the catalog or a
+  pause, a server asks its peers for their positions and checks the catalog against those (`may_follow`). After a start it also
+  needs enough answers. The price: in a cluster that is started with most servers missing, nothing can be saved until they come.
+- **We took it that there is one catalog.** If it is copied to a new address and the original runs on, then the original's state
+  is in every server's past, so all vouched for it, and its keeper deleted what it did not know. Servers now answer with their own
+  position, and a reader checks that its catalog has that too. Objects that were only found on a server are deleted by a position
+  that is logged after the find. And a recovery goes on only if most servers see its mark in their own catalog.
+- **We took the recovering host's list of servers to be whole.** Servers now say which others they know, and those count as absent.
+
 ## What is left
 
 - A rollback goes unnoticed by a caller while every server that has the lost change is cut off from both it and the catalog.
+- Servers that were running, but missed a commit, follow a restored catalog if they reach none that has it. If they are in more
+  failure domains than parity covers, a save on them is reported, and the recovery may then discard it.
 - A recovery trusts the servers that answer. If a commit was made with most servers down, and all those that took it are away
   during the recovery, it is lost. The command names the servers that did not answer.
 - A server reads its whole copy into memory to rewrite it, once the changes add up to its size. With 8,000 files that is a few MB.

@@ -6,6 +6,8 @@
 //!   catalogs with the same nonce at one index agree on everything up to that index.
 //! - Servers follow the log, and only along their own history. A server that finds the catalog on
 //!   another history marks it as outdated, which stops all use of it.
+//! - A server that has been away cannot tell by itself whether the catalog went back meanwhile. So it
+//!   first compares the catalog with its peers' copies ([`may_follow`]).
 //! - Nothing that the catalog says is acted on until enough servers have followed it that far.
 //! - Recovery copies one server's records back into the catalog, in a new generation. That is the
 //!   only thing for which a server gives up its own history.
@@ -14,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::Server;
 use crate::codec::{at_most, checked};
 use crate::{AttemptId, Cluster, ServerId};
 
@@ -241,6 +244,55 @@ impl<'a> CopyCount<'a> {
     }
 }
 
+/// Another server's copy, or its own, as seen by a server that has been away.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PeerCopy {
+    /// How far it has come.
+    pub position: LogPosition,
+    /// Whether the catalog continues it.
+    pub agrees: bool,
+    /// Whether its server has followed the catalog since it started.
+    pub has_followed: bool,
+}
+
+/// Why a server that has been away must not follow the catalog yet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Doubt {
+    /// The catalog lacks what this server has.
+    Objection(ServerId, LogPosition),
+    /// The servers that are silent may have changes that the catalog has lost.
+    TooFewAnswers,
+}
+
+/// Whether a server that has been away may follow the catalog, given the `copies` of those that
+/// answer. An empty copy says nothing, since its disk may have been lost.
+pub fn may_follow(
+    cluster: &Cluster,
+    parity: u8,
+    copies: &BTreeMap<ServerId, PeerCopy>,
+) -> Result<(), Doubt> {
+    let is_witness =
+        |id| copies.get(&id).is_some_and(|copy| copy.agrees && copy.position.index > 0);
+    let in_service: Vec<_> = cluster.servers.iter().filter(|server| !server.retired).collect();
+    let (witnesses, others): (Vec<&Server>, Vec<_>) =
+        in_service.iter().partition(|server| is_witness(server.id));
+    let mut count = CopyCount::new(cluster, parity);
+    if witnesses.iter().any(|server| count.add(server.id) == Copies::Quorum) {
+        return Ok(());
+    }
+    if let Some((server, copy)) = copies.iter().find(|(_, copy)| !copy.agrees) {
+        return Err(Doubt::Objection(*server, copy.position));
+    }
+    let unknown_domains: BTreeSet<_> = others.iter().map(|server| server.domain()).collect();
+    let empty = others.iter().filter(|server| copies.contains_key(&server.id)).count();
+    let is_enough = unknown_domains.len() <= parity.into()
+        || copies.values().any(|copy| copy.has_followed)
+        // Most copies are empty only in a new cluster.
+        || witnesses.len().max(empty) > in_service.len() / 2
+        || empty == others.len();
+    is_enough.then_some(()).ok_or(Doubt::TooFewAnswers)
+}
+
 /// The server whose copy a recovery should use.
 ///
 /// Histories fork if a catalog that was put back takes a change before any server has noticed.
@@ -302,6 +354,28 @@ mod tests {
         assert!(!head.continues(at(1, 15, 3), Some(&entry)));
         assert!(!head.continues(at(1, 21, 9), None));
         assert!(!head.continues(at(2, 15, 4), Some(&entry)));
+    }
+
+    #[test]
+    fn a_server_that_has_been_away_follows_only_once_enough_peers_agree() {
+        let copy = |index, agrees| PeerCopy {
+            position: LogPosition { index, ..LogPosition::default() },
+            agrees,
+            has_followed: false,
+        };
+        let (empty, old, ahead) = (copy(0, true), copy(5, true), copy(9, false));
+        let verdict = |servers, copies: &[PeerCopy]| {
+            may_follow(&cluster(servers, 0), 1, &(0..).map(ServerId).zip(copies.to_vec()).collect())
+        };
+        let objection = Err(Doubt::Objection(ServerId(2), ahead.position));
+        assert_eq!(verdict(3, &[empty, old]), Err(Doubt::TooFewAnswers));
+        assert_eq!(verdict(3, &[empty, old, ahead]), objection);
+        assert_eq!(verdict(3, &[old, old]), Ok(()));
+        assert_eq!(verdict(10, &[old; 5]), Err(Doubt::TooFewAnswers));
+        assert_eq!(verdict(10, &[empty; 6]), Ok(()));
+        assert_eq!(verdict(10, &[empty, PeerCopy { has_followed: true, ..old }]), Ok(()));
+        assert_eq!(verdict(10, &[old, old, ahead, old, old, old]), objection);
+        assert_eq!(verdict(10, &[old, old, ahead, old, old, old, old]), Ok(()));
     }
 
     #[test]

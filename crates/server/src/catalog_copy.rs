@@ -3,20 +3,26 @@
 //! - The server reads changes from the catalog itself. So a coordinator that was paused cannot hand
 //!   it a commit that the catalog has since lost.
 //! - One update runs at a time, from its read of the catalog to its sync.
-//! - A recovery that asks for the copy never waits for the catalog. An update that has not reached
-//!   the disk by then starts again, so no earlier read of the catalog can change the copy later.
+//! - A recovery that asks for the copy never waits for an update's read of the catalog. The update
+//!   starts again instead, so no earlier read can change the copy later.
+//! - After a start, a failed update or a pause, the server asks its peers before it follows again.
 
 use std::convert::Infallible;
 use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_catalog::{Ledger, Unknown};
-use sheaf_core::catalog_log::{Changes, History, LogPosition, Policy};
-use sheaf_core::message::server::{CopyPage, MAX_BATCH, Refusal, Replicate};
+use sheaf_core::catalog_log::{Changes, Doubt, History, LogPosition, PeerCopy, Policy, may_follow};
+use sheaf_core::message::server::{
+    CopyDescription, CopyPage, Health, MAX_BATCH, Refusal, Replicate,
+};
+use sheaf_core::{Cluster, ServerId};
 use sheaf_net::DiskAccess;
+use sheaf_store::Servers;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::copy_files::CopyFiles;
@@ -36,6 +42,16 @@ pub struct CatalogCopy {
     /// The number of the last update that ran to its end, and how it went. Held during an update.
     last_update: Arc<tokio::sync::Mutex<(u64, Result<(), Refusal>)>>,
     updates_begun: AtomicU64,
+    contact: Mutex<Contact>,
+}
+
+/// How closely the server has followed the catalog.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Contact {
+    Never,
+    Broken,
+    /// Without a break up to this time.
+    Until(Duration),
 }
 
 struct Files {
@@ -57,11 +73,22 @@ impl CatalogCopy {
             files: Arc::new(files.into()),
             last_update: Arc::new((0, Ok(())).into()),
             updates_begun: AtomicU64::new(0),
+            contact: Mutex::new(Contact::Never),
         })
     }
 
     pub fn position(&self) -> LogPosition {
         self.history.lock().position()
+    }
+
+    pub fn has_followed(&self) -> bool {
+        *self.contact.lock() != Contact::Never
+    }
+
+    fn break_contact(&self) {
+        if self.has_followed() {
+            *self.contact.lock() = Contact::Broken;
+        }
     }
 }
 
@@ -76,15 +103,19 @@ impl Server {
         }
     }
 
-    pub(crate) async fn replicate(self: Arc<Self>, request: Replicate) -> Result<(), Refusal> {
+    pub(crate) async fn replicate(
+        self: Arc<Self>,
+        request: Replicate,
+    ) -> Result<LogPosition, Refusal> {
         let Replicate { position, keys } = request;
         if self.copy.position() == position && position != LogPosition::default() {
-            return Ok(());
+            return Ok(position);
         }
         // Also for a position that is older than the copy: the catalog may have gone back to it.
         self.update_copy(keys).await?;
         let unknown = || Refusal::Failed("the server's catalog has no such change".into());
-        self.copy.history.lock().includes(position).then_some(()).ok_or_else(unknown)
+        let history = self.copy.history.lock();
+        history.includes(position).then(|| history.position()).ok_or_else(unknown)
     }
 
     /// Makes sure that the copy includes `position`, which may be old.
@@ -92,7 +123,7 @@ impl Server {
         if self.copy.history.lock().includes(position) {
             return Ok(());
         }
-        self.clone().replicate(Replicate { position, keys: Vec::new() }).await
+        self.clone().replicate(Replicate { position, keys: Vec::new() }).await.map(drop)
     }
 
     /// The result of an update that began after this call did. Callers that wait together share one.
@@ -107,6 +138,9 @@ impl Server {
         let update = async move {
             let number = server.copy.updates_begun.fetch_add(1, SeqCst) + 1;
             let result = server.fetch_and_store(keys).await;
+            if result.is_err() {
+                server.copy.break_contact();
+            }
             *last_update = (number, result.clone());
             sender.send(result)
         };
@@ -133,6 +167,10 @@ impl Server {
             false => futures::future::Either::Right(ledger.changes_since(position, keys.clone())),
         };
         let mut found = read().await;
+        if let Some((changes, _)) = found.as_ref().ok().filter(|_| !self.has_kept_contact()) {
+            self.ask_peers(changes.policy.as_ref()).await?;
+            found = read().await;
+        }
         if found.as_ref().is_ok_and(|(changes, _)| changes.policy.is_none()) {
             let ours = Policy::of(&self.cluster);
             ledger.change_policy(|policy| policy.or(Some(ours.clone()))).await.ok();
@@ -140,19 +178,50 @@ impl Server {
         }
         let (changes, ended) = match found {
             Ok(found) => found,
-            Err(Unknown::Outdated(_)) => return Err(self.report_outdated(position).await),
+            Err(Unknown::Outdated(_)) => return Err(self.report_outdated(self.id, position).await),
             Err(_) => return Err(Refusal::OutOfTouch),
         };
         if let Some(policy) = changes.policy.as_ref().filter(|p| p.cluster != self.cluster.id) {
             return Err(Refusal::Failed(format!("the catalog is cluster {}'s", policy.cluster)));
         }
         ended.into_iter().for_each(|attempt| self.fences.close(attempt));
+        *self.copy.contact.lock() = Contact::Until(self.host.now());
         Ok(changes)
     }
 
+    fn has_kept_contact(&self) -> bool {
+        let is_recent = |time| self.host.now() < time + self.cluster.suspicion();
+        matches!(*self.copy.contact.lock(), Contact::Until(time) if is_recent(time))
+    }
+
+    /// Fails unless the other servers' copies show that the catalog, which has this `policy`, has
+    /// lost nothing.
+    async fn ask_peers(&self, policy: Option<&Policy>) -> Result<(), Refusal> {
+        let cluster = self.latest_cluster().await;
+        let peers = Servers::new(&self.host, &cluster, 0, 1);
+        let mut healths = peers.health_within(cluster.suspicion() / 4).await;
+        healths.insert(self.id, self.health());
+        let positions: Vec<_> = healths.values().map(|health| health.position).collect();
+        let diverging =
+            self.copy.ledger.diverging(&positions).await.map_err(|_| Refusal::OutOfTouch)?;
+        let copy = |(id, Health { position, has_followed, .. })| {
+            (id, PeerCopy { position, agrees: !diverging.contains(&position), has_followed })
+        };
+        let parity = policy.map_or(cluster.parity, |policy| policy.parity);
+        match may_follow(&cluster, parity, &healths.into_iter().map(copy).collect()) {
+            Ok(()) => Ok(()),
+            Err(Doubt::Objection(id, position)) => Err(self.report_outdated(id, position).await),
+            Err(Doubt::TooFewAnswers) => Err(Refusal::OutOfTouch),
+        }
+    }
+
+    async fn latest_cluster(&self) -> Arc<Cluster> {
+        self.host.latest_cluster().await.unwrap_or_else(|| self.cluster.clone())
+    }
+
     /// Stops all use of a catalog that has lost changes, unless it is another cluster's.
-    async fn report_outdated(&self, position: LogPosition) -> Refusal {
-        let why = format!("it lacks change {}, which server {} has", position.index, self.id);
+    async fn report_outdated(&self, holder: ServerId, position: LogPosition) -> Refusal {
+        let why = format!("it lacks change {}, which server {holder} has", position.index);
         if self.copy.ledger.mark_outdated(&self.cluster.id, position, &why).await == Ok(true) {
             let reason = Unknown::Outdated(why);
             tracing::error!(event = "catalog_outdated", server = self.id.0, "{reason}");
@@ -190,8 +259,14 @@ impl Server {
         read.await.map_err(|error| refusal(&error))
     }
 
-    pub(crate) async fn describe_copy(self: Arc<Self>) -> Result<History, Refusal> {
-        Ok(self.read_copy().await?.history)
+    pub(crate) async fn describe_copy(self: Arc<Self>) -> Result<CopyDescription, Refusal> {
+        let (ledger, limit) = (&self.copy.ledger, self.cluster.suspicion() / 4);
+        let outdated = self.host.timeout(limit, ledger.ask_for(limit, || ledger.why_outdated()));
+        let outdated = outdated.await.and_then(Result::ok).flatten();
+        let cluster = self.latest_cluster().await;
+        let in_service = cluster.servers.iter().filter(|one| !one.retired).map(|one| one.id);
+        let history = self.read_copy().await?.history;
+        Ok(CopyDescription { history, outdated, in_service: in_service.collect() })
     }
 
     pub(crate) async fn fetch_copy(

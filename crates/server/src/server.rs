@@ -179,10 +179,11 @@ impl Server {
         *self.degraded_bytes.lock() = bytes;
     }
 
-    fn health(&self) -> Health {
+    pub(crate) fn health(&self) -> Health {
         Health {
             boot: self.boot,
             position: self.copy.position(),
+            has_followed: self.copy.has_followed(),
             damage_found: self.damage_found.load(SeqCst),
             disk_stall: self.stall_timer.stall(),
             degraded_bytes: *self.degraded_bytes.lock(),

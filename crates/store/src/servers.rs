@@ -138,10 +138,19 @@ impl Servers {
         healths
     }
 
+    /// How each server is, of those that answer within `limit`.
+    pub async fn health_within(&self, limit: Duration) -> BTreeMap<ServerId, Health> {
+        let mut healths = BTreeMap::new();
+        let note = |id, health| healths.insert(id, health).is_some();
+        self.host.timeout(limit, self.ask_all(Probe, note)).await;
+        healths
+    }
+
     /// Has the servers copy the catalog, until a quorum has or all that can have. Once `limit` has
     /// passed, the `needed` copies will do. `parity` is the catalog's, if it has one yet.
     ///
-    /// Without a quorum, also gives the positions of the servers that answer but did not vouch.
+    /// Also gives the positions of the servers that have gone further and, without a quorum, of
+    /// those that answer but did not vouch.
     pub async fn replicate(
         &self,
         request: Replicate,
@@ -152,8 +161,10 @@ impl Servers {
         let parity = parity.unwrap_or(self.cluster.parity);
         let mut count = CopyCount::new(&self.cluster, parity);
         let copies = Watched::new(Copies::Few);
-        let note = |server, reply: Result<(), Refusal>| {
-            if reply.is_ok() {
+        let (asked, mut further) = (request.position, Vec::new());
+        let note = |server, reply: Result<LogPosition, Refusal>| {
+            if let Ok(reached) = reply {
+                further.extend((reached != asked).then_some(reached));
                 copies.update(|copies| *copies = count.add(server));
             }
             copies.read(|copies| *copies == Copies::Quorum)
@@ -169,7 +180,7 @@ impl Servers {
         let position =
             async |id| Some(self.host.timeout(limit / 2, self.ask(id, Probe)).await??.position);
         let positions: Vec<_> = doubters.map(position).collect();
-        (copies, join_all(positions).await.into_iter().flatten().collect())
+        (copies, join_all(positions).await.into_iter().flatten().chain(further).collect())
     }
 
     /// Tells the servers of a fence that the catalog already has. When this returns, each has

@@ -32,6 +32,11 @@ impl Ledger {
         positions.iter().try_fold(is_in_use, |so_far, at| Ok(so_far && found.continues(*at)?))
     }
 
+    /// Why the catalog must not be used, if that is so.
+    pub async fn why_outdated(&self) -> Result<Option<String>, Unknown> {
+        Ok(self.read(&[]).await?.head()?.outdated)
+    }
+
     /// Stops all use of the catalog, in order to recover it.
     pub async fn begin_recovery(&self) -> Result<Recovery<'_>, Unknown> {
         let mark = format!("recovery {:016x} has begun and not finished", self.host.random());
@@ -51,6 +56,11 @@ impl Ledger {
 }
 
 impl Recovery<'_> {
+    /// What [`Ledger::why_outdated`] gives for this catalog, and for no other.
+    pub fn mark(&self) -> &str {
+        &self.mark
+    }
+
     /// Applies `change`, provided that the catalog still has this recovery's mark.
     async fn step(&self, change: impl Fn(&mut Transaction)) -> Result<(), Unknown> {
         loop {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sheaf_core::catalog_log::{Copies, Head, KEPT_CHANGES, LogPosition};
+use sheaf_core::catalog_log::{Copies, Head, KEPT_CHANGES, LogEntry, LogPosition};
 use sheaf_core::message::server::Replicate;
 use sheaf_net::Flaw;
 
@@ -26,8 +26,8 @@ pub trait Replicas: Send + Sync {
     fn cluster(&self) -> &str;
 
     /// Sends `request` to all of them, and waits for a quorum or for all that can answer. Once
-    /// `limit` has passed, the `needed` copies will do. If there is no quorum, also says where
-    /// the copies are of the servers that answer but did not vouch for the request.
+    /// `limit` has passed, the `needed` copies will do. Also says where the copies are that have
+    /// gone further and, if there is no quorum, those whose servers answer but did not vouch.
     async fn replicate(
         &self,
         request: Replicate,
@@ -55,14 +55,18 @@ impl Ledger {
         let Some((replicas, limit)) = replicas else { return Ok(Copies::Quorum) };
         head.require_cluster(replicas.cluster()).map_err(Unknown::Foreign)?;
         let (position, parity) = (head.position, head.policy.as_ref().map(|policy| policy.parity));
-        let request = Replicate { position, keys };
+        let (is_own_change, request) = (!keys.is_empty(), Replicate { position, keys });
         let (copies, others) = replicas.replicate(request, parity, needed, *limit).await;
         if copies == Copies::Quorum {
+            // A catalog that was left running when a copy took its place is in the servers' past.
+            if !is_own_change && !others.is_empty() {
+                self.check_against(position, &others).await?;
+            }
             return Ok(copies);
         }
         // This process may be cut off from servers that have their copies all the same.
         for _ in 0..LOOKS {
-            let now = self.check_without_quorum(position, &others).await?;
+            let now = self.check_against(position, &others).await?;
             if copies >= needed || (needed == Copies::Redundant && now.copied >= position.index) {
                 return Ok(copies.max(needed));
             }
@@ -74,7 +78,7 @@ impl Ledger {
     /// Checks that the catalog still includes `ours`, and all that the `others` have. A server that
     /// cannot reach the catalog thus gets a say through this process. One that this process cannot
     /// reach has its say by marking the catalog.
-    async fn check_without_quorum(
+    async fn check_against(
         &self,
         ours: LogPosition,
         others: &[LogPosition],
@@ -92,6 +96,29 @@ impl Ledger {
             }
         }
         found.head()
+    }
+
+    /// Which of these `positions` the catalog does not continue.
+    pub async fn diverging(&self, positions: &[LogPosition]) -> Result<Vec<LogPosition>, Unknown> {
+        let indexes: BTreeSet<_> = positions.iter().map(|at| at.index).collect();
+        let entries: Vec<_> = indexes.into_iter().map(|index| Key::log(index).into()).collect();
+        let (found, mut diverging) = (self.look(&entries).await?, Vec::new());
+        for &position in positions {
+            diverging.extend((!found.continues(position)?).then_some(position));
+        }
+        Ok(diverging)
+    }
+
+    /// Logs a change that changes nothing, and gives a position that includes it. Only a server
+    /// that follows this very catalog can reach that position.
+    pub async fn fresh_position(&self) -> Result<LogPosition, Unknown> {
+        self.try_change(&[], |transaction| {
+            (transaction.entry, transaction.needs) =
+                (Some(LogEntry::default()), Some(Copies::Redundant));
+            Ok(())
+        })
+        .await?;
+        Ok(self.look(&[]).await?.head()?.position)
     }
 
     /// Stops all use of the catalog of `cluster`, unless a copy at `position` can follow it after

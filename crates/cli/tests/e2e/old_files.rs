@@ -174,3 +174,52 @@ fn a_file_with_another_clusters_catalog_deletes_nothing() {
     rig.expect("f", &image);
     succeeds(&mut stranger.sheaf("ls"));
 }
+
+/// Copies the catalog to a new address, and leaves the original running. Gives a file that names
+/// the original, and that cluster.
+fn move_the_catalog(rig: &Rig) -> (PathBuf, Stopped) {
+    let (catalog, mut cluster) = (Role::Catalog.number(0), Cluster::clone(&rig.site().cluster));
+    let member = &mut cluster.catalog.members[0];
+    let original = rig.dir().join("original");
+    (member.address, member.dir) =
+        (member.address.replace("127.0.0.1", "127.0.0.2"), original.clone());
+    let old = other_host(rig, &cluster);
+    rig.kill(catalog).unwrap();
+    succeeds(Command::new("cp").arg("-a").args([rig.folder(catalog), original]));
+    rig.up().unwrap();
+    let left = LocalCluster::open(old.parent().unwrap()).unwrap();
+    let left = Stopped(left.launching_with(|_| Command::new(SHEAF)));
+    left.0.revive(&[catalog]).unwrap();
+    (old, left)
+}
+
+#[test]
+fn a_catalog_that_was_left_running_is_not_believed_and_not_recovered() {
+    let rig = Rig::new();
+    rig.save_whole("f", 1, MIB);
+    let (old, _original) = move_the_catalog(&rig);
+    let image = rig.save_whole("f", 2, SIZE);
+
+    let Client { keeper, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
+    runtime.block_on(keeper.reclaim()).unwrap_err();
+    mentions(&fails(rig.sheaf("ls --cluster").arg(&old)), &["lacks change"]);
+    mentions(&fails(rig.sheaf("recover --cluster").arg(&old)), &["out of date"]);
+    rig.expect("f", &image);
+}
+
+#[test]
+fn a_recovery_does_not_go_by_a_file_that_lacks_most_servers() {
+    let rig = Rig::shaped(Shape { servers: 11, parity: 2, ..Shape::default() });
+    let mut short = Cluster::clone(&rig.site().cluster);
+    short.servers.truncate(3);
+    let old = other_host(&rig, &short);
+    rig.save_whole("f", 1, MIB);
+    (0..2).for_each(|id| rig.kill(server(id)).unwrap());
+    let image = rig.save_whole("f", 2, MIB);
+    [Role::Catalog.number(0), server(2)].into_iter().for_each(|lost| rig.destroy(lost));
+    succeeds(&mut rig.sheaf("up ."));
+
+    mentions(&fails(rig.sheaf("recover --cluster").arg(&old)), &["lacks server 3"]);
+    succeeds(&mut rig.sheaf("recover"));
+    rig.expect("f", &image);
+}

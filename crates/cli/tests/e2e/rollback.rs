@@ -95,6 +95,32 @@ fn a_rolled_back_catalog_is_refused_loudly_and_nothing_is_reclaimed() {
     rig.expect("f", &second);
 }
 
+#[test]
+fn an_empty_and_a_lagging_server_do_not_outvote_the_one_that_has_a_commit() {
+    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let [emptied, faithful, lagging] = [0, 1, 2].map(|id| Role::Server.number(id));
+    let catalog = Role::Catalog.number(0);
+    rig.save_whole("f", 1, MIB);
+    rig.kill(lagging).unwrap();
+    rig.kill(catalog).unwrap();
+    let backup = rig.dir().join("backup");
+    succeeds(Command::new("cp").arg("-a").args([&rig.folder(catalog), &backup]));
+    rig.revive(&[catalog]).unwrap();
+    let image = rig.save_whole("f", 2, MIB);
+
+    rig.kill(faithful).unwrap();
+    [emptied, catalog].into_iter().for_each(|lost| rig.destroy(lost));
+    fs::rename(backup, rig.folder(catalog)).unwrap();
+    rig.revive(&[catalog, emptied, lagging]).unwrap();
+    // Each of these is a change in the catalog, which would make its history the longest.
+    for _ in 0..5 {
+        rig.share(1).in_threads(|settings| drop(Job::join_with(&settings).map(Job::leave)));
+    }
+    rig.revive(&[faithful]).unwrap();
+    succeeds(&mut rig.sheaf("recover"));
+    rig.expect("f", &image);
+}
+
 /// After the backup, if one is taken, there are commits, an expiry, a failed save and a removal.
 /// Then the catalog goes back or is lost, together with a server.
 fn recovers(rig: &Rig, has_backup: bool) {

@@ -5,6 +5,9 @@
 //! was opened before the catalog is next read. If that read shows it to be over, and no kept or
 //! held manifest names one of its objects, then nothing ever can again: every later manifest is
 //! made from one of those. So it does not matter how long after that the deletion comes.
+//!
+//! An attempt that was only found on a server may have been opened in another catalog: a copy of
+//! ours that has taken its place. Its deletion therefore names a position that is newer than the find.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,6 +36,8 @@ pub(super) struct Reclaimer {
     deferred: BTreeSet<AttemptId>,
     /// The servers whose every object has been a candidate, each with its boot at the time.
     swept: BTreeMap<ServerId, Boot>,
+    /// Whether some candidates come from a sweep, and not from the catalog.
+    has_finds: bool,
 }
 
 /// The attempts that wrote a manifest, or anything that it names.
@@ -132,6 +137,7 @@ impl Keeper {
         };
         let listings = join_all(healths.keys().copied().map(list)).await;
         for (server, attempts) in listings.into_iter().flatten() {
+            reclaimer.has_finds |= !attempts.is_empty();
             reclaimer.candidates.extend(attempts);
             reclaimer.swept.insert(server, healths[&server].boot);
         }
@@ -151,13 +157,18 @@ impl Keeper {
             let unjudged = self.spare_needed(&reclaimer.snapshot, batch, &mut garbage).await;
             if !garbage.is_empty() {
                 self.context.ledger.make_redundant(&reclaimer.snapshot).await?;
+                let position = match reclaimer.has_finds {
+                    true => self.context.ledger.fresh_position().await?,
+                    false => reclaimer.snapshot.head.position,
+                };
                 self.context.host.step(Step::Reclaiming).await;
-                let failed = self.delete(garbage, reclaimer.snapshot.head.position, period).await;
+                let failed = self.delete(garbage, position, period).await;
                 reclaimer.swept.retain(|server, _| !failed.contains(server));
             }
             batch.iter().for_each(|attempt| _ = reclaimer.candidates.remove(attempt));
             reclaimer.deferred.extend(batch.iter().filter(|attempt| unjudged.contains(attempt)));
         }
+        reclaimer.has_finds &= !reclaimer.deferred.is_empty();
         Ok(reclaimer.deferred.is_empty())
     }
 

@@ -91,7 +91,7 @@ impl Hello {
 }
 
 /// Brings the server's copy of the catalog up to date, and succeeds if that copy is then durable
-/// and includes `position`.
+/// and includes `position`. Gives the position that the copy has reached.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Replicate {
     /// A state of the catalog that the caller is about to act on.
@@ -104,6 +104,17 @@ pub struct Replicate {
 /// Asks for the history of the server's copy of the catalog, once any update of it has ended.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DescribeCopy;
+
+/// What a recovery needs to know of a server.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CopyDescription {
+    /// The history of its copy.
+    pub history: History,
+    /// Why the catalog that it follows must not be used, if it could read that there.
+    pub outdated: Option<String>,
+    /// The servers in service, by its own cluster file.
+    pub in_service: BTreeSet<ServerId>,
+}
 
 /// Asks for the next records in the server's copy of the catalog.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -155,6 +166,8 @@ pub struct Health {
     pub boot: Boot,
     /// How far its copy of the catalog has come.
     pub position: LogPosition,
+    /// Whether it has followed the catalog in this life.
+    pub has_followed: bool,
     /// How many times it has found an object damaged or gone since it started.
     pub damage_found: u64,
     /// How long its disk has failed to finish the oldest job in progress.
@@ -227,11 +240,11 @@ requests! {
     19: Confirm => Refused;
     20: Scrub => Refused;
     21: Fence => ();
-    22: Replicate => Result<(), Refusal>;
+    22: Replicate => Result<LogPosition, Refusal>;
     23: Inventory => Result<Vec<ObjectId>, Refusal>;
     24: Delete => Result<(), Refusal>;
     25: Probe => Health;
     26: Hello => Result<(), String>;
-    27: DescribeCopy => Result<History, Refusal>;
+    27: DescribeCopy => Result<CopyDescription, Refusal>;
     28: FetchCopy => Result<CopyPage, Refusal>;
 }

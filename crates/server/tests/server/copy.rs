@@ -36,7 +36,7 @@ async fn the_copy_keeps_what_it_confirmed_through_failed_writes_and_syncs() {
         catalog.down.store(true, Relaxed);
         disk.crash(seed);
         let rig = rig.restart().await;
-        assert!(rig.ask(DescribeCopy).await.unwrap().includes(confirmed));
+        assert!(rig.ask(DescribeCopy).await.unwrap().history.includes(confirmed));
         assert!(keys(&rig).await.len() >= 2 + seed as usize);
     }
 }

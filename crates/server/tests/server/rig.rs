@@ -133,7 +133,7 @@ impl Life {
     /// Changes the catalog, and has the server copy that.
     pub async fn copy_a_change(&self) -> Result<LogPosition, Refusal> {
         let request = self.catalog.change(&self.host).await;
-        self.ask(request.clone()).await.map(|()| request.position)
+        self.ask(request.clone()).await.map(|_| request.position)
     }
 
     pub async fn delete(&self, objects: impl Into<Vec<ObjectId>>) -> Result<(), Refusal> {
