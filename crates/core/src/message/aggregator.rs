@@ -65,7 +65,7 @@ impl Work {
     /// Whether it cannot be done without `node`.
     pub fn needs(&self, node: NodeId) -> bool {
         match self {
-            Self::Save(cell) | Self::Load(cell) => cell.nodes.contains(node),
+            Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => cell.nodes.contains(node),
             Self::Mend(..) => false,
         }
     }

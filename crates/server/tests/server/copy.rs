@@ -103,7 +103,7 @@ async fn a_recovery_gets_the_copy_while_the_catalog_hangs_and_no_earlier_read_ch
     catalog.ledger(host).begin_recovery().await.unwrap();
     let described = timeout(seconds(1.0), rig.ask(DescribeCopy)).await.unwrap().unwrap();
     sleep(seconds(1000.0)).await;
-    assert_eq!(rig.health().await.position, described.position());
+    assert_eq!(rig.health().await.position, described.history.position());
 }
 
 #[tokio::test(start_paused = true)]
@@ -125,7 +125,7 @@ async fn on_a_full_disk_the_copy_goes_on_and_keeps_the_outcomes_of_saves() {
     catalog.down.store(true, Relaxed);
     disk.crash(0);
     let rig = rig.restart().await;
-    assert_eq!(rig.ask(DescribeCopy).await.unwrap().position(), last);
+    assert_eq!(rig.ask(DescribeCopy).await.unwrap().history.position(), last);
     assert!(keys(&rig).await.contains(&format!("runs/{}", ATTEMPT.run)));
 }
 
