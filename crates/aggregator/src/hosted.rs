@@ -66,7 +66,7 @@ impl Drop for Reservation {
 fn is_large(task: &Task, stripe: u64) -> bool {
     let inherited = match &*task.work {
         Work::Save(cell) => cell.image.estimated_bytes(),
-        Work::Load(_) => 0,
+        Work::Load(_) | Work::Check(_) => 0,
         Work::Mend(..) => return true,
     };
     task.goal.saturating_add(inherited) > stripe / 2

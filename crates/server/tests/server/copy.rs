@@ -52,7 +52,7 @@ async fn the_newest_change_is_kept_when_requests_come_together_and_out_of_order(
     let newest = requests[200].position;
     assert_ne!(rig.health().await.position, newest, "the requests have nothing left to do");
     let answers = join_all([3, 200, 7].map(|change| rig.ask(requests[change].clone()))).await;
-    assert_eq!(answers, [Ok(()), Ok(()), Ok(())]);
+    assert!(answers.iter().all(Result::is_ok), "{answers:?}");
     disk.fail_writes(1);
     assert!(rig.ask(catalog.change(host).await).await.is_err());
     disk.fail_syncs(1);
