@@ -36,13 +36,20 @@ pub enum Sealed {
 /// The bytes of new parts on each of some servers.
 type Holdings = BTreeMap<ServerId, u64>;
 
+fn sum(holdings: &Holdings) -> u64 {
+    holdings.values().copied().fold(0, u64::saturating_add)
+}
+
 impl Attempt<'_> {
     /// Seals the `new` parts of `manifests`, or else rebuilds those that are on late servers.
     pub async fn seal_or_rebuild(&mut self, manifests: &[Manifest], new: &[&Part]) -> Sealed {
         let (host, servers) = (&self.context.host, &self.context.servers);
         let (mut awaited, mut lacking) = (Holdings::new(), Lacking::new());
-        new.iter().for_each(|part| *awaited.entry(part.server).or_default() += part.bytes);
-        let (began, total) = (host.now(), awaited.values().sum());
+        for part in new {
+            let bytes = awaited.entry(part.server).or_default();
+            *bytes = bytes.saturating_add(part.bytes);
+        }
+        let (began, total) = (host.now(), sum(&awaited));
         let (mut answers, mut patience) = (servers.seal_each(new.iter().copied().copied()), None);
         loop {
             tokio::select! {
@@ -115,7 +122,7 @@ impl Attempt<'_> {
     /// whole cluster, so the more it would have to read, the later it begins.
     fn patience_for(&self, late: &Holdings, total: u64, elapsed: Duration) -> Duration {
         let width = self.context.cluster.width_with(self.policy.parity) as f64;
-        let share_to_read = width * late.values().sum::<u64>() as f64 / total.max(1) as f64;
+        let share_to_read = width * sum(late) as f64 / total.max(1) as f64;
         let rebuilding = self.report.phases.transfer.mul_f64(share_to_read.min(1.0));
         elapsed.max(LEAST_PATIENCE) + rebuilding / 2
     }

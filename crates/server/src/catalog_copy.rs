@@ -167,13 +167,13 @@ impl Server {
             false => futures::future::Either::Right(ledger.changes_since(position, keys.clone())),
         };
         let mut found = read().await;
-        if let Some((changes, _)) = found.as_ref().ok().filter(|_| !self.has_kept_contact()) {
-            self.ask_peers(changes.policy.as_ref()).await?;
-            found = read().await;
-        }
         if found.as_ref().is_ok_and(|(changes, _)| changes.policy.is_none()) {
             let ours = Policy::of(&self.cluster);
             ledger.change_policy(|policy| policy.or(Some(ours.clone()))).await.ok();
+            found = read().await;
+        }
+        if let Some((changes, _)) = found.as_ref().ok().filter(|_| !self.has_kept_contact()) {
+            self.ask_peers(changes.policy.as_ref()).await?;
             found = read().await;
         }
         let (changes, ended) = match found {
@@ -260,7 +260,7 @@ impl Server {
     }
 
     pub(crate) async fn describe_copy(self: Arc<Self>) -> Result<CopyDescription, Refusal> {
-        let (ledger, limit) = (&self.copy.ledger, self.cluster.suspicion() / 4);
+        let (ledger, limit) = (&self.copy.ledger, self.cluster.suspicion() / 5);
         let outdated = self.host.timeout(limit, ledger.ask_for(limit, || ledger.why_outdated()));
         let outdated = outdated.await.and_then(Result::ok).flatten();
         let cluster = self.latest_cluster().await;

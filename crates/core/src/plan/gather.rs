@@ -164,9 +164,12 @@ fn by_node(bands: &[(ByteRange, Tally)], holdings: &Holdings) -> Option<Vec<Node
             return None;
         }
         let all = holders.iter().map(|(_, holding)| holding.bytes).fold(0, u64::saturating_add);
+        let mut before = 0u64;
         for (node, holding) in holders {
-            let [bytes, pieces] =
-                [band.bytes, band.pieces].map(|sum| scale(sum, holding.bytes, all));
+            let after = before.saturating_add(holding.bytes);
+            let share = |sum| scale(sum, after, all) - scale(sum, before, all);
+            let (bytes, pieces) = (share(band.bytes), share(band.pieces));
+            before = after;
             let tally = Tally { bytes, pieces, nodes: NodeSet::of(node), top: vec![(node, bytes)] };
             cells.push(NodeCell { range: *range, owner: holding.fingerprint?, tally });
         }
