@@ -119,3 +119,42 @@ the catalog. Tests: `e2e/joining.rs`, `catalog/ledger.rs`.
 
 All five storms were run again too. `storm etcd 1 5 60` first got `SHEAF_NO_SPACE`, during 80 s in which every cluster on the machine
 reported a full disk (`results/storm-etcd-1-5-60-full-machine.txt`). It was run once more, with the free space watched, and passed.
+
+## Checked again
+
+By someone else who wrote none of it, after the fixes, at a load average of up to 170. No saved checkpoint was lost, and no
+byte was wrong. There are two new findings.
+
+**8. A trimmed copy breaks promise 2** (`trimmed_copy full`). A read is decided and its coordinator dies. One survivor asks the
+catalog and gets `SHEAF_OK`. The other is paused while 2,000 jobs crash on full disks and the catalog is lost and recovered. It gets
+`SHEAF_PEER_LOST` from the same call. The pause was 39 s, with `SHEAF_SILENCE=600`. With 600 jobs nothing was trimmed, and both got
+`SHEAF_OK`, on full disks or not. The contract says that promise 2 holds for reads too, and the limit in the guarantees does not
+say that ranks can disagree. By the code, failed saves are exposed in the same way. So is any such outcome whose few copies are lost.
+
+**9. One server with an old file fails other jobs' saves** (`moved_catalog`, with and without `recover`). It answers that the
+epoch is fenced, and it is not worked around. Two saves by a job with the right file got `SHEAF_UNAVAILABLE`, each after about 40 s,
+with nine good servers. They succeeded before the fixes. Promise 8 lets that server be refused, but promise 7 wants the saves to succeed.
+
+**The old scenarios** were run unchanged, once each.
+
+| scenario | result |
+| --- | --- |
+| `outvoted 3`, `outvoted 4`, `outvoted_under_load 3`, `etcd_after_hiccup`, `joining`, `storm embedded 1 3` | passed |
+| `joined_without_servers` | passed, with `SHEAF_PEER_LOST` |
+| `recover_with_short_list` | passed. The old file is refused: "only 3 of 11 servers answer" |
+| `moved_catalog`, `moved_catalog recover` | **failed**, by finding 9. `ls` and `recover` with the old file are refused. The failed saves left less to lose, so `moved_catalog_later` saves first, and nothing was lost |
+| `outvoted 10 save` | flagged: with two of ten servers the save waited for the whole 100 s, and logged why. That is allowed. In `waiting_save` it gets `SHEAF_PEER_LOST` after the recovery. All earlier saves read back |
+
+**Aggregators in the job, gathering and shared windows** (`gathering`). Servers were killed, paused and wiped under load, and ranks
+were paused, also in mid-copy. Three runs had 4,284 calls and no problem, and the longest call took 13 s. Two had aggregators in
+the job, and two forced gathering. Ranks were seen to map the windows. The stored layout was not inspected.
+
+**Changes to tests**, which were read and not run.
+
+- Weaker: `local/src/footprint.rs` subtracts the shared memory at the end from the peak. An earlier private peak can hide behind
+  it, by up to 112 MiB a rank, in a first call. `a_crowded_node_stays_within_its_memory` measures in that way.
+- Looser, with a reason: the `frames` fuzz target may take 18 MB instead of 16, since a frame's bulk grew from 2 to 16 MiB.
+- Replaced: the pinned output of double parity, because the code is new. The new tests are stricter. That is allowed only before 0.3.
+- Slightly narrower: the simulator counts an epoch as replaced only by a grant for the same nodes, which gathering needs.
+- The rest of the simulator, chaos and the MPI-IO tests are as strict or stricter. The extra 256 MB for an aggregator in the job is
+  the contract's. The `bystander` scenario has its eight jobs again.
