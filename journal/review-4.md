@@ -111,6 +111,7 @@ has given up finds no run to ask, and gets `SHEAF_PEER_LOST` after `SHEAF_LATENE
 So a copy that does not fit on a full disk leaves out the runs whose last call changed no file. Those outcomes were never promised
 copies, and they are what grows while saves are refused. The price is that such a job gets `SHEAF_PEER_LOST` if the catalog is then
 recovered from that copy. A removal that cannot be confirmed, as when most servers are down, now says that it may have taken effect.
+**The trimming was taken out again**, because of finding 8 below, so finding 6 is open.
 Test: `server/copy.rs`.
 
 **7.** A run without a record is now lost in every generation, so the job gets `SHEAF_PEER_LOST`. An empty catalog that no server
@@ -158,3 +159,11 @@ the job, and two forced gathering. Ranks were seen to map the windows. The store
 - Slightly narrower: the simulator counts an epoch as replaced only by a grant for the same nodes, which gathering needs.
 - The rest of the simulator, chaos and the MPI-IO tests are as strict or stricter. The extra 256 MB for an aggregator in the job is
   the contract's. The `bystander` scenario has its eight jobs again.
+
+## After the second check
+
+By the authors, and not checked again by anyone else.
+
+- **8.** Copies are no longer trimmed. A refused removal is better than two answers to one call. The test of the trimming went with it.
+- **9.** A writer now takes one server's "fenced" as that server's refusal, and gives up only when more say so than parity covers.
+- The weaker reading of a first call's peak in `footprint.rs` is still there.

@@ -14,6 +14,6 @@ mod memory;
 
 pub use etcd::decode_as_etcd;
 pub use kv::{Catalog, Item, Selector, Swap, Unknown, Version};
-pub use ledger::{Ledger, Opened, Recovery, Replicas, Snapshot, Update, is_essential};
+pub use ledger::{Ledger, Opened, Recovery, Replicas, Snapshot, Update};
 pub use member::{connect, format, probe_member, run_member};
 pub use memory::Memory;

@@ -7,20 +7,16 @@
 //! - Changes are appended to the current file, one write and one sync each. When that file is
 //!   full, the whole catalog is written over the other, under the next serial number.
 //! - Both files are made larger than they need be, so a full disk can still take changes.
-//! - Records of jobs can outgrow that room. The copy then leaves out those that no promise needs,
-//!   because a server whose copy is stuck can never free any space.
 //! - Nothing is appended after a failed write or sync, or after a restart. The next change
 //!   rewrites the whole catalog instead, so no sync is ever a retry.
 
 use std::io;
 use std::ops::Range;
 
-use sheaf_catalog::is_essential;
 use sheaf_core::catalog_log::{Changes, LogPosition};
-use sheaf_core::message::server::Refusal;
 use sheaf_format::server::CopyRecord;
 
-use crate::damage::{damage, refusal};
+use crate::damage::damage;
 use crate::disk::{Disk, if_present};
 
 const NAMES: [&str; 2] = ["catalog.0", "catalog.1"];
@@ -99,12 +95,13 @@ impl CopyFiles {
     fn rewrite(&mut self, disk: &dyn Disk, catalog: Changes) -> io::Result<()> {
         let (other, are_created) = (1 - self.current, std::mem::take(&mut self.are_created));
         (self.serial, self.room) = (self.serial + 1, None);
+        let framed = CopyRecord { serial: self.serial, changes: catalog }.frame(disk.alignment());
         let is_new = if_present(disk.stat(NAMES[other]))?.is_none();
         if is_new {
             disk.create(NAMES[other])?;
         }
-        let record = CopyRecord { serial: self.serial, changes: catalog };
-        let length = write_whole(disk, NAMES[other], record)?;
+        disk.write(NAMES[other], 0, &framed)?;
+        let length = framed.len() as u64;
         let wanted = capacity(disk, length);
         let end = grow(disk, NAMES[other], wanted).map_or(length, |()| wanted);
         disk.sync(NAMES[other])?;
@@ -115,23 +112,6 @@ impl CopyFiles {
         grow(disk, NAMES[self.current], wanted).ok();
         (self.current, self.room, self.are_created) = (other, Some(length..end), true);
         Ok(())
-    }
-}
-
-/// Writes the whole catalog at the start of a file, or else its essential records. Gives the length.
-fn write_whole(disk: &dyn Disk, name: &str, mut record: CopyRecord) -> io::Result<u64> {
-    let write = |record: &CopyRecord| {
-        let framed = record.frame(disk.alignment());
-        disk.write(name, 0, &framed).map(|()| framed.len() as u64)
-    };
-    match write(&record) {
-        Err(error) if refusal(&error) == Refusal::NoSpace => {
-            tracing::warn!("the disk is full, so the copy of the catalog leaves out some jobs");
-            let records = &mut record.changes.records;
-            records.retain(|key, value| value.as_ref().is_some_and(|it| is_essential(key, it)));
-            write(&record)
-        }
-        written => written,
     }
 }
 

@@ -224,10 +224,13 @@ impl Writer {
                     self.note(server, |sent| sent.taken(length, boot));
                     return Ok(Some(stripe));
                 }
+                // A server whose cluster file names an old catalog says that of every attempt.
                 Ok((Err(Refusal::Fenced), _)) => {
-                    return Err(
-                        Status::Unavailable.because(format!("server {server} has fenced {object}"))
-                    );
+                    self.note(server, |sent| sent.refusal = Some(Refusal::Fenced));
+                    if self.refusals(&Refusal::Fenced) > self.parity.into() {
+                        let why = format!("server {server} has fenced {object}");
+                        return Err(Status::Unavailable.because(why));
+                    }
                 }
                 Ok((Err(refusal), _)) => {
                     let (event, reason) = ("stripe_refusal", &refusal);
@@ -246,7 +249,11 @@ impl Writer {
 
     /// How many servers have refused a stripe for lack of space.
     fn full(&self) -> usize {
-        self.sent.lock().values().filter(|sent| sent.refusal == Some(Refusal::NoSpace)).count()
+        self.refusals(&Refusal::NoSpace)
+    }
+
+    fn refusals(&self, refusal: &Refusal) -> usize {
+        self.sent.lock().values().filter(|sent| sent.refusal.as_ref() == Some(refusal)).count()
     }
 
     fn shortage(&self) -> Failure {

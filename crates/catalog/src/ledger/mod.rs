@@ -25,13 +25,12 @@ use std::time::Duration;
 
 use sheaf_core::catalog_log::{Copies, Head, Policy};
 use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
-use sheaf_core::{AttemptId, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status};
+use sheaf_core::{AttemptId, Call, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status};
 use sheaf_net::Host;
 
 pub use self::feed::{Snapshot, Update};
 pub use self::recovery::Recovery;
 pub use self::replication::Replicas;
-pub use self::transaction::is_essential;
 use self::transaction::{Key, Transaction};
 use crate::{Catalog, Selector, Unknown};
 
@@ -196,6 +195,11 @@ impl Ledger {
     /// Gives a call that was never opened its outcome, unless it has one, and returns what it has.
     pub async fn decide(&self, id: AttemptId, outcome: Outcome) -> Outcome {
         self.change(&Self::keys_of(id.run, None), |transaction| {
+            // A run that is still joining has lost nothing with its record, except its name.
+            if id.call == Call(0) && transaction.get(&Key::run(id.run))?.is_none() {
+                let record = Run { job: format!("run-{}", id.run), fate: Fate::default() };
+                transaction.put(&Key::run(id.run), &record);
+            }
             Self::settle(transaction, id, || outcome.clone())
         })
         .await

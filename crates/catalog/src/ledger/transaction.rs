@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use sheaf_core::catalog_log::{Copies, Head, LogEntry, LogPosition};
 use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
-use sheaf_core::{AttemptId, Call, Failure, FileName, RunId};
+use sheaf_core::{AttemptId, Failure, FileName, RunId};
 use sheaf_format::Stored;
 use sheaf_net::Backoff;
 
@@ -27,16 +27,6 @@ pub(super) fn file_of(key: &str) -> Option<FileName> {
 /// Whether the servers keep a copy of the record with this key.
 pub(super) fn is_replicated(key: &str) -> bool {
     key.starts_with(FILES) || key.starts_with(RUNS)
-}
-
-/// Whether a server's copy must have this record even if its disk is full. That is so for all but
-/// the runs whose last call changed no file. After a recovery such a run only counts as lost.
-pub fn is_essential(key: &str, value: &[u8]) -> bool {
-    let run = key.strip_prefix(RUNS).and_then(|run| run.parse().ok()).map(RunId);
-    let Some((run, record)) = run.zip(Run::decode(value).ok()) else { return true };
-    let Some((call, Ok(report))) = record.fate.decided else { return false };
-    let is_read = report.saved_by.is_some_and(|writer| writer != AttemptId { run, call });
-    call != Call(0) && !is_read
 }
 
 /// The key of a record of type `T`.
@@ -356,9 +346,9 @@ impl Ledger {
         loop {
             let began = self.host.now();
             let answer = ask().await;
-            // Another reason for being outdated shows that a recovery has come in between.
+            // Each time that it is found outdated, a recovery gets the whole time.
             if let Err(Unknown::Outdated(mark)) = &answer
-                && last_mark.replace(mark.clone()).is_some_and(|last| last != *mark)
+                && last_mark.replace(mark.clone()).is_none_or(|last| last != *mark)
             {
                 waited = Duration::ZERO;
             }

@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::join_all;
 use sheaf_catalog::Unknown;
 use sheaf_core::message::server::{Delete, DescribeCopy, FetchCopy, Hello, Refusal};
-use sheaf_core::{AttemptId, Call, FileName, Report, RunId, ServerId, Status};
+use sheaf_core::{RunId, ServerId};
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{ATTEMPT, Faraway, Life, Rig, STRIPE, Site, object, seconds};
+use crate::rig::{Faraway, Life, Rig, STRIPE, Site, object, seconds};
 
 /// The keys in the copy that a recovery would fetch.
 async fn keys(life: &Life) -> Vec<String> {
@@ -104,29 +104,6 @@ async fn a_recovery_gets_the_copy_while_the_catalog_hangs_and_no_earlier_read_ch
     let described = timeout(seconds(1.0), rig.ask(DescribeCopy)).await.unwrap().unwrap();
     sleep(seconds(1000.0)).await;
     assert_eq!(rig.health().await.position, described.history.position());
-}
-
-#[tokio::test(start_paused = true)]
-async fn on_a_full_disk_the_copy_goes_on_and_keeps_the_outcomes_of_saves() {
-    let rig = Rig::new().await;
-    let Site { catalog, host, disk, .. } = &rig.site;
-    let (ledger, file) = (catalog.ledger(host), FileName::new("file").unwrap());
-    let saved = Ok(Report { saved_by: Some(ATTEMPT), ..Report::default() });
-    ledger.commit(ATTEMPT, &file, |_, _| saved.clone()).await.unwrap();
-    disk.limit(Some(0));
-    let outcomes = [saved.clone(), Err(Status::NoSpace.because("the disks are full"))];
-    // Jobs read that checkpoint, or are refused a save, and end without leaving.
-    for (run, outcome) in (0..1000).map(RunId).zip(outcomes.into_iter().cycle()) {
-        ledger.start_run("crashed", run, None).await.unwrap();
-        ledger.decide(AttemptId { run, call: Call(1) }, outcome).await.ok();
-        rig.ask(catalog.latest(host).await).await.unwrap();
-    }
-    let last = catalog.latest(host).await.position;
-    catalog.down.store(true, Relaxed);
-    disk.crash(0);
-    let rig = rig.restart().await;
-    assert_eq!(rig.ask(DescribeCopy).await.unwrap().history.position(), last);
-    assert!(keys(&rig).await.contains(&format!("runs/{}", ATTEMPT.run)));
 }
 
 #[tokio::test(start_paused = true)]
