@@ -1,5 +1,8 @@
 # Speed on one machine
 
+This is about 0.2.0. The design has changed since, and [plain-write.md](plain-write.md#on-one-machine) has newer figures for some
+of these rows. The comparison with ROMIO and OMPIO has not been repeated.
+
 Commit `f80088f`, after which a commit gained one more round of questions to the servers, on a 32-core virtual machine with one disk (ext4, mounted with `discard`): 10 servers,
 8 aggregators, 8 nodes, 2 GiB, or 128 MiB of tiny pieces. The systems ran in turn for three rounds, as
 [benchmarking](../docs/benchmarking.md) describes, after most of the machine's memory was touched once.

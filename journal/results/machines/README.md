@@ -32,3 +32,6 @@ one file. `tcp-N.jsonl` has each compute node's time to send 562.5 MB to the 16 
 The last two come from samples five seconds apart, which lack one server.
 
 `fences.jsonl` has 16 aggregators on each of 16 compute nodes. `old` fences side by side, and `new` in batches.
+
+`plain-write.jsonl` is 32 compute nodes and 48 servers: see [plain-write.md](../../plain-write.md). Labels with `old` are 0.2.0.
+`par` is 16+2, `sep` has an aggregator on every second node, `exch` the exchange, `sock` no shared windows, and those that end in `16` 16 servers.
