@@ -70,7 +70,7 @@ class Job:
 
     @classmethod
     def alone(cls, cluster: Cluster = None) -> Self:
-        """A job of one rank, on the cluster in this file or in SHEAF_CLUSTER."""
+        """A job of one rank, on this folder or cluster file, or where the environment says."""
         return cls(_native.Job((cluster_file(cluster), f"python-{uuid.uuid4()}")))
 
     def save(self, file: str, checkpoint: int, arrays: Arrays) -> None:
@@ -157,10 +157,8 @@ class Job:
             raise
 
 
-def cluster_file(cluster: Cluster) -> str:
-    if not (path := cluster or os.environ.get("SHEAF_CLUSTER")):
-        raise Invalid("SHEAF_CLUSTER is not set")
-    return os.path.abspath(path)
+def cluster_file(cluster: Cluster) -> str | None:
+    return os.path.abspath(cluster) if cluster else None
 
 
 def as_bytes(buffer: "ReadableBuffer") -> memoryview:

@@ -12,8 +12,8 @@ use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use sheaf::{
-    Block, Buffers, Checkpoint, Element, Failure, Order, Outcome, Piece, Rank, Settings, Status,
-    View, ViewMut,
+    Block, Buffers, Checkpoint, Element, Failure, Location, Order, Outcome, Piece, Rank, Settings,
+    Status, View, ViewMut,
 };
 
 /// The exception that stands for a failure.
@@ -148,13 +148,15 @@ fn pieces(pairs: Vec<(u64, u64)>) -> Vec<Piece> {
 
 #[pymethods]
 impl Job {
-    /// Joins the job in the environment, or else one of a single rank, with this cluster and name.
+    /// Joins the job in the environment, or else one of a single rank, with this name. That one
+    /// saves to the given cluster file or folder, or to where the environment says.
     #[new]
-    fn join(py: Python<'_>, alone: Option<(PathBuf, String)>) -> PyResult<Self> {
+    fn join(py: Python<'_>, alone: Option<(Option<PathBuf>, String)>) -> PyResult<Self> {
         sheaf::log_to_stderr();
         let join = || match alone {
-            Some((cluster, name)) => {
-                sheaf::Job::join_with(&Settings::new(cluster, &name, Rank(0), 1))
+            Some((path, name)) => {
+                let location = Location::at_or_from_env(path)?;
+                sheaf::Job::join_with(&Settings::new(location, &name, Rank(0), 1))
             }
             None => sheaf::Job::join(),
         };

@@ -30,9 +30,9 @@ use parking_lot::Mutex;
 use sheaf_core::image::{Lost, Segment};
 use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble, Work};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{AggregatorId, Cluster, Failure, NodeId, ObjectId, Status, Traffic};
+use sheaf_core::{AggregatorId, Cluster, Failure, NodeId, Status, Traffic};
 use sheaf_net::{Address, Host, Incoming, Link, Permit, Router, Step};
-use sheaf_store::{Reader, Servers, Writer};
+use sheaf_store::{Folder, Reader, SegmentReader, SegmentWriter, Servers, Writer};
 
 pub use crate::hosted::{in_leader, in_server};
 use crate::local::Home;
@@ -84,6 +84,8 @@ struct Aggregator {
     writer: (usize, usize),
     memory: Memory,
     servers: Arc<Servers>,
+    /// Set if it writes to a folder, and then there are no servers.
+    folder: Option<Folder>,
     runs: Arc<Mutex<Runs>>,
     meter: Meter,
 }
@@ -102,7 +104,8 @@ impl Aggregator {
         meter: Meter,
     ) -> Self {
         let (servers, runs) = (Servers::new(host, &cluster, writer.0, writer.1), Arc::default());
-        Self { host: host.clone(), cluster, home, writer, memory, servers, runs, meter }
+        let folder = Folder::of(host, cluster.stripe);
+        Self { host: host.clone(), cluster, home, writer, memory, servers, folder, runs, meter }
     }
 
     /// The same, with the servers that the cluster file has now. Running tasks keep the old ones.
@@ -211,7 +214,7 @@ impl Aggregator {
         lost: &Lost,
         counter: ByteCounter,
     ) -> Result<Done, Trouble> {
-        let (reader, writer) = (self.reader(task), self.writer(task, 0));
+        let (reader, writer) = (self.server_reader(task), self.server_writer(task, 0));
         let room = &self.memory.windows;
         let mended = sheaf_store::mend(segment, lost, &reader, &writer, room).await?;
         counter.count(segment.bytes);
@@ -223,13 +226,26 @@ impl Aggregator {
         self.meter.activity()
     }
 
-    fn reader(&self, task: &Task) -> Reader {
+    fn reader(&self, task: &Task) -> Arc<dyn SegmentReader> {
+        match &self.folder {
+            Some(folder) => folder.reader(),
+            None => Arc::new(self.server_reader(task)),
+        }
+    }
+
+    fn writer(&self, task: &Task, serial: u32) -> Arc<dyn SegmentWriter> {
+        match &self.folder {
+            Some(folder) => folder.writer(task.object(serial), task.format),
+            None => Arc::new(self.server_writer(task, serial)),
+        }
+    }
+
+    fn server_reader(&self, task: &Task) -> Reader {
         Reader::new(&self.servers, task.avoid.clone())
     }
 
-    fn writer(&self, task: &Task, serial: u32) -> Writer {
-        let object = ObjectId { attempt: task.attempt, epoch: task.epoch, serial };
-        Writer::new(&self.servers, object, task.avoid.clone())
+    fn server_writer(&self, task: &Task, serial: u32) -> Writer {
+        Writer::new(&self.servers, task.object(serial), task.avoid.clone())
             .with_parity(task.parity)
             .narrowing(task.may_narrow)
     }

@@ -1,7 +1,7 @@
 //! Saving a cell: pull each window, and write it while the next ones arrive.
 //!
 //! Every byte of a window's buffer is filled before it is written: the gaps from the layers that
-//! are folded, and the rest from the ranks. Nothing here is durable until it is sealed.
+//! are folded, and the rest from the ranks. Nothing here counts until it is committed.
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use sheaf_core::message::job::{Direction, Pull};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Parcel, Walk, Window};
 use sheaf_net::{Buffer, Permit, Step};
-use sheaf_store::Writer;
+use sheaf_store::SegmentWriter;
 
 use crate::pipeline::{Pipeline, few_at_a_time};
 use crate::walker::{Sources, Walker};
@@ -25,7 +25,7 @@ pub async fn save(walker: Arc<Walker>, task: &Task) -> Result<Done, Trouble> {
     let mut walk = walker.walk(Overlaps::Refuse);
     let (mut segments, mut written) = (Vec::new(), 0);
     loop {
-        let writer = Arc::new(walker.aggregator.writer(task, segments.len() as u32));
+        let writer = walker.aggregator.writer(task, segments.len() as u32);
         let entries = fill_segment(&walker, &mut walk, &writer).await?;
         if entries.is_empty() {
             let mut done = Done { segments, ..walker.done() };
@@ -41,7 +41,7 @@ pub async fn save(walker: Arc<Walker>, task: &Task) -> Result<Done, Trouble> {
 async fn fill_segment(
     walker: &Arc<Walker>,
     walk: &mut Walk,
-    writer: &Arc<Writer>,
+    writer: &Arc<dyn SegmentWriter>,
 ) -> Result<Vec<Entry>, Trouble> {
     let (host, cluster) = (&walker.aggregator.host, &walker.aggregator.cluster);
     let (mut pipeline, mut index_size) = (Pipeline::new(), 0);
@@ -56,7 +56,7 @@ async fn fill_segment(
 
 async fn save_window(
     walker: Arc<Walker>,
-    writer: Arc<Writer>,
+    writer: Arc<dyn SegmentWriter>,
     window: Window,
     room: Permit,
 ) -> Result<Entry, Trouble> {
@@ -65,7 +65,8 @@ async fn save_window(
         None => assemble(&walker, &window).await?,
     };
     walker.aggregator.host.step(Step::WindowFilled).await;
-    Ok(Entry { data: writer.put(room.cover(bytes)).await?, extents: window.extents })
+    let data = writer.put_window(&window.extents, room.cover(bytes)).await?;
+    Ok(Entry { data, extents: window.extents })
 }
 
 /// This node's ranks fill their places, if they can, while the other nodes' parcels arrive.

@@ -169,7 +169,7 @@ impl Args {
         let (machine, nodes) = (first / ranks, self.nodes.unwrap_or(8).min(ranks));
         let numbered = || Share::numbered_nodes(machine * nodes..(machine + 1) * nodes);
         Ok(Share {
-            cluster: Some(cluster.to_owned()),
+            location: Some(cluster.into()),
             job: self.job.clone().unwrap_or_else(fresh_job_name),
             size,
             ranks: first..first + ranks,

@@ -94,6 +94,9 @@ pub enum Unknown {
     /// It belongs to another cluster than the cluster file says.
     #[error("{0}")]
     Foreign(String),
+    /// Its folder is full, read-only or damaged. That will not pass by itself.
+    #[error(transparent)]
+    Refused(Failure),
 }
 
 impl From<LinkError> for Unknown {
@@ -126,6 +129,18 @@ pub trait Catalog: Send + Sync {
     /// `false` says only that the expectations do not hold now. An implementation may have sent
     /// the swap twice, so it can be this very swap that changed the versions.
     async fn swap(&self, swap: &Swap) -> Result<bool, Unknown>;
+
+    /// Whether it is a log in a shared folder, which promises less. Its calls take as long as the
+    /// file system does. Its reads may be stale, and may show a swap that is not yet durable. A
+    /// swap that succeeds, even one that writes nothing, rules out both for all that came before.
+    fn is_in_folder(&self) -> bool {
+        false
+    }
+
+    /// Makes every swap that a read has shown durable.
+    async fn sync(&self) -> Result<(), Unknown> {
+        Ok(())
+    }
 }
 
 impl From<Unknown> for Failure {
@@ -134,6 +149,7 @@ impl From<Unknown> for Failure {
         let status = match unknown {
             Unknown::Denied => Status::Denied,
             Unknown::Foreign(_) => Status::Invalid,
+            Unknown::Refused(failure) => return failure,
             _ => Status::Unavailable,
         };
         status.because(unknown.to_string())

@@ -2,6 +2,7 @@
 //!
 //! A [`Catalog`] is a small, linearizable key-value store that knows nothing of Sheaf. It is one
 //! [`embedded`] process or three etcd members, as the cluster file says, and [`Memory`] in tests.
+//! Without a cluster it is a [log in the shared folder](FolderCatalog).
 //! The [`Ledger`] keeps Sheaf's records in it.
 
 pub mod embedded;
@@ -10,9 +11,11 @@ mod folder;
 mod kv;
 mod ledger;
 mod member;
+mod member_folder;
 mod memory;
 
 pub use etcd::decode_as_etcd;
+pub use folder::FolderCatalog;
 pub use kv::{Catalog, Item, Selector, Swap, Unknown, Version};
 pub use ledger::{Ledger, Opened, Recovery, Replicas, Snapshot, Update};
 pub use member::{connect, format, probe_member, run_member};

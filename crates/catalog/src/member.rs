@@ -11,13 +11,16 @@ use sheaf_core::{Failure, Status};
 use sheaf_net::os::Site;
 use sheaf_net::{Host, Peer};
 
-use crate::folder::Folder;
-use crate::{Catalog, embedded, etcd};
+use crate::member_folder::Folder;
+use crate::{Catalog, FolderCatalog, embedded, etcd};
 
 const PROBE_LIMIT: Duration = Duration::from_secs(2);
 
-/// The cluster's catalog. Nothing is dialled until it is needed.
+/// The catalog of a cluster or a folder. Nothing is dialled until it is needed.
 pub fn connect(host: &Host, site: &Site) -> Arc<dyn Catalog> {
+    if let Some(files) = host.file_system() {
+        return Arc::new(FolderCatalog::new(host, files));
+    }
     let catalog = &site.cluster.catalog;
     match catalog.kind {
         CatalogKind::Embedded => Arc::new(embedded::Client::new(host, &catalog.members[0].address)),

@@ -17,12 +17,16 @@ struct State {
     newest: Version,
 }
 
-impl State {
-    fn select<'a>(&'a self, selector: &'a Selector) -> impl Iterator<Item = Item> + 'a {
-        let onward = self.items.range(selector.first().to_owned()..).map(|(_, item)| item);
-        onward.take_while(|item| selector.matches(&item.key)).cloned()
-    }
+/// The selected `items`, in order.
+pub(crate) fn select<'a>(
+    items: &'a BTreeMap<String, Item>,
+    selector: &'a Selector,
+) -> impl Iterator<Item = Item> + 'a {
+    let onward = items.range(selector.first().to_owned()..).map(|(_, item)| item);
+    onward.take_while(|item| selector.matches(&item.key)).cloned()
+}
 
+impl State {
     fn version(&self, key: &str) -> Version {
         self.items.get(key).map_or(Version::ABSENT, |item| item.version)
     }
@@ -32,7 +36,7 @@ impl State {
 impl Catalog for Memory {
     async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
         let state = self.0.lock();
-        Ok(selectors.iter().flat_map(|selector| state.select(selector)).collect())
+        Ok(selectors.iter().flat_map(|selector| select(&state.items, selector)).collect())
     }
 
     async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {

@@ -14,7 +14,7 @@ use sheaf_core::{AttemptId, Boot, Call, Checkpoint, Epoch, FileName, ObjectId, R
 use sheaf_local::options::ClusterOption;
 use sheaf_local::{Client, Process, Role, limits};
 use sheaf_net::os::{Runtime, Site};
-use sheaf_store::Reader;
+use sheaf_store::{Reader, SegmentReader};
 
 use crate::record::{Event, Promise, Recorder, now};
 

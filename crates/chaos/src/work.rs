@@ -57,7 +57,7 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let settings = Settings::from_env()?;
         let (rank, size, node) = (settings.rank, settings.size, settings.node.clone());
-        let cluster = Site::load(&settings.cluster)?.cluster;
+        let cluster = Site::open(&settings.location)?.cluster;
         let keep = cluster.keep;
         let recorder = Recorder::create(&self.records, &format!("run-{}-rank-{rank}", self.run))?;
         recorder.note(Event::Started(Who { run: self.run, rank, size, node, keep }))?;

@@ -16,7 +16,7 @@ use sheaf::{Job, Piece};
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, Failure, FileName, Status};
 use sheaf_local::Client;
-use sheaf_local::options::ClusterOption;
+use sheaf_local::options::LocationOption;
 
 use crate::files::file_name;
 use crate::output::Output;
@@ -34,7 +34,7 @@ Examples:
   sheaf export ocean ocean.bin
   sheaf export ocean ocean-40.bin --checkpoint 40")]
 pub struct Args {
-    /// The file in the cluster
+    /// The file in the folder or the cluster
     #[arg(value_parser = file_name)]
     file: FileName,
     /// The file to write or replace
@@ -43,7 +43,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     checkpoint: Option<u64>,
     #[command(flatten)]
-    cluster: ClusterOption,
+    location: LocationOption,
     #[command(flatten)]
     output: Output,
 }
@@ -67,7 +67,7 @@ impl fmt::Display for Copied<'_> {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let client = self.cluster.connect()?;
+        let client = self.location.connect()?;
         let wanted = self.checkpoint.filter(|number| *number != 0).map(Checkpoint);
         let kept = self.find(&client, wanted)?;
         let data_bytes = replace(&self.out, |out| {

@@ -10,7 +10,7 @@ use sheaf_coordinator::Verdict;
 use sheaf_core::arrays::Array;
 use sheaf_core::records::{File, Kept};
 use sheaf_core::{Checkpoint, Failure, FileName, Report};
-use sheaf_local::options::ClusterOption;
+use sheaf_local::options::LocationOption;
 
 use crate::output::Output;
 use crate::show::{self, Size};
@@ -27,14 +27,14 @@ pub struct List {
     #[arg(value_parser = file_name)]
     file: Option<FileName>,
     #[command(flatten)]
-    cluster: ClusterOption,
+    location: LocationOption,
     #[command(flatten)]
     output: Output,
 }
 
 impl List {
     pub fn run(self) -> Result<()> {
-        let client = self.cluster.connect()?;
+        let client = self.location.connect()?;
         let files = match &self.file {
             Some(name) => {
                 let file = client.file(name)?;
@@ -157,12 +157,12 @@ pub struct Remove {
     #[arg(value_parser = file_name)]
     file: FileName,
     #[command(flatten)]
-    cluster: ClusterOption,
+    location: LocationOption,
 }
 
 impl Remove {
     pub fn run(self) -> Result<()> {
-        let (client, _spinner) = (self.cluster.connect()?, show::spinner("Removing"));
+        let (client, _spinner) = (self.location.connect()?, show::spinner("Removing"));
         Ok(client.runtime.block_on(client.keeper.remove(&self.file))?)
     }
 }
@@ -178,14 +178,14 @@ pub struct Verify {
     #[arg(value_parser = file_name)]
     file: FileName,
     #[command(flatten)]
-    cluster: ClusterOption,
+    location: LocationOption,
     #[command(flatten)]
     output: Output,
 }
 
 impl Verify {
     pub fn run(self) -> Result<()> {
-        let (client, bar) = (self.cluster.connect()?, show::bar("Verifying", 0));
+        let (client, bar) = (self.location.connect()?, show::bar("Verifying", 0));
         let progress = move |done, total| {
             bar.set_length(total);
             bar.set_position(done);

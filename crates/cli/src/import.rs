@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use nix::unistd::{Whence, lseek};
 use sheaf::Piece;
 use sheaf_core::{Checkpoint, FileName};
-use sheaf_local::options::ClusterOption;
+use sheaf_local::options::LocationOption;
 
 use crate::export::Copied;
 use crate::output::Output;
@@ -39,13 +39,13 @@ pub struct Args {
     /// The file to read, which must not change meanwhile
     #[arg(value_name = "IN")]
     input: PathBuf,
-    /// The file in the cluster
+    /// The file in the folder or the cluster
     file: PathBuf,
     /// The number to give it [default: one more than the newest]
     #[arg(long, value_name = "N")]
     checkpoint: Option<u64>,
     #[command(flatten)]
-    cluster: ClusterOption,
+    location: LocationOption,
     #[command(flatten)]
     output: Output,
 }
@@ -55,7 +55,7 @@ impl Args {
         let (input, name) = self.direction()?;
         let image =
             Image::open(input).with_context(|| format!("cannot read {}", input.display()))?;
-        let client = self.cluster.connect()?;
+        let client = self.location.connect()?;
         let checkpoint = Checkpoint(match self.checkpoint {
             Some(number) => number,
             None => {

@@ -27,6 +27,7 @@ use sheaf_local::Role;
 const AFTER_HELP: &str = "\
 Examples:
   sheaf demo
+  SHEAF_STORE=/scratch/me/run sheaf run -n 16 -- ./model
   sheaf up /tmp/cluster
   export SHEAF_CLUSTER=/tmp/cluster/cluster.toml
   sheaf run -n 16 --nodes 4 -- ./model
@@ -34,7 +35,10 @@ Examples:
   sheaf down /tmp/cluster
 
 Environment:
-  SHEAF_CLUSTER     the cluster file, with secret/ beside it
+  SHEAF_STORE       a folder to keep checkpoints in, which all nodes see
+  SHEAF_FORMAT      how new files are stored there: segments or flat
+  SHEAF_KEEP        how many checkpoints of each are kept
+  SHEAF_CLUSTER     or else a cluster file, with secret/ beside it
   SHEAF_LOG         what to log, such as debug or warn,sheaf_server=info
   SHEAF_LOG_FORMAT  json, for one object a line";
 

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use sheaf_core::Rank;
-use sheaf_local::options::ClusterOption;
+use sheaf_local::options::LocationOption;
 use sheaf_local::{Share, fresh_job_name};
 
 /// Start the ranks of a job on this machine, and wait for them
@@ -24,7 +24,7 @@ The two halves of a job, on two machines:
   sheaf run -n 16 --job ocean --size 32 --first-rank 16 -- ./model")]
 pub struct Args {
     #[command(flatten)]
-    cluster: ClusterOption,
+    location: LocationOption,
     /// How many ranks to start
     #[arg(short = 'n', long, value_parser = value_parser!(u32).range(1..))]
     ranks: u32,
@@ -74,7 +74,7 @@ impl Args {
         );
         let end = self.first_rank.checked_add(self.ranks).context("there are too many ranks")?;
         Ok(Share {
-            cluster: self.cluster.path(),
+            location: self.location.location()?,
             job: job.unwrap_or_else(fresh_job_name),
             size,
             ranks: self.first_rank..end,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use sheaf_catalog::Opened;
 use sheaf_core::arrays::Contents;
 use sheaf_core::catalog_log::Policy;
+use sheaf_core::folder::FilePolicy;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{AttemptId, Epoch, Failure, FileName, Outcome, Report, ServerId, Status};
@@ -32,6 +33,8 @@ pub struct Attempt<'a> {
     pub is_open: bool,
     /// The cluster's policy. It is the cluster file's only until the attempt is opened.
     pub policy: Policy,
+    /// The policy of its file, once it has been opened in a folder.
+    pub file_policy: Option<FilePolicy>,
     pub last_epoch: Epoch,
     /// Servers that answer, but have kept failing to make this attempt's objects durable.
     pub shunned: BTreeSet<ServerId>,
@@ -55,6 +58,7 @@ impl<'a> Attempt<'a> {
             silence,
             is_open,
             policy,
+            file_policy: None,
             yielding,
             last_epoch,
             shunned,
@@ -72,11 +76,18 @@ impl<'a> Attempt<'a> {
 
     /// Opens the attempt, and gives the checkpoints that it holds.
     pub async fn open(&mut self, file: &FileName, purpose: Purpose) -> Result<Vec<Kept>, Failure> {
-        let Context { host, ledger, .. } = self.context;
-        let Opened { holds, policy } = ledger.open(self.id, file, purpose, self.lease()).await?;
+        let Context { host, cluster, ledger, folder, .. } = self.context;
+        let Opened { holds, policy, file_policy } =
+            ledger.open(self.id, file, purpose, self.lease()).await?;
         self.is_open = true;
-        let unset = || Status::Unavailable.because("no server of this cluster has started yet");
-        self.policy = policy.ok_or_else(unset)?;
+        if let Some(folder) = folder {
+            self.file_policy = cluster.folder.map(|asked| asked.policy_for(file, file_policy));
+            let prepare = self.prepare(folder, file, purpose, &holds);
+            self.lease_holder().during(prepare).await?;
+        } else {
+            let unset = || Status::Unavailable.because("no server of this cluster has started yet");
+            self.policy = policy.ok_or_else(unset)?;
+        }
         host.step(Step::Opened).await;
         Ok(holds)
     }
@@ -94,6 +105,11 @@ impl<'a> Attempt<'a> {
         let every = (self.lease() / 6).min(self.context.cluster.suspicion());
         let (first_due, patience) = (self.context.host.now() + every, self.patience.clone());
         Lease { context: self.context, id: self.id, every, first_due, patience }
+    }
+
+    /// How many checkpoints its file is to keep.
+    pub fn keep(&self) -> u32 {
+        self.file_policy.map_or(self.policy.keep, |policy| policy.keep.get())
     }
 
     /// Servers that nothing may be written to.
@@ -135,8 +151,15 @@ impl<'a> Attempt<'a> {
         let new = Kept { number, attempt: self.id, size, declared, time, report, root, arrays };
         let base = base.map(|base| base.attempt);
         let add = |record: &mut File, keep| {
+            let keep = self.file_policy.map_or(keep, |policy| policy.keep.get());
+            record.policy = self.file_policy;
             record.commit(file, base, new.clone(), keep, File::stored_size)
         };
-        self.commit(file, add).await.inspect(|report| events::committed(self.id, file, report))
+        let report = self.commit(file, add).await?;
+        if let Some(folder) = self.flat_folder() {
+            self.context.publish(folder, self.id, file).await;
+        }
+        events::committed(self.id, file, &report);
+        Ok(report)
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use sheaf_core::fingerprint::Fingerprint;
+use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::Done;
@@ -13,7 +14,7 @@ use sheaf_core::message::job::Node;
 use sheaf_core::plan::{Census, Domains};
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::summary::{Demand, Intent, Summary};
-use sheaf_core::{AttemptId, ByteRange, Checkpoint, Failure, FileName, Outcome, Status};
+use sheaf_core::{AttemptId, ByteRange, Call, Checkpoint, Failure, FileName, Outcome, Status};
 use sheaf_net::Step;
 
 use crate::attempt::Attempt;
@@ -64,6 +65,11 @@ impl Coordinator {
         self.crew.muster();
         let attempt = Attempt::new(&self.context, &self.crew, id, self.silence);
         let pings = keep_pinging(&self.context, tree, attempt.patience.clone());
+        let to_reclaim = summary.as_ref().ok().and_then(|demand| match &demand.intent {
+            Intent::Save { file, .. } => Some(file.clone()),
+            // A restart is the first chance to clear up after the run that crashed.
+            Intent::Load { file, .. } => Some(file.clone()).filter(|_| id.call == Call(1)),
+        });
         let mut call = Conduct {
             attempt,
             tree,
@@ -81,6 +87,7 @@ impl Coordinator {
             Err(failure) => call.attempt.decide(Err(servers.explain(failure))).await,
         };
         host.step(Step::Decided).await;
+        to_reclaim.into_iter().for_each(|file| self.context.reclaim_soon(id.run, file));
         outcome.inspect_err(|failure| events::refused(id, failure))
     }
 
@@ -122,7 +129,10 @@ impl<'a> Conduct<'a> {
         match demand.intent.clone() {
             Intent::Save { file, number, size, inherit, arrays, .. } => {
                 let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
-                arrays.check_room(self.attempt.policy.keep)?;
+                arrays.check_room(self.attempt.keep())?;
+                if self.attempt.format() == Format::Flat && self.domains != Domains::Exchange {
+                    self.domains = Domains::Contiguous;
+                }
                 (self.attempt.report.checkpoint, self.attempt.report.file_size) = (number, size);
                 self.attempt.report.saved_by = Some(self.attempt.id);
                 // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
@@ -148,6 +158,7 @@ impl<'a> Conduct<'a> {
         size: u64,
         base: Option<&Kept>,
     ) -> Result<Root, Failure> {
+        self.attempt.create_image(file, size).await?;
         let Some(base) = base else { return self.save(demand, size, None).await };
         let mut hold = Hold::new(&self.attempt, file, base.clone());
         hold.lend(self, |call, base| call.save(demand.clone(), size, Some(base)).boxed()).await
@@ -163,8 +174,10 @@ impl<'a> Conduct<'a> {
             Some(base) => self.attempt.manifest(&base.root).await?.cut_to(ByteRange::new(0, size)),
             None => Manifest::default(),
         };
-        let SavePlan { chores, old, folds, fingerprint } =
-            self.planner().save(demand.sketch, size, old, *self.checked).await;
+        let SavePlan { chores, old, folds, fingerprint } = match self.attempt.format() {
+            Format::Segments => self.planner().save(demand.sketch, size, old, *self.checked).await,
+            Format::Flat => self.planner().save_flat(demand.sketch, size, old).await,
+        };
         let done = self.transfer(&chores).await?;
         *self.checked = fingerprint;
         self.attempt.context.host.step(Step::Written).await;

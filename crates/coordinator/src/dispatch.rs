@@ -209,6 +209,7 @@ impl Round<'_, '_> {
                 avoid,
                 parity: self.attempt.policy.parity,
                 may_narrow: self.attempt.cleanup.has_run(),
+                format: self.attempt.format(),
                 work,
                 goal: self.goal,
             },

@@ -10,6 +10,7 @@ mod crew;
 mod dispatch;
 mod events;
 mod fencer;
+mod folder;
 mod hold;
 mod keeper;
 mod late_seal;
@@ -23,12 +24,12 @@ mod space;
 use std::sync::Arc;
 
 pub use call::{Coordinator, Surveyor};
-pub use keeper::{Draft, Keeper, Opening, Recovered, Verdict};
+pub use keeper::{Backlog, Draft, Keeper, Opening, Recovered, Verdict};
 use sheaf_catalog::Ledger;
 use sheaf_core::records::Fate;
 use sheaf_core::{AttemptId, Cluster, ServerId};
 use sheaf_net::Host;
-use sheaf_store::{Reader, Servers};
+use sheaf_store::{Folder, Reader, SegmentReader, Servers};
 
 use crate::replicas::ServerReplicas;
 
@@ -41,8 +42,12 @@ pub struct Context {
     pub cluster: Arc<Cluster>,
     /// The catalog, whose answers are checked against the servers.
     pub ledger: Ledger,
-    /// The storage servers.
+    /// The storage servers. There are none if there is a folder.
     pub servers: Arc<Servers>,
+    /// The shared folder, if checkpoints are kept in one.
+    pub folder: Option<Folder>,
+    /// What this process has yet to reclaim in that folder.
+    pub backlog: Backlog,
 }
 
 impl Context {
@@ -52,7 +57,8 @@ impl Context {
         let servers = Servers::new(host, &cluster, host.random() as usize % count, count);
         let replicas = Arc::new(ServerReplicas(servers.clone()));
         let ledger = ledger.replicated_to(replicas, cluster.suspicion());
-        Self { host: host.clone(), cluster, ledger, servers }
+        let (folder, backlog) = (Folder::of(host, cluster.stripe), Backlog::default());
+        Self { host: host.clone(), cluster, ledger, servers, folder, backlog }
     }
 
     /// Declares a run lost, and waits to learn what had become of its calls up to `id` by then.
@@ -62,7 +68,9 @@ impl Context {
         // so silent servers get less than usual.
         let replicas = Arc::new(ServerReplicas(self.servers.clone()));
         let hasty = self.ledger.replicated_to(replicas, self.cluster.suspicion() / 2);
-        hasty.insist(|| hasty.give_up(id, reason)).await
+        let fate = hasty.insist(|| hasty.give_up(id, reason)).await;
+        self.publish_if_saved(id, fate.outcome(id.call)).await;
+        fate
     }
 
     /// The same with the cluster file as it is now, if that has changed.
@@ -84,7 +92,14 @@ impl Context {
         self.cluster.server(server).is_some_and(|server| server.retired)
     }
 
-    fn reader(&self) -> Reader {
+    fn reader(&self) -> Arc<dyn SegmentReader> {
+        match &self.folder {
+            Some(folder) => folder.reader(),
+            None => Arc::new(self.server_reader()),
+        }
+    }
+
+    fn server_reader(&self) -> Reader {
         Reader::new(&self.servers, Default::default())
     }
 }

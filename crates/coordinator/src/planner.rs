@@ -79,6 +79,21 @@ impl Planner<'_> {
         SavePlan { chores: folds.iter().cloned().map(save).collect(), old, folds, fingerprint }
     }
 
+    /// Plans a save to a new flat file, into which all that is inherited from `old` is copied too.
+    pub async fn save_flat(&self, sketch: Sketch, size: u64, old: Manifest) -> SavePlan {
+        let cells = plan::cut(self.cluster, sketch, &old, size);
+        let (cells, _) = self.count(plan::whole_stripes(self.cluster, &cells)).await;
+        let save = |(range, mut tally): (ByteRange, Tally)| {
+            let is_covered = tally.bytes == range.len();
+            let inherited = if is_covered { Manifest::default() } else { old.cut_to(range) };
+            let has_bytes = tally.bytes > 0 || !inherited.layers.is_empty();
+            tally.bytes = tally.bytes.max(inherited.estimated_bytes());
+            has_bytes.then(|| chore(Work::Save, range, tally, inherited))
+        };
+        let (chores, (old, folds)) = (cells.into_iter().filter_map(save).collect(), <_>::default());
+        SavePlan { chores, old, folds, fingerprint: None }
+    }
+
     /// Plans a read of `image`, which has `size` bytes.
     pub async fn load(&self, sketch: Sketch, size: u64, image: Manifest) -> Vec<Chore> {
         let image = image.without_parts();
@@ -105,7 +120,10 @@ impl Planner<'_> {
         old: &Manifest,
         size: u64,
     ) -> (Vec<(ByteRange, Tally)>, Holdings) {
-        let cells = plan::cut(self.cluster, sketch, old, size);
+        self.count(plan::cut(self.cluster, sketch, old, size)).await
+    }
+
+    async fn count(&self, cells: Vec<ByteRange>) -> (Vec<(ByteRange, Tally)>, Holdings) {
         let stretches = match self.domains {
             Domains::Contiguous => cells.clone(),
             _ => plan::stretches(self.cluster, &cells),

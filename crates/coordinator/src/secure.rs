@@ -15,7 +15,7 @@ use sheaf_core::message::server::Refusal;
 use sheaf_core::plan::{Domains, Tally};
 use sheaf_core::{AttemptId, Failure, ObjectId, ServerId, Status};
 use sheaf_net::{Flaw, Step};
-use sheaf_store::{Lacking, Writer};
+use sheaf_store::{Lacking, SegmentWriter, Writer};
 
 use crate::Context;
 use crate::attempt::Attempt;
@@ -59,6 +59,9 @@ impl Attempt<'_> {
         manifests: Vec<Manifest>,
         fallback: Fallback<'_>,
     ) -> Result<Vec<Root>, Failure> {
+        if let (Some(folder), [manifest]) = (&self.context.folder, &manifests[..]) {
+            return Ok(vec![self.make_durable_in(folder, manifest).await?]);
+        }
         let (forgiven, origins, warned) = Default::default();
         let mut candidate = Candidate { manifests, fallback, forgiven, origins, warned };
         let mut rounds = self.patience.tries(LEAST_ROUNDS);

@@ -34,9 +34,9 @@ impl Cleanup {
     /// Starts to free space, unless that is under way.
     pub fn start(&mut self) {
         let (keeper, attempt) = (Keeper::within(self.context.clone()), self.attempt);
-        let revoked = self.revoked.clone();
+        let (revoked, is_first) = (self.revoked.clone(), !self.has_run);
         let free = async move {
-            if let Err(why) = keeper.make_room(attempt, &revoked).await {
+            if let Err(why) = keeper.make_room(attempt, &revoked, is_first).await {
                 tracing::warn!(%attempt, "cannot free space: {why}");
             }
         };

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::folder::FolderOptions;
 use crate::message::job::Node;
 use crate::{AggregatorId, Failure, ServerId, Status};
 
@@ -46,6 +47,9 @@ pub struct Cluster {
     /// Whether those are the nodes of a run, in order. See [`Self::with_aggregators_on`].
     #[serde(skip)]
     pub aggregators_in_job: bool,
+    /// Set if there is no cluster file, and jobs save to a folder. Nothing is listed above then.
+    #[serde(skip)]
+    pub folder: Option<FolderOptions>,
     /// Bytes in a stripe. Always 1 MiB, except in simulations, where smaller is quicker.
     #[serde(skip)]
     pub stripe: u64,
@@ -176,6 +180,7 @@ impl Default for Cluster {
             servers: Vec::new(),
             aggregators: Vec::new(),
             aggregators_in_job: false,
+            folder: None,
             stripe: Self::MAX_STRIPE,
         }
     }
@@ -269,6 +274,9 @@ impl Cluster {
 
     /// As [`Self::width`], for the parity that the catalog prescribes.
     pub fn width_with(&self, parity: u8) -> usize {
+        if self.folder.is_some() {
+            return Self::NARROW_WIDTH;
+        }
         let in_service = self.servers.iter().filter(|server| !server.retired);
         let domains: BTreeSet<_> = in_service.map(Server::domain).collect();
         Self::width_among(domains.len(), parity)

@@ -102,7 +102,7 @@ impl Extents {
     /// The reverse of laying all ranges back to back: the range from where the first byte of
     /// `packed` came from to where its last did. It must have bytes, and end within
     /// [`Self::bytes`].
-    pub(crate) fn unpack(&self, packed: ByteRange) -> ByteRange {
+    pub fn unpack(&self, packed: ByteRange) -> ByteRange {
         let offset = |wanted| {
             let mut ranges = self.resume(|mark| mark.bytes <= wanted);
             let found = ranges.find(|(range, position)| wanted < position + range.len());

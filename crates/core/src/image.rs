@@ -1,7 +1,7 @@
-//! How a checkpoint lies on the servers.
+//! How a checkpoint lies on the servers, or in a folder.
 //!
 //! ```text
-//! catalog ─► manifest ─► slices of segments ─► index ─► entries ─► groups ─► stripes
+//! catalog ─► manifest ─► slices of segments ─► index ─► entries ─► blobs
 //! ```
 //!
 //! Only declared bytes are stored, packed back to back; an entry's extents say where they belong.
@@ -18,7 +18,7 @@ use crate::codec::{at_most, checked};
 use crate::extents::Extents;
 use crate::fingerprint::Fingerprint;
 use crate::range::scale;
-use crate::{AttemptId, Boot, ByteRange, Cluster, ObjectId, ServerId};
+use crate::{AttemptId, Boot, ByteRange, Cluster, MAX_FILE_SIZE, ObjectId, ServerId};
 
 /// The most bytes that a window has, in any cluster.
 const MAX_WINDOW: u64 = Cluster::MAX_STRIPE * Cluster::MAX_WIDTH as u64;
@@ -78,12 +78,38 @@ impl Group {
     }
 }
 
-/// A string of bytes, stored with redundancy.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Bytes in one file of a folder, with their checksums.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
-pub struct Blob {
-    /// Its groups, in order.
-    pub groups: Vec<Group>,
+pub struct FileSpan {
+    /// The file.
+    pub object: ObjectId,
+    /// Where they start, if they lie back to back. In the image of a flat checkpoint they do not:
+    /// each is at its own offset, which its entry's extents give.
+    pub offset: Option<u64>,
+    /// How many there are.
+    pub length: u64,
+    /// The bytes that each checksum covers, except the last.
+    pub block: u32,
+    /// The checksum of each block.
+    pub checksums: Vec<u32>,
+}
+
+checked! {
+    /// It fits in a file, and has a checksum for every block.
+    span: FileSpan => (1..=Cluster::MAX_STRIPE).contains(&span.block.into())
+        && span.checksums.len() as u64 == span.length.div_ceil(span.block.into())
+        && span.offset.unwrap_or(0).saturating_add(span.length) <= MAX_FILE_SIZE
+}
+
+/// A stored string of bytes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub enum Blob {
+    /// On the servers, in these groups.
+    Groups(Vec<Group>),
+    /// In a folder.
+    File(FileSpan),
 }
 
 checked! {
@@ -94,15 +120,41 @@ checked! {
     }
 }
 
+impl Default for Blob {
+    fn default() -> Self {
+        Self::Groups(Vec::new())
+    }
+}
+
 impl Blob {
     /// How many bytes it has.
     pub fn length(&self) -> u64 {
-        self.groups.iter().map(|group| u64::from(group.length)).sum()
+        match self {
+            Self::Groups(groups) => groups.iter().map(|group| u64::from(group.length)).sum(),
+            Self::File(span) => span.length,
+        }
+    }
+
+    /// Its groups. It has none if it is in a folder.
+    pub fn groups(&self) -> &[Group] {
+        match self {
+            Self::Groups(groups) => groups,
+            Self::File(_) => &[],
+        }
     }
 
     /// All its stripes, parity too.
     pub fn stripes(&self) -> impl Iterator<Item = &Stripe> {
-        self.groups.iter().flat_map(|group| &group.stripes)
+        self.groups().iter().flat_map(|group| &group.stripes)
+    }
+
+    /// The server and the object of each [`Part`] that it is in, perhaps more than once.
+    pub fn places(&self) -> impl Iterator<Item = (ServerId, ObjectId)> {
+        let file = match self {
+            Self::File(span) => Some((Part::IN_FOLDER, span.object)),
+            Self::Groups(_) => None,
+        };
+        self.stripes().map(|stripe| (stripe.server, stripe.object)).chain(file)
     }
 }
 
@@ -117,6 +169,16 @@ pub struct Part {
     pub boot: Boot,
     /// How many bytes were written to it.
     pub bytes: u64,
+}
+
+impl Part {
+    /// What stands for the server of a part that is a file in a folder.
+    pub const IN_FOLDER: ServerId = ServerId(0);
+
+    /// The file of `object` in a folder, to which `bytes` were written.
+    pub fn in_folder(object: ObjectId, bytes: u64) -> Self {
+        Self { server: Self::IN_FOLDER, object, boot: Boot::default(), bytes }
+    }
 }
 
 /// Parts that their servers could not vouch for.

@@ -9,6 +9,7 @@ pub mod codec;
 pub mod extents;
 mod failure;
 pub mod fingerprint;
+pub mod folder;
 mod ids;
 pub mod image;
 pub mod layers;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrays::Contents;
 use crate::codec::{at_most, checked};
+use crate::folder::{FilePolicy, Format};
 use crate::image::Root;
 use crate::{
     AttemptId, Call, Checkpoint, Epoch, Failure, FileName, Outcome, Report, RunId, ServerId, Status,
@@ -151,6 +152,8 @@ pub struct File {
     /// The numbers that were committed and have since been reclaimed, oldest first.
     #[serde(deserialize_with = "at_most::<MAX_SERIES, _, _>")]
     pub expired: Vec<Series>,
+    /// How it is stored, if it is in a folder. A cluster has one policy for all its files.
+    pub policy: Option<FilePolicy>,
 }
 
 checked! {
@@ -174,6 +177,11 @@ pub struct Series {
 }
 
 impl File {
+    /// Its format, if it is in a folder.
+    pub fn format(&self) -> Format {
+        self.policy.map(|policy| policy.format).unwrap_or_default()
+    }
+
     /// The checkpoints that an attempt must hold, or why it cannot begin.
     pub fn begin(&self, name: &FileName, purpose: Purpose) -> Result<Vec<Kept>, Failure> {
         match (purpose, self.kept.last()) {

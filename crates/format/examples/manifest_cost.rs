@@ -25,7 +25,7 @@ fn slice(number: u64) -> Slice {
     let stripes = parts.iter().take(3).map(stripe).collect();
     let groups = vec![Group { length: 1 << 17, stripe_length: 1 << 16, stripes }];
     let (hull, index) =
-        (ByteRange::at(number * SEGMENT_BYTES, SEGMENT_BYTES), Index::Stored(Blob { groups }));
+        (ByteRange::at(number * SEGMENT_BYTES, SEGMENT_BYTES), Index::Stored(Blob::Groups(groups)));
     Slice::whole(Arc::new(Segment { id: object, hull, bytes: SEGMENT_BYTES, index, parts }))
 }
 

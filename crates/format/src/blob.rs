@@ -1,11 +1,11 @@
-//! Where bytes are on the servers: stripes, groups, parts, and the root of a checkpoint.
+//! Where bytes are: stripes, groups, spans of files, parts, and the root of a checkpoint.
 //!
 //! Nearly all the stripes and parts of a segment, an index or a root are in one object. That one is
 //! named once, as the *default object*, and a stripe or a part names its own only if it differs.
 
 use prost::Message;
 use sheaf_core::codec::Malformed;
-use sheaf_core::image::{Blob, Group, Part, Root, Stripe};
+use sheaf_core::image::{Blob, FileSpan, Group, Part, Root, Stripe};
 use sheaf_core::{AttemptId, Boot, ObjectId};
 
 use crate::fields::{UNLIMITED, checked, decode_list, encode_list, required};
@@ -47,24 +47,56 @@ struct GroupSchema {
     /// A list of [`StripeSchema`]: as many of data as the two lengths imply, and then the parity.
     #[prost(bytes = "vec", tag = 3)]
     stripes: Vec<u8>,
+    /// In a folder a blob has one item, which has this in place of the fields above.
+    #[prost(message, optional, tag = 4)]
+    file: Option<FileSpanSchema>,
+}
+
+#[derive(Message)]
+struct FileSpanSchema {
+    #[prost(message, optional, tag = 1)]
+    object: Option<ObjectSchema>,
+    /// Absent if each byte is at its own offset, in the image of a flat checkpoint.
+    #[prost(uint64, optional, tag = 2)]
+    offset: Option<u64>,
+    #[prost(uint64, tag = 3)]
+    length: u64,
+    #[prost(uint32, tag = 4)]
+    block: u32,
+    #[prost(fixed32, repeated, tag = 5)]
+    checksums: Vec<u32>,
 }
 
 /// A blob is a list of [`GroupSchema`].
 pub fn encode_blob(blob: &Blob, default: DefaultObject) -> Vec<u8> {
+    if let Blob::File(span) = blob {
+        let FileSpan { object, offset, length, block, checksums } = span.clone();
+        let file =
+            FileSpanSchema { object: default.omit(object), offset, length, block, checksums };
+        return encode_list([GroupSchema { file: Some(file), ..GroupSchema::default() }]);
+    }
     let stripe = |&Stripe { server, object, slot, checksum }: &Stripe| StripeSchema {
         server: server.0.into(),
         object: default.omit(object),
         slot,
         checksum: Some(checksum),
     };
-    encode_list(blob.groups.iter().map(|group| GroupSchema {
+    encode_list(blob.groups().iter().map(|group| GroupSchema {
         length: group.length,
         stripe_length: group.stripe_length,
         stripes: encode_list(group.stripes.iter().map(stripe)),
+        file: None,
     }))
 }
 
 pub fn decode_blob(list: &[u8], default: DefaultObject) -> Result<Blob, Malformed> {
+    if let Ok(mut only) = decode_list(list, 1, |item: GroupSchema| Ok(item.file))
+        && let Some(FileSpanSchema { object, offset, length, block, checksums }) =
+            only.pop().flatten()
+    {
+        let object = default.restore(object)?;
+        return checked(FileSpan { object, offset, length, block, checksums }).map(Blob::File);
+    }
     let stripe = |stripe: StripeSchema| {
         Ok(Stripe {
             server: server_id(stripe.server)?,
@@ -73,10 +105,10 @@ pub fn decode_blob(list: &[u8], default: DefaultObject) -> Result<Blob, Malforme
             checksum: required(stripe.checksum, "checksum")?,
         })
     };
-    let group = |GroupSchema { length, stripe_length, stripes }| {
+    let group = |GroupSchema { length, stripe_length, stripes, .. }| {
         checked(Group { length, stripe_length, stripes: decode_list(&stripes, UNLIMITED, stripe)? })
     };
-    checked(Blob { groups: decode_list(list, UNLIMITED, group)? })
+    checked(Blob::Groups(decode_list(list, UNLIMITED, group)?))
 }
 
 #[derive(Message)]

@@ -192,8 +192,8 @@ struct EntrySchema {
 
 impl From<&[Entry]> for IndexSchema {
     fn from(entries: &[Entry]) -> Self {
-        let first = entries.iter().flat_map(|entry| entry.data.stripes()).next();
-        let default = DefaultObject(first.map(|stripe| stripe.object));
+        let first = entries.iter().flat_map(|entry| entry.data.places()).next();
+        let default = DefaultObject(first.map(|(_, object)| object));
         let entries = entries.iter().map(|Entry { extents, data }| EntrySchema {
             extents: extents.encoded().to_vec(),
             data: encode_blob(data, default),

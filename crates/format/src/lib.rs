@@ -15,12 +15,14 @@
 //! | --- | --- | --- |
 //! | `M`, `I` | a manifest, and a segment's index | `image` |
 //! | `F`, `O`, `R`, `J`, `D`, `H`, `L` | the catalog's records | `catalog` |
+//! | `E` | an entry of the catalog's log in a shared folder | [`folder`] |
 //! | `S`, `T`, `C` | a server's stamp, an object's trailer, and its copy of the catalog | [`server`] |
 
 mod arrays;
 mod blob;
 mod catalog;
 mod fields;
+pub mod folder;
 mod ids;
 mod image;
 mod outcome;

@@ -109,6 +109,7 @@ const STORED: &[fn(&[u8])] = &[
     stored::<catalog_log::Head>,
     stored::<catalog_log::LogEntry>,
     stored::<sheaf_format::server::CopyRecord>,
+    stored::<sheaf_format::folder::FolderLogEntry>,
     stored::<records::Rendezvous>,
     stored::<records::Run>,
     stored::<records::OpenAttempt>,

@@ -116,10 +116,10 @@ async fn story(host: &Host, dice: &mut Dice) -> Result<bool, Failure> {
 async fn join(context: &Context, rank: Rank) -> Result<Member, Failure> {
     let (job, node, size) = ("job".into(), format!("n{}", rank.0 % 2), RANKS as u32);
     let (silence, lateness) = (Duration::from_secs(5), Duration::from_secs(10));
-    let (cluster, domains) = (Default::default(), Domains::Contiguous);
+    let (location, domains) = ("".into(), Domains::Contiguous);
     let (memory_group, shared_windows) = (None, true);
     let settings = Settings {
-        cluster,
+        location,
         job,
         rank,
         size,

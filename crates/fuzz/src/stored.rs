@@ -16,7 +16,7 @@ use sheaf_format::Stored;
 use sheaf_net::{Budget, Host, Task};
 use sheaf_server::format::record::{self, FOOTER, FORMAT_VERSION};
 use sheaf_server::{Disk, MemoryDisk};
-use sheaf_store::{Image, Reader, Writer, mend};
+use sheaf_store::{Image, Reader, SegmentReader, SegmentWriter, Writer, mend};
 
 use crate::dice::Dice;
 use crate::live::{settle, start_servers};
@@ -68,7 +68,8 @@ impl Store {
 
     /// Does all that an aggregator or the keeper does with an image. Any of it may fail.
     async fn consume(&self, manifest: Manifest, lost: &Lost) {
-        let (memory, image) = (Budget::new(1 << 14), Image::new(self.reader(), manifest.clone()));
+        let (memory, reader) = (Budget::new(1 << 14), Arc::new(self.reader()));
+        let image = Image::new(reader.clone(), manifest.clone());
         for layer in 0..image.depth() {
             image.list(layer, ByteRange::ALL, 8).await.ok();
         }
@@ -76,10 +77,10 @@ impl Store {
             [ByteRange::new(3, 333), ByteRange::new(340, 3000)].into_iter().collect();
         image.paint(&wanted, &wanted, &mut vec![0; wanted.bytes() as usize], &memory).await.ok();
         for (serial, segment) in (100..).zip(manifest.segments().values()) {
-            for entry in image.reader.entries(segment).await.unwrap_or_default() {
-                image.reader.mismatches(&entry.data).await;
+            for entry in reader.entries(segment).await.unwrap_or_default() {
+                reader.mismatches(&entry.data).await;
             }
-            mend(segment, lost, &image.reader, &self.writer(serial), &memory).await.ok();
+            mend(segment, lost, &reader, &self.writer(serial), &memory).await.ok();
         }
     }
 }

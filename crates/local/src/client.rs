@@ -39,6 +39,6 @@ impl Client {
 
     /// A job in which this process is the only rank.
     pub fn join_alone(&self) -> Result<Job> {
-        Ok(Job::join_with(&Settings::new(&self.site.path, &fresh_job_name(), Rank(0), 1))?)
+        Ok(Job::join_with(&Settings::new(self.site.location(), &fresh_job_name(), Rank(0), 1))?)
     }
 }

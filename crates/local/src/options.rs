@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use sheaf_core::cluster::{CatalogKind, Model};
-use sheaf_net::os::Site;
+use sheaf_net::os::{Location, Site, environment};
 
 use crate::{CLUSTER_FILE, Client};
 
@@ -35,6 +35,41 @@ impl ClusterOption {
     /// A client of the cluster that was named.
     pub fn connect(&self) -> Result<Client> {
         Client::new(self.load()?, CLIENT_THREADS)
+    }
+}
+
+#[derive(clap::Args)]
+#[allow(missing_docs, reason = "it would become the help of every command that has it")]
+pub struct LocationOption {
+    /// The shared folder that checkpoints are in [env: SHEAF_STORE]
+    #[arg(long, value_name = "DIR", conflicts_with = "cluster")]
+    store: Option<PathBuf>,
+    /// Or else the cluster file, or the folder that holds it [env: SHEAF_CLUSTER]
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+}
+
+impl LocationOption {
+    /// What the command line names, or else the environment, if either does.
+    pub fn location(&self) -> Result<Option<Location>> {
+        let is_set = |name| environment(name).is_some();
+        let named = match (&self.store, &self.cluster) {
+            (Some(dir), _) => Location::folder(dir.clone(), &environment)?,
+            (_, Some(file)) => file.into(),
+            _ if !is_set("SHEAF_STORE") && !is_set("SHEAF_CLUSTER") => return Ok(None),
+            _ => Location::from_variables(&environment)?,
+        };
+        Ok(Some(match named {
+            Location::Cluster(path) => cluster_file(&std::path::absolute(path)?).into(),
+            Location::Folder(dir, options) => Location::Folder(std::path::absolute(dir)?, options),
+        }))
+    }
+
+    /// A client of the folder or the cluster that was named.
+    pub fn connect(&self) -> Result<Client> {
+        let advice = "name a folder with --store or SHEAF_STORE, or a cluster file with --cluster \
+                      or SHEAF_CLUSTER";
+        Client::new(Site::open(&self.location()?.context(advice)?)?, CLIENT_THREADS)
     }
 }
 

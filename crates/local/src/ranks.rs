@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::unix::process::ExitStatusExt;
 use std::panic::resume_unwind;
-use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
 use std::thread;
 
@@ -15,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid, waitpid};
 use nix::unistd::Pid;
-use sheaf::Settings;
+use sheaf::{Location, Settings};
 use sheaf_core::Rank;
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::SignalsInfo;
@@ -31,8 +30,8 @@ pub fn fresh_job_name() -> String {
 /// The part of a job that runs on this machine.
 #[derive(Debug, Clone)]
 pub struct Share {
-    /// The cluster file, unless the ranks are to find it by themselves.
-    pub cluster: Option<PathBuf>,
+    /// The cluster file or the folder, unless the ranks are to find it by themselves.
+    pub location: Option<Location>,
     /// The name that all shares of the job have in common.
     pub job: String,
     /// How many ranks all the shares have.
@@ -45,9 +44,9 @@ pub struct Share {
 
 impl Share {
     /// A whole job with a fresh name, on nodes `n0`, `n1` and so on.
-    pub fn whole(cluster: impl Into<PathBuf>, size: u32, nodes: u32) -> Self {
+    pub fn whole(location: impl Into<Location>, size: u32, nodes: u32) -> Self {
         let (job, nodes) = (fresh_job_name(), Self::numbered_nodes(0..nodes));
-        Self { cluster: Some(cluster.into()), job, size, ranks: 0..size, nodes }
+        Self { location: Some(location.into()), job, size, ranks: 0..size, nodes }
     }
 
     /// The usual names of nodes.
@@ -67,9 +66,9 @@ impl Share {
 
     /// What one of its ranks would read from its environment.
     pub fn settings(&self, rank: Rank) -> Settings {
-        let cluster = self.cluster.clone().unwrap_or_default();
+        let location = self.location.clone().unwrap_or_else(|| "".into());
         let node = self.node(rank).to_owned();
-        Settings { node, ..Settings::new(cluster, &self.job, rank, self.size) }
+        Settings { node, ..Settings::new(location, &self.job, rank, self.size) }
     }
 
     /// Plays each rank on a thread of this process instead, and gives what each returned.
@@ -87,7 +86,7 @@ impl Share {
 
     /// Tells one of its ranks who it is.
     fn introduce(&self, rank: Rank, command: &mut Command) {
-        command.envs(self.cluster.as_ref().map(|path| ("SHEAF_CLUSTER", path)));
+        command.envs(self.location.iter().flat_map(Location::to_variables));
         command.env("SHEAF_JOB", &self.job).env("SHEAF_SIZE", self.size.to_string());
         command.env("SHEAF_RANK", rank.to_string()).env("SHEAF_NODE", self.node(rank));
     }

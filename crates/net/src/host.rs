@@ -17,7 +17,7 @@ use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
 
-use crate::{Address, DiskAccess, Flaw, Listener, Pipe, SharedMemory, Step};
+use crate::{Address, DiskAccess, FileSystem, Flaw, Listener, Pipe, SharedMemory, Step};
 
 /// What a machine must provide. Roles use it through [`Host`].
 pub trait Machine: Send + Sync + 'static {
@@ -49,6 +49,10 @@ pub trait Machine: Send + Sync + 'static {
     /// The cluster, with the servers and aggregators that its file has now, if it has a file.
     fn latest_cluster(&self) -> BoxFuture<'static, Option<Arc<Cluster>>> {
         std::future::ready(None).boxed()
+    }
+    /// The shared folder, if this process saves to one and not to a cluster.
+    fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
+        None
     }
     /// New memory that other processes of this machine can map, if it has such a thing.
     fn share_memory(&self, _length: u32) -> Option<SharedMemory> {

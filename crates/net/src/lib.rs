@@ -8,6 +8,7 @@
 mod arena;
 mod buffer;
 mod fault;
+mod file_system;
 mod host;
 mod link;
 pub mod os;
@@ -23,6 +24,9 @@ mod watched;
 pub use arena::{Arena, Lease};
 pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
 pub use fault::{DiskAccess, Flaw, Step};
+pub use file_system::{
+    FileKind, FileSystem, OpenFile, OpenMode, file_failure, if_present, is_full, parent_dir,
+};
 pub use host::{Backoff, Host, Machine, Task};
 pub use link::{Link, LinkError, Vigil};
 pub use peer::Peer;

@@ -170,7 +170,7 @@ fn segments(
         let stripe = |part: &Part| Stripe { server: part.server, object, slot: 1, checksum: !0 };
         let stripes = parts.iter().take(3).map(stripe).collect();
         let groups = vec![Group { length: 1 << 17, stripe_length: 1 << 16, stripes }];
-        let index = Index::Stored(Blob { groups });
+        let index = Index::Stored(Blob::Groups(groups));
         Arc::new(Segment { id: object, hull, bytes: hull.len(), index, parts })
     };
     (0..).zip((cell.start..cell.end).step_by(step as usize)).map(segment).collect()

@@ -4,7 +4,6 @@
 
 #![allow(unsafe_code)]
 
-use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -12,7 +11,7 @@ use sheaf_catalog::Ledger;
 use sheaf_coordinator::Context;
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Status};
-use sheaf_net::os::{Runtime, Site};
+use sheaf_net::os::{Location, Runtime, Site};
 
 use crate::background::Background;
 use crate::exiting::block_on;
@@ -46,7 +45,7 @@ impl Job {
 
     /// Joins the job that `settings` describe, and waits for all its other ranks.
     pub fn join_with(settings: &Settings) -> Result<Self, Failure> {
-        let (site, runtime, context) = connect(&settings.cluster)?;
+        let (site, runtime, context) = connect(&settings.location)?;
         let member = block_on(&runtime, Member::join(context, settings, site.keys.authority()))?;
         let (member, runtime) = (Arc::new(Mutex::new(member)), Arc::new(runtime));
         let (background, settings) = (Background::default(), settings.clone());
@@ -162,9 +161,9 @@ pub(crate) async unsafe fn call_with_buffer(
     member.call(request, pieces, Arc::new(Borrowed { start })).await
 }
 
-/// Reads a cluster file, and starts a thread from which to reach that cluster.
-pub(crate) fn connect(cluster: &Path) -> Result<(Site, Runtime, Context), Failure> {
-    let site = Site::load(cluster)?;
+/// Opens a cluster file or a folder, and starts a thread from which to reach it.
+pub(crate) fn connect(location: &Location) -> Result<(Site, Runtime, Context), Failure> {
+    let site = Site::open(location)?;
     let runtime = Runtime::new(&site, 1).map_err(|error| {
         Status::Unavailable.because(format!("cannot start a thread: {error}; see ulimit -u and -n"))
     })?;

@@ -2,12 +2,11 @@
 //!
 //! Sheaf's own variables come first, and an empty variable counts as not set.
 
-use std::path::PathBuf;
-use std::str::FromStr;
 use std::time::Duration;
 
 use sheaf_core::plan::Domains;
 use sheaf_core::{Failure, Rank, Status};
+use sheaf_net::os::{Location, environment, parse_variable as parse};
 
 /// The most ranks that a job may have.
 const MAX_SIZE: u32 = 1 << 24;
@@ -15,8 +14,8 @@ const MAX_SIZE: u32 = 1 << 24;
 /// What a rank needs to know in order to join.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Settings {
-    /// `SHEAF_CLUSTER`: the cluster file.
-    pub cluster: PathBuf,
+    /// `SHEAF_STORE` or `SHEAF_CLUSTER`: where checkpoints are kept.
+    pub location: Location,
     /// `SHEAF_JOB`: a name that the ranks of one run share.
     pub job: String,
     /// `SHEAF_RANK`.
@@ -51,10 +50,6 @@ const LAUNCHERS: [(&str, &str, &[&str]); 3] = [
     ("SLURM_PROCID", "SLURM_NTASKS", &["SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_RESTART_COUNT"]),
 ];
 
-fn environment(name: &str) -> Option<String> {
-    std::env::var(name).ok().filter(|value| !value.is_empty())
-}
-
 fn invalid(message: String) -> Failure {
     Status::Invalid.because(message)
 }
@@ -68,10 +63,10 @@ impl Settings {
     }
 
     /// The settings of one rank on this machine, with the default times.
-    pub fn new(cluster: impl Into<PathBuf>, job: &str, rank: Rank, size: u32) -> Self {
+    pub fn new(location: impl Into<Location>, job: &str, rank: Rank, size: u32) -> Self {
         let host_name = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
         Self {
-            cluster: cluster.into(),
+            location: location.into(),
             job: job.to_owned(),
             rank,
             size,
@@ -119,9 +114,7 @@ impl Settings {
             (!names.is_empty()).then(|| names.join("."))
         };
         let job = variable("SHEAF_JOB").or_else(launched_as).ok_or_else(|| missing("SHEAF_JOB"))?;
-        let cluster =
-            variable("SHEAF_CLUSTER").ok_or_else(|| invalid("SHEAF_CLUSTER is not set".into()))?;
-        let defaults = Self::new(cluster, &job, rank, size);
+        let defaults = Self::new(Location::from_variables(variable)?, &job, rank, size);
         Ok(Self {
             node: variable("SHEAF_NODE").unwrap_or(defaults.node),
             silence: seconds(variable, "SHEAF_SILENCE")?.unwrap_or(defaults.silence),
@@ -146,16 +139,6 @@ impl Settings {
         }
         Ok(())
     }
-}
-
-fn parse<T: FromStr<Err: std::fmt::Display>>(
-    variable: &dyn Fn(&str) -> Option<String>,
-    name: &str,
-) -> Result<Option<T>, Failure> {
-    let parse = |text: String| {
-        text.trim().parse().map_err(|error| invalid(format!("{name}={text}: {error}")))
-    };
-    variable(name).map(parse).transpose()
 }
 
 fn seconds(

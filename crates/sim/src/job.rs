@@ -148,7 +148,7 @@ impl Job {
         let context = Context::new(&host, self.world.cluster.clone(), self.world.ledger(&host));
         let settings = Settings {
             memory_group: (self.lane % 2 == 1).then_some(0),
-            cluster: Default::default(),
+            location: "".into(),
             job: format!("job{}", self.lane),
             rank: Rank(rank as u32),
             size: self.nodes.len() as u32,

@@ -19,14 +19,14 @@ use sheaf_core::{ByteRange, Failure, ObjectId, Status};
 use sheaf_net::{Budget, Permit};
 use tokio::sync::OnceCell;
 
-use crate::Reader;
+use crate::SegmentReader;
 
 type Entries = Arc<Vec<Entry>>;
 
 /// A checkpoint, or some layers of some range of one, open for reading.
 pub struct Image {
     /// What it reads with.
-    pub reader: Reader,
+    pub reader: Arc<dyn SegmentReader>,
     manifest: Manifest,
     /// From the image's first byte to its last. Entries outside this are not kept.
     hull: ByteRange,
@@ -62,7 +62,7 @@ impl Canvas<'_> {
 
 impl Image {
     /// The image that `manifest` describes.
-    pub fn new(reader: Reader, manifest: Manifest) -> Self {
+    pub fn new(reader: Arc<dyn SegmentReader>, manifest: Manifest) -> Self {
         let ranges = manifest.slices().map(|slice| slice.range);
         let hull = ranges.reduce(|a, b| ByteRange::new(a.start.min(b.start), a.end.max(b.end)));
         let widest = |layer: &Vec<Slice>| bands(layer).map(<[_]>::len).max().unwrap_or(0);
@@ -117,6 +117,28 @@ impl Image {
             }
         }
         Ok((range.end, listed))
+    }
+
+    /// As [`Self::list`], for all the layers together. Ranges that touch or overlap are joined.
+    pub async fn list_all(
+        &self,
+        mut range: ByteRange,
+        limit: usize,
+    ) -> Result<(u64, Vec<ByteRange>), Failure> {
+        let mut held = Vec::new();
+        for layer in 0..self.depth() {
+            let (until, extents) = self.list(layer, range, limit).await?;
+            range.end = until;
+            held.extend(extents.iter());
+            held = held.into_iter().filter_map(|it| it.intersect(range)).collect();
+        }
+        held.sort_unstable();
+        held.dedup_by(|next, last| {
+            let touches = next.start <= last.end;
+            last.end = if touches { last.end.max(next.end) } else { last.end };
+            touches
+        });
+        Ok((range.end, held))
     }
 
     /// Adds about the first `limit` extents of a band to `listed`, and says where they end.
@@ -198,9 +220,8 @@ impl Image {
                         entries[index].extents.hull().intersect(slice.range).unwrap_or_default();
                     let stroke = Stroke { entries: entries.clone(), index, range };
                     let Some(span) = stroke.span(wanted, layout) else { continue };
-                    let room = Reader::footprint(&entries[index].data, span);
-                    let room =
-                        memory.reserve(room.max(self.reader.servers.cluster.stripe as usize / 4));
+                    let room = self.reader.footprint(&entries[index].data, span);
+                    let room = memory.reserve(room.max(self.reader.stripe() as usize / 4));
                     let permit = meanwhile(room, &mut fetching, &mut apply).await?;
                     fetching.push_back(self.fetch(stroke, span, permit));
                 }
@@ -225,7 +246,7 @@ impl Image {
         span: ByteRange,
         permit: Permit,
     ) -> Result<(Stroke, Chunks), Failure> {
-        let chunks = self.reader.read(&stroke.entries[stroke.index].data, span).await?;
+        let chunks = self.reader.read_entry(stroke.entry(), span, None).await?;
         Ok((stroke, Chunks { chunks: chunks.into(), start: span.start, _permit: permit }))
     }
 }
@@ -271,6 +292,10 @@ fn meeting(entries: &[Entry], range: ByteRange) -> std::ops::Range<usize> {
 }
 
 impl Stroke {
+    fn entry(&self) -> &Entry {
+        &self.entries[self.index]
+    }
+
     /// How many bytes to copy, from where in the entry's data, to where in the window. In order.
     fn copies<'a>(
         &'a self,
@@ -278,7 +303,7 @@ impl Stroke {
         layout: &'a Extents,
     ) -> impl Iterator<Item = (u64, u64, u64)> + 'a {
         let placed = overlay(wanted.packed_within(self.range), layout.packed_within(self.range));
-        let stored = self.entries[self.index].extents.packed_within(self.range);
+        let stored = self.entry().extents.packed_within(self.range);
         overlay(stored, placed.map(|(range, _, to)| (range, to)))
             .map(|(range, from, to)| (range.len(), from, to))
     }

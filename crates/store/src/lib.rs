@@ -1,10 +1,13 @@
-//! The client of the storage servers.
+//! Storage: the client of Sheaf's servers, and the two formats of a shared folder.
 //!
-//! A [`Writer`] turns bytes into stripes with parity, a [`Reader`] turns them back, and an
-//! [`Image`] finds the bytes of a file among them. None of these waits for a server that is down
-//! or slow if the others can do without it. What is written is not durable until
-//! [`Servers::seal`] says so.
+//! Each backend has a [`SegmentWriter`] and a [`SegmentReader`], and an [`Image`] finds the bytes of
+//! a file through any of them.
+//!
+//! On servers, a [`Writer`] turns bytes into stripes with parity, and a [`Reader`] turns them back.
+//! Neither waits for a server that is down or slow if the others can do without it. What is written
+//! is not durable until [`Servers::seal`] says so. A [`Folder`] has checksums, and no parity.
 
+mod folder;
 mod group;
 mod image;
 mod limits;
@@ -14,11 +17,14 @@ mod reader;
 mod remote;
 mod servers;
 mod stalls;
+mod storage;
 mod writer;
 
+pub use folder::Folder;
 pub use image::Image;
 pub use mend::mend;
 pub use reader::Reader;
 pub use remote::Remote;
 pub use servers::{Lacking, Servers};
+pub use storage::{SegmentReader, SegmentWriter, used_by};
 pub use writer::Writer;

@@ -9,7 +9,7 @@ use sheaf_net::{Budget, Buffer};
 
 use crate::group::GroupRead;
 use crate::parity::Summed;
-use crate::{Reader, Writer};
+use crate::{Reader, SegmentReader, SegmentWriter, Writer};
 
 /// A segment with the same bytes as `segment`, that uses none of the `lost` parts.
 pub async fn mend(
@@ -42,21 +42,23 @@ async fn mend_blob(
     writer: &Writer,
     memory: &Budget,
 ) -> Result<(), Failure> {
-    for group in std::mem::take(&mut blob.groups) {
+    let mut groups = Vec::new();
+    for group in blob.groups() {
         let stripe = Buffer::footprint(group.stripe_length as usize);
         // A rebuild reads at most the whole group, and has two stripes of its own.
         let room = stripe * (group.stripes.len() + 2);
         let permit = memory.reserve(room).await;
-        let mended = replace_lost_stripes(&group, lost, reader, writer).await?;
+        let mended = replace_lost_stripes(group, lost, reader, writer).await?;
         drop(permit);
         match mended {
-            Some(group) => blob.groups.push(group),
+            Some(group) => groups.push(group),
             None => {
                 let _permit = memory.reserve(room + group.length as usize).await;
-                blob.groups.extend(regroup(&group, reader, writer).await?);
+                groups.extend(regroup(group, reader, writer).await?);
             }
         }
     }
+    *blob = Blob::Groups(groups);
     Ok(())
 }
 
@@ -86,5 +88,5 @@ async fn replace_lost_stripes(
 async fn regroup(group: &Group, reader: &Reader, writer: &Writer) -> Result<Vec<Group>, Failure> {
     let all = ByteRange::at(0, group.length.into());
     let data = GroupRead::new(reader, group).data(all).await?.concat();
-    Ok(writer.put(data.into()).await?.groups)
+    writer.put_groups(data.into()).await
 }

@@ -7,17 +7,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Root, Segment};
+use sheaf_core::image::{Blob, Entry, Group};
 use sheaf_core::message::server::{Read, Refusal};
 use sheaf_core::{ByteRange, Failure, ObjectId, ServerId, Status};
-use sheaf_format::Stored;
 use sheaf_net::{Buffer, Bulk};
 
-use crate::Servers;
 use crate::group::{GroupRead, Miss, cut, data_lengths};
+use crate::{SegmentReader, Servers};
 
 /// Reads blobs.
 pub struct Reader {
@@ -32,61 +32,34 @@ impl Reader {
         Self { servers: servers.clone(), suspects, traffic: AtomicU64::new(0) }
     }
 
-    /// How many bytes it has fetched.
-    pub fn traffic(&self) -> u64 {
-        self.traffic.load(Relaxed)
-    }
-
     /// The bytes of `blob` in `range`, in order, in several chunks.
     pub async fn read(&self, blob: &Blob, range: ByteRange) -> Result<Vec<Bytes>, Failure> {
         self.read_into(blob, range, None).await
     }
 
     /// As [`Self::read`]. What comes straight from a server is received into its part of `place`.
-    pub(crate) async fn read_into(
+    async fn read_into(
         &self,
         blob: &Blob,
         range: ByteRange,
         mut place: Option<Buffer>,
     ) -> Result<Vec<Bytes>, Failure> {
+        let Blob::Groups(groups) = blob else {
+            return Err(Status::Corrupt.because("an index names bytes that no server can have"));
+        };
         let mut chunks = Vec::new();
-        for (group, range) in cut(blob.groups.iter().map(|group| group.length.into()), range) {
-            let read = GroupRead::new(self, &blob.groups[group]).making_room();
+        for (group, range) in cut(groups.iter().map(|group| group.length.into()), range) {
+            let read = GroupRead::new(self, &groups[group]).making_room();
             read.direct_into(range, &mut place);
             chunks.extend(read.data(range).await?);
         }
         Ok(chunks)
     }
 
-    /// The most memory that the chunks of `range` of `blob` take. Rebuilding has room of its own.
-    pub fn footprint(blob: &Blob, range: ByteRange) -> usize {
-        let stripes = blob.groups.iter().flat_map(data_lengths);
-        cut(stripes, range).map(|(_, band)| Buffer::footprint(band.len() as usize)).sum()
-    }
-
-    async fn whole(&self, blob: &Blob) -> Result<Vec<u8>, Failure> {
-        Ok(self.read(blob, ByteRange::at(0, blob.length())).await?.concat())
-    }
-
-    /// The manifest at `root`.
-    pub async fn manifest(&self, root: &Root) -> Result<Manifest, Failure> {
-        Manifest::decode(&self.whole(&root.blob).await?)
-            .map_err(|error| Status::Corrupt.because(error.to_string()))
-    }
-
-    /// The entries of `segment`.
-    pub async fn entries(&self, segment: &Segment) -> Result<Vec<Entry>, Failure> {
-        let entries = match &segment.index {
-            Index::Inline(encoded) => Vec::decode(encoded),
-            Index::Stored(blob) => Vec::decode(&self.whole(blob).await?),
-        };
-        entries.map_err(|error| Status::Corrupt.because(format!("segment {}: {error}", segment.id)))
-    }
-
     /// Checks that each server has, for its stripe of `blob`, the checksum that the index has.
     pub async fn mismatches(&self, blob: &Blob) -> Vec<(ServerId, ObjectId)> {
         let mut mismatches = Vec::new();
-        for group in &blob.groups {
+        for group in blob.groups() {
             let reachable =
                 (0..group.stripes.len()).filter(|index| !self.is_suspect(group, *index));
             let check = |index| {
@@ -134,5 +107,35 @@ impl Reader {
             Err(error) => (false, error.to_string()),
         };
         Err(Miss { gone, story: format!("server {}: {why}", stripe.server) })
+    }
+}
+
+#[async_trait]
+impl SegmentReader for Reader {
+    async fn read_entry(
+        &self,
+        entry: &Entry,
+        span: ByteRange,
+        place: Option<Buffer>,
+    ) -> Result<Vec<Bytes>, Failure> {
+        self.read_into(&entry.data, span, place).await
+    }
+
+    async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, Failure> {
+        Ok(self.read(blob, ByteRange::at(0, blob.length())).await?.concat())
+    }
+
+    /// Rebuilding has room of its own.
+    fn footprint(&self, blob: &Blob, span: ByteRange) -> usize {
+        let stripes = blob.groups().iter().flat_map(data_lengths);
+        cut(stripes, span).map(|(_, band)| Buffer::footprint(band.len() as usize)).sum()
+    }
+
+    fn stripe(&self) -> u64 {
+        self.servers.cluster.stripe
+    }
+
+    fn traffic(&self) -> u64 {
+        self.traffic.load(Relaxed)
     }
 }

@@ -9,21 +9,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Part, Root, Segment, Stripe};
+use sheaf_core::image::{Blob, Group, Part, Stripe};
 use sheaf_core::message::server::{Refusal, Write};
 use sheaf_core::placement::Ticket;
-use sheaf_core::{Boot, ByteRange, Failure, ObjectId, ServerId, Status};
-use sheaf_format::{Stored, encode_index};
+use sheaf_core::{Boot, Failure, ObjectId, ServerId, Status};
 use sheaf_net::Bulk;
 
-use crate::Servers;
 use crate::limits::{patience_for_one_stripe, patience_for_stragglers};
 use crate::parity::{Shape, Summed};
+use crate::{SegmentWriter, Servers};
 
 /// Stands for "more than one boot". No server has it, so none will seal the part.
 const MIXED_BOOTS: Boot = Boot(0);
@@ -81,14 +81,9 @@ impl Writer {
         Self { may_narrow, ..self }
     }
 
-    /// How many bytes it has sent.
-    pub fn traffic(&self) -> u64 {
-        self.traffic.load(Relaxed)
-    }
-
     /// Stores `bytes`, in groups as wide as the servers that are up allow.
-    pub async fn put(&self, mut bytes: Bytes) -> Result<Blob, Failure> {
-        let (cluster, mut blob) = (&self.servers.cluster, Blob::default());
+    pub(crate) async fn put_groups(&self, mut bytes: Bytes) -> Result<Vec<Group>, Failure> {
+        let (cluster, mut groups) = (&self.servers.cluster, Vec::new());
 
         // Each failure rules a server out, so this is enough unless servers keep coming back.
         let mut tries = 2 * cluster.servers.len();
@@ -101,13 +96,13 @@ impl Writer {
             let length = bytes.len().min(width * cluster.stripe as usize);
             match self.put_group(bytes.slice(..length), width).await? {
                 Some(group) => {
-                    blob.groups.push(group);
+                    groups.push(group);
                     bytes = bytes.slice(length..);
                 }
                 None => tries -= 1,
             }
         }
-        Ok(blob)
+        Ok(groups)
     }
 
     /// The most data stripes that a group can have just now. Before it says none, servers get time
@@ -266,57 +261,31 @@ impl Writer {
             self.servers.down().union(&self.avoid).count()
         ))
     }
+}
 
-    /// The parts that `stripes` are in: its own, or among the `older`.
-    pub fn parts_of<'a>(
-        &self,
-        stripes: impl Iterator<Item = &'a Stripe>,
-        older: &[Part],
-    ) -> Vec<Part> {
-        let used: BTreeSet<_> = stripes.map(|stripe| (stripe.server, stripe.object)).collect();
-        let sent = self.sent.lock();
-        let own = sent.iter().filter_map(|(&server, sent)| {
+#[async_trait]
+impl SegmentWriter for Writer {
+    fn object(&self) -> ObjectId {
+        self.object
+    }
+
+    async fn put(&self, bytes: Bytes) -> Result<Blob, Failure> {
+        self.put_groups(bytes).await.map(Blob::Groups)
+    }
+
+    async fn close(&self) -> Result<Vec<Part>, Failure> {
+        let part = |(&server, sent): (&ServerId, &Sent)| {
             Some(Part { server, object: self.object, boot: sent.boot?, bytes: sent.bytes })
-        });
-        older
-            .iter()
-            .copied()
-            .chain(own)
-            .filter(|part| used.contains(&(part.server, part.object)))
-            .collect()
-    }
-
-    /// Stores the index of `entries`, which are in file order and use its own or `older` parts.
-    pub async fn finish(&self, entries: &[Entry], older: &[Part]) -> Result<Arc<Segment>, Failure> {
-        let encoded = Bytes::from(encode_index(entries));
-        let (index, stored) = if encoded.len() as u64 <= self.servers.cluster.stripe / 1024 + 128 {
-            (Index::Inline(encoded), Blob::default())
-        } else {
-            let blob = self.put(encoded).await?;
-            (Index::Stored(blob.clone()), blob)
         };
-        let stripes = entries.iter().flat_map(|entry| entry.data.stripes()).chain(stored.stripes());
-        let hulls = entries.iter().map(|entry| entry.extents.hull());
-        Ok(Arc::new(Segment {
-            id: self.object,
-            hull: hulls
-                .reduce(|first, last| ByteRange::new(first.start, last.end))
-                .unwrap_or_default(),
-            bytes: entries.iter().map(|entry| entry.extents.bytes()).sum(),
-            index,
-            parts: self.parts_of(stripes, older),
-        }))
+        Ok(self.sent.lock().iter().filter_map(part).collect())
     }
 
-    /// Stores a manifest, unless it is one that no reader would accept.
-    pub async fn root(&self, manifest: &Manifest) -> Result<Root, Failure> {
-        if !manifest.is_sound() {
-            return Err(Status::Corrupt.because("the new manifest would not be readable"));
-        }
-        let blob = self.put(manifest.encode().into()).await?;
-        let parts = self.parts_of(blob.stripes(), &[]);
-        let named = manifest.slices().flat_map(|slice| &slice.segment.parts);
-        Ok(Root { blob, parts, attempts: named.map(|part| part.object.attempt).collect() })
+    fn stripe(&self) -> u64 {
+        self.servers.cluster.stripe
+    }
+
+    fn traffic(&self) -> u64 {
+        self.traffic.load(Relaxed)
     }
 }
 

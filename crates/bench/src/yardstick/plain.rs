@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use sheaf_core::image::Blob;
 use sheaf_core::{ByteRange, ObjectId};
 use sheaf_net::Host;
-use sheaf_store::{Reader, Servers, Writer};
+use sheaf_store::{Reader, SegmentWriter, Servers, Writer, used_by};
 
 use super::require_synced;
 
@@ -36,7 +36,7 @@ pub async fn write(
         host.task(async move { writer.put(group).await.map(|blob| (index * group_bytes, blob)) })
     });
     let placed: Placed = stream::iter(puts).buffer_unordered(GROUPS).try_collect().await?;
-    let parts = writer.parts_of(placed.iter().flat_map(|(_, blob)| blob.stripes()), &[]);
+    let parts = used_by(placed.iter().map(|(_, blob)| blob), writer.close().await?);
     require_synced(servers.seal(parts.into_iter()).await)?;
     Ok(placed)
 }

@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::folder::{Folder, sync};
+use crate::member_folder::{Folder, sync};
 
 /// How far a member's log goes. The order is Raft's: the later term, and then the longer log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

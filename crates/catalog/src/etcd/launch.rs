@@ -24,8 +24,8 @@ use super::channel::{Channel, Fault};
 use super::data::Data;
 use super::messages::{AddMember, ListMembers, RemoveMember};
 use super::muster::{Muster, Standing, Start, peer_address};
-use crate::folder::Folder;
 use crate::member::cannot_listen;
+use crate::member_folder::Folder;
 
 const SETTINGS: &[&str] = &[
     // Nobody without the key completes a handshake, and those with it are offered only gRPC.

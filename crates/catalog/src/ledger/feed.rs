@@ -10,7 +10,7 @@ use sheaf_core::{AttemptId, FileName};
 
 use super::Ledger;
 use super::transaction::{Key, Transaction, file_of, is_replicated};
-use crate::{Selector, Unknown};
+use crate::{Selector, Swap, Unknown};
 
 /// How many entries past the known end of the log are asked for, in case it has grown.
 const READ_AHEAD: u64 = 4;
@@ -103,9 +103,14 @@ impl Ledger {
         Ok(self.read_whole(since, &[Key::all_files(), Key::all_runs()]).await?.into_changes(since))
     }
 
-    /// Every file and every open attempt, checked against the servers that answer.
+    /// Every file and every open attempt, checked against the servers that answer. In a folder it
+    /// is as new as the start of this call, and durable.
     pub async fn snapshot(&self) -> Result<Snapshot, Unknown> {
+        if self.catalog.is_in_folder() {
+            self.catalog.swap(&Swap::default()).await?;
+        }
         let found = self.look(&[Key::all_open(), Key::all_files()]).await?;
+        self.catalog.sync().await?;
         let snapshot = Snapshot { head: found.head()?, files: found.files()?, open: found.open()? };
         self.replicate(&snapshot.head, Vec::new(), Copies::Few).await.map(|_| snapshot)
     }

@@ -24,6 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::catalog_log::{Copies, Head, Policy};
+use sheaf_core::folder::FilePolicy;
 use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
 use sheaf_core::{AttemptId, Call, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status};
 use sheaf_net::Host;
@@ -50,6 +51,8 @@ pub struct Opened {
     pub holds: Vec<Kept>,
     /// The cluster's policy, unless no server has started yet.
     pub policy: Option<Policy>,
+    /// The file's own policy, if it is in a folder and exists.
+    pub file_policy: Option<FilePolicy>,
 }
 
 /// The copies that must exist before anyone is told of `outcome`. A saved checkpoint must survive
@@ -138,11 +141,12 @@ impl Ledger {
                 let over = Status::Invalid.because(format!("attempt {id} is already over"));
                 return Ok(outcome.and(Err(over)));
             }
-            let policy = transaction.head()?.policy;
+            let record = transaction.get(&Key::file(file))?.unwrap_or_default();
+            let (policy, file_policy) = (transaction.head()?.policy, record.policy);
             if let Some(open) = transaction.attempt(id)? {
-                return Ok(Ok(Opened { holds: open.holds, policy }));
+                return Ok(Ok(Opened { holds: open.holds, policy, file_policy }));
             }
-            let holds = transaction.get(&Key::file(file))?.unwrap_or_default().begin(file, purpose);
+            let holds = record.begin(file, purpose);
             if let Ok(holds) = holds.clone() {
                 let (file, fenced) = (file.clone(), BTreeSet::new());
                 let open = OpenAttempt { id, purpose, file, holds, fenced, lease, renewals: 0 };
@@ -152,7 +156,7 @@ impl Ledger {
                     transaction.log();
                 }
             }
-            Ok(holds.map(|holds| Opened { holds, policy }))
+            Ok(holds.map(|holds| Opened { holds, policy, file_policy }))
         })
         .await
     }
@@ -265,11 +269,23 @@ impl Ledger {
     pub async fn give_up(&self, id: AttemptId, reason: &str) -> Result<Fate, Unknown> {
         self.try_change(&Self::keys_of(id.run, None), |transaction| {
             let mut record = transaction.run(id.run)?;
+            transaction.is_final = record.fate.lost.is_some();
             record.fate.give_up(reason);
             transaction.put(&Key::run(id.run), &record);
             transaction.close_attempt(id.run)?;
             transaction.needs = Some(copies_for(id, record.fate.outcome(id.call).as_ref()));
             Ok(record.fate)
+        })
+        .await
+    }
+
+    /// Makes another run's attempt fail, if it is still open. That run may go on to its next call.
+    pub async fn abort(&self, id: AttemptId, failure: &Failure) -> Result<(), Unknown> {
+        self.try_change(&Self::keys_of(id.run, None), |transaction| {
+            if transaction.attempt(id)?.is_some() {
+                Self::settle(transaction, id, || Err(failure.clone()))?.ok();
+            }
+            Ok(())
         })
         .await
     }
@@ -283,12 +299,40 @@ impl Ledger {
         .await
     }
 
+    /// The file whose newest checkpoint `id` saved, if this process has seen one.
+    pub async fn file_with_newest(
+        &self,
+        id: AttemptId,
+    ) -> Result<Option<(FileName, File)>, Unknown> {
+        let is_newest = |file: &File| file.kept.last().is_some_and(|kept| kept.attempt == id);
+        let mut files = self.look(&[Key::all_files()]).await?.files()?.into_iter();
+        Ok(files.find(|(name, file)| name.draft_owner().is_none() && is_newest(file)))
+    }
+
     /// Removes a file's record, if there is one.
     pub async fn remove(&self, file: &FileName) -> Result<(), Unknown> {
         self.try_change(&[Key::file(file).into()], |transaction| {
             transaction.remove(&Key::file(file));
             transaction.needs = Some(Copies::Redundant);
             Ok(())
+        })
+        .await
+    }
+
+    /// Removes a file's record if `newest` saved its newest checkpoint. Gives the record that is left.
+    pub async fn remove_if_newest(
+        &self,
+        file: &FileName,
+        newest: AttemptId,
+    ) -> Result<File, Unknown> {
+        self.try_change(&[Key::file(file).into()], |transaction| {
+            transaction.needs = Some(Copies::Redundant);
+            let found = transaction.get(&Key::file(file))?.unwrap_or_default();
+            if found.kept.last().is_some_and(|kept| kept.attempt != newest) {
+                return Ok(found);
+            }
+            transaction.remove(&Key::file(file));
+            Ok(File::default())
         })
         .await
     }

@@ -40,7 +40,8 @@ pub trait Replicas: Send + Sync {
 impl Ledger {
     /// The same ledger, checked against `replicas`, whose stragglers it waits `limit` for.
     pub fn replicated_to(&self, replicas: Arc<dyn Replicas>, limit: Duration) -> Self {
-        Self { replicas: Some((replicas, limit)), ..self.clone() }
+        let replicas = (!self.catalog.is_in_folder()).then_some((replicas, limit));
+        Self { replicas, ..self.clone() }
     }
 
     /// Has the servers copy the state that ends in `head`, in which `keys` changed last. Fails if

@@ -106,6 +106,8 @@ pub(super) struct Transaction {
     pub entry: Option<LogEntry>,
     /// What the servers must have of the resulting state before the rule's result may be used.
     pub needs: Option<Copies>,
+    /// Whether no later change could alter the rule's result, so that a stale read will do.
+    pub is_final: bool,
     /// Whether the result rests on the absence of a run's record, which needs redundant copies.
     misses_run: bool,
 }
@@ -251,6 +253,7 @@ impl Ledger {
             changed: BTreeMap::new(),
             entry: None,
             needs: None,
+            is_final: false,
             misses_run: false,
         })
     }
@@ -273,6 +276,12 @@ impl Ledger {
             let mut transaction = self.look(keys).await?;
             let result = rule(&mut transaction)?;
             let needs = transaction.needs.max(transaction.misses_run.then_some(Copies::Redundant));
+            if self.catalog.is_in_folder() {
+                if self.swap_in_folder(transaction, keys, needs.is_some()).await? {
+                    return Ok(result);
+                }
+                continue;
+            }
             let mut head = transaction.head()?;
             let (mut guarded, mut written) = (keys.to_vec(), Vec::new());
             if let Some(entry) = transaction.entry.take() {
@@ -288,6 +297,22 @@ impl Ledger {
                 return Ok(result);
             }
             backoff.wait(&self.host).await;
+        }
+    }
+
+    /// A folder has no servers to copy a change. Instead, a result that `is_told` to anyone must
+    /// rest on a swap, even if there is nothing to write: a read alone may be stale.
+    async fn swap_in_folder(
+        &self,
+        transaction: Transaction,
+        keys: &[Selector],
+        is_told: bool,
+    ) -> Result<bool, Unknown> {
+        match (transaction.changed.is_empty(), is_told, transaction.is_final) {
+            (true, false, _) => Ok(true),
+            // Thousands of ranks may ask for the same final outcome at once.
+            (true, true, true) => self.catalog.sync().await.map(|()| true),
+            _ => self.catalog.swap(&transaction.into_swap(keys)).await,
         }
     }
 

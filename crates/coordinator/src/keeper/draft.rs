@@ -10,6 +10,7 @@
 use futures::FutureExt;
 use sheaf_catalog::Snapshot;
 use sheaf_core::catalog_log::Policy;
+use sheaf_core::folder::FilePolicy;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, Failure, FileName, Report, RunId, Status};
@@ -36,6 +37,7 @@ pub struct Draft {
     keeper: Keeper,
     id: AttemptId,
     policy: Policy,
+    file_policy: Option<FilePolicy>,
     file: FileName,
     base: Option<Kept>,
     is_blank: bool,
@@ -49,7 +51,8 @@ const UNTOUCHED: Checkpoint = Checkpoint(1);
 impl Keeper {
     /// Begins a draft of the next checkpoint of `file`.
     pub async fn draft(&self, file: &FileName, opening: Opening) -> Result<Draft, Failure> {
-        let (Attempt { id, policy, .. }, mut holds) = self.begin(file, Purpose::Draft).await?;
+        let (Attempt { id, policy, file_policy, .. }, mut holds) =
+            self.begin(file, Purpose::Draft).await?;
         let (keeper, base) = (self.clone(), holds.pop());
         let keep_lease =
             async move { keeper.resume(id).lease_holder().during(std::future::pending()).await };
@@ -57,6 +60,7 @@ impl Keeper {
             keeper: self.clone(),
             id,
             policy,
+            file_policy,
             file: file.clone(),
             is_blank: base.is_none() || opening.truncate,
             base,
@@ -69,13 +73,19 @@ impl Keeper {
         }
     }
 
-    /// Removes the drafts that have no owner in `snapshot`. A later round frees their objects.
-    pub(super) async fn remove_abandoned_drafts(&self, snapshot: &Snapshot) -> Result<(), Failure> {
+    /// Removes the drafts that have no owner in `snapshot`, and says whether there were any. A later
+    /// round frees their objects.
+    pub(super) async fn remove_abandoned_drafts(
+        &self,
+        snapshot: &Snapshot,
+    ) -> Result<bool, Failure> {
         let is_gone = |owner| snapshot.open.iter().all(|open| open.id.run != owner);
-        for name in snapshot.files.keys().filter(|name| name.draft_owner().is_some_and(is_gone)) {
+        let is_abandoned = |name: &&FileName| name.draft_owner().is_some_and(is_gone);
+        let abandoned: Vec<_> = snapshot.files.keys().filter(is_abandoned).collect();
+        for name in &abandoned {
             self.persistently(|| self.context.ledger.remove(name)).await?;
         }
-        Ok(())
+        Ok(!abandoned.is_empty())
     }
 }
 
@@ -87,7 +97,7 @@ impl Draft {
 
     fn attempt(&self) -> Attempt<'_> {
         let (policy, last_epoch) = (self.policy.clone(), self.last_epoch);
-        Attempt { policy, last_epoch, ..self.keeper.resume(self.id) }
+        Attempt { policy, file_policy: self.file_policy, last_epoch, ..self.keeper.resume(self.id) }
     }
 
     async fn start(&mut self, opening: Opening) -> Result<(), Failure> {
@@ -140,7 +150,8 @@ impl Draft {
         (*checkpoint, *file_size, *bytes) = (number, newest.size, declared);
         let (lease, arrays) = (attempt.lease_holder(), newest.arrays.clone());
         let mut hold = Hold::new(&attempt, &FileName::of_draft(self.id.run), newest);
-        let secured = hold.lend(&mut attempt, |attempt, newest| secure_as(attempt, newest).boxed());
+        let secured = hold
+            .lend(&mut attempt, |attempt, newest| secure_as(attempt, newest, file.clone()).boxed());
         let root = lease.throughout(secured).await?;
         attempt.commit_checkpoint(file, self.base.as_ref(), root, arrays).await.map(drop)
     }
@@ -149,12 +160,23 @@ impl Draft {
     pub async fn discard(self) {
         self.keeper.context.ledger.remove(&FileName::of_draft(self.id.run)).await.ok();
         self.keeper.end(self.id, Ok(())).await.ok();
+        if let Some(folder) = &self.keeper.context.folder {
+            self.keeper.reclaim_folder(folder, &[self.file].into()).await.ok();
+        }
     }
 }
 
-/// Secures a manifest of the same bytes as `kept`.
-async fn secure_as(attempt: &mut Attempt<'_>, kept: &Kept) -> Result<Root, Failure> {
-    let manifest = attempt.manifest(&kept.root).await?;
+/// Secures a manifest of the same bytes as `kept`, in the format of `file`.
+async fn secure_as(
+    attempt: &mut Attempt<'_>,
+    kept: &Kept,
+    file: FileName,
+) -> Result<Root, Failure> {
+    let mut manifest = attempt.manifest(&kept.root).await?;
+    if let Some(folder) = attempt.flat_folder().cloned() {
+        attempt.create_image(&file, kept.size).await?;
+        manifest = attempt.flatten(&folder, manifest, kept.size).await?;
+    }
     secure(attempt, manifest).await
 }
 

@@ -61,15 +61,8 @@ impl Walk<'_> {
             Some(image) => image,
             None => Image::new(attempt.context.reader(), attempt.manifest(&kept.root).await?),
         };
-        let (mut known, mut ranges) = (*rest, Vec::new());
-        for layer in 0..image.depth() {
-            let (until, extents) = image.list(layer, known, BATCH).await?;
-            known.end = until;
-            ranges.retain(|range: &ByteRange| range.start < until);
-            ranges.extend(extents.iter());
-        }
-        ranges.sort_unstable();
-        (*last, rest.start) = (Some(image), known.end);
+        let (until, ranges) = image.list_all(*rest, BATCH).await?;
+        (*last, rest.start) = (Some(image), until);
         Ok(ranges)
     }
 }

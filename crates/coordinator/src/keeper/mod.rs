@@ -6,6 +6,7 @@
 mod draft;
 mod duty;
 mod extents;
+mod folder;
 mod forget;
 mod reclaim;
 mod recover;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use draft::{Draft, Opening};
+pub use folder::Backlog;
 pub use recover::Recovered;
 use sheaf_catalog::{Ledger, Snapshot, Unknown};
 use sheaf_core::catalog_log::Policy;
@@ -101,6 +103,9 @@ impl Keeper {
         let file = self.file(name).await?;
         if file.kept.is_empty() {
             return Err(Status::NotCommitted.because(format!("there is no file {name}")));
+        }
+        if let Some(folder) = &self.context.folder {
+            return self.remove_from(folder, name, file).await;
         }
         let in_doubt = |Failure { status, message }| {
             status.because(format!(

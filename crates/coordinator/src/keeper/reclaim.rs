@@ -41,7 +41,7 @@ pub(super) struct Reclaimer {
 }
 
 /// The attempts that wrote a manifest, or anything that it names.
-fn attempts_of(root: &Root) -> impl Iterator<Item = AttemptId> {
+pub(super) fn attempts_of(root: &Root) -> impl Iterator<Item = AttemptId> {
     root.attempts.iter().copied().chain(root.parts.iter().map(|part| part.object.attempt))
 }
 
@@ -78,15 +78,24 @@ impl Reclaimer {
 impl Keeper {
     /// Deletes every object that is of no more use.
     pub async fn reclaim(&self) -> Result<(), Failure> {
+        if let Some(folder) = &self.context.folder {
+            let files = self.snapshot().await?.files.into_keys().collect();
+            return self.reclaim_folder(folder, &files).await.map(drop);
+        }
         self.reclaim_over(&mut Reclaimer::default(), Duration::ZERO).await.map(drop)
     }
 
     /// As [`Self::reclaim`], and deletes what an open `attempt` wrote under its `revoked` epochs.
+    /// In a folder, it `may_wait` to find out whether other jobs are dead.
     pub(crate) async fn make_room(
         &self,
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
+        may_wait: bool,
     ) -> Result<(), Failure> {
+        if let Some(folder) = &self.context.folder {
+            return self.make_room_in(folder, attempt, revoked, may_wait).await;
+        }
         let mut reclaimer = Reclaimer::default();
         self.reclaim_over(&mut reclaimer, Duration::ZERO).await?;
         let mut garbage = self.objects_of(&[attempt], &mut reclaimer.swept).await;
@@ -190,7 +199,7 @@ impl Keeper {
 
     /// Takes out of `garbage` what the `snapshot` needs of the sorted `attempts`. Gives those that
     /// had to be spared whole, because a manifest that names them cannot be read.
-    async fn spare_needed(
+    pub(super) async fn spare_needed(
         &self,
         snapshot: &Snapshot,
         attempts: &[AttemptId],

@@ -1,12 +1,13 @@
 //! Checking every stored byte of checkpoints, under a hold that keeps them from being reclaimed.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use sheaf_core::image::{Blob, Index, Lost, Manifest, Part, Segment};
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, Failure, FileName, ServerId};
-use sheaf_store::Reader;
+use sheaf_store::{Reader, SegmentReader};
 
 use super::Keeper;
 
@@ -45,6 +46,36 @@ impl Verdict {
     }
 }
 
+/// Verifies a checkpoint that has no redundancy, by reading it.
+async fn read_through(
+    reader: &dyn SegmentReader,
+    kept: &Kept,
+    progress: &mut impl FnMut(u64, u64),
+) -> Verdict {
+    let mut verdict = Verdict { checkpoint: kept.number, ..Verdict::default() };
+    let manifest = reader.manifest(&kept.root).await;
+    let segments = manifest.as_ref().map(Manifest::segments).unwrap_or_default();
+    verdict.unreadable = manifest.err();
+    let read = async |segment: &Arc<Segment>| {
+        for entry in reader.entries(segment).await? {
+            reader.read_entry(&entry, ByteRange::at(0, entry.data.length()), None).await?;
+        }
+        Ok(())
+    };
+    let reads = segments.values().map(|segment| read(segment).map(|read| (segment.bytes, read)));
+    let mut reads = futures::stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
+    let total = segments.values().map(|segment| segment.bytes).sum();
+    while let Some((bytes, read)) = reads.next().await {
+        verdict.stored_bytes += bytes;
+        if let Err(failure) = read {
+            verdict.damaged_bytes += bytes;
+            verdict.unreadable.get_or_insert(failure);
+        }
+        progress(verdict.stored_bytes, total);
+    }
+    verdict
+}
+
 impl Keeper {
     /// Has every stripe of every kept checkpoint of `file` read against its checksums.
     /// `progress` is given the bytes done and the bytes in all, of the checkpoint at hand.
@@ -57,7 +88,10 @@ impl Keeper {
         let verify_all = async {
             let mut verdicts = Vec::new();
             for kept in holds {
-                verdicts.push(self.verify_checkpoint(&kept, &mut progress).await);
+                verdicts.push(match &self.context.folder {
+                    Some(folder) => read_through(&*folder.reader(), &kept, &mut progress).await,
+                    None => self.verify_checkpoint(&kept, &mut progress).await,
+                });
             }
             Ok(verdicts)
         };
@@ -65,7 +99,7 @@ impl Keeper {
     }
 
     async fn verify_checkpoint(&self, kept: &Kept, progress: &mut impl FnMut(u64, u64)) -> Verdict {
-        let (reader, root) = (self.context.reader(), &kept.root);
+        let (reader, root) = (self.context.server_reader(), &kept.root);
         let mut verdict = Verdict { checkpoint: kept.number, ..Verdict::default() };
         let (bad, _) = self.check(&reader, &root.parts, &[&root.blob]).await;
         verdict.add(&root.parts, &bad);

@@ -10,10 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use super::job::Node;
 use crate::codec::{at_most, checked};
+use crate::folder::Format;
 use crate::image::{Lost, Manifest, Segment};
 use crate::plan::NodeSet;
 use crate::table::MAX_BUFFER;
-use crate::{AttemptId, ByteRange, Epoch, Failure, NodeId, ServerId, Status, Traffic, requests};
+use crate::{
+    AttemptId, ByteRange, Epoch, Failure, NodeId, ObjectId, ServerId, Status, Traffic, requests,
+};
 
 /// The most nodes that a run may have.
 pub const MAX_NODES: usize = 1 << 17;
@@ -37,6 +40,8 @@ pub struct Task {
     /// Whether full servers may be worked around with narrower groups, which take more space.
     /// Otherwise the task fails, and the coordinator first frees what it can.
     pub may_narrow: bool,
+    /// How it writes, if it writes to a folder.
+    pub format: Format,
     /// The work.
     pub work: Arc<Work>,
     /// The bytes that the attempt has for work of this kind, in all. Only ever shown.
@@ -46,6 +51,13 @@ pub struct Task {
 checked! {
     /// Its parity is one that a group can have.
     task: Task => matches!(task.parity, 1 | 2)
+}
+
+impl Task {
+    /// The name of one of the segments that it writes.
+    pub fn object(&self, serial: u32) -> ObjectId {
+        ObjectId { attempt: self.attempt, epoch: self.epoch, serial }
+    }
 }
 
 /// Something that any aggregator can do, any number of times.

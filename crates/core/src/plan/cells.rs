@@ -68,6 +68,14 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
     cells
 }
 
+/// The same cells, each moved back to start at a stripe, so that no two writers share one.
+pub fn whole_stripes(cluster: &Cluster, cells: &[ByteRange]) -> Vec<ByteRange> {
+    let starts = cells.iter().map(|cell| cell.start / cluster.stripe * cluster.stripe);
+    let mut cuts: Vec<_> = starts.chain(cells.last().map(|last| last.end)).collect();
+    cuts.dedup();
+    cuts.windows(2).map(|pair| ByteRange::new(pair[0], pair[1])).collect()
+}
+
 /// The work of one cell: enough to be worth its objects, unless aggregators would get too few.
 fn share(cluster: &Cluster, total: u64) -> u64 {
     let (aggregators, group) = (cluster.aggregators.len().max(1) as u64, cluster.group_bytes());

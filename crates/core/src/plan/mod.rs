@@ -18,7 +18,7 @@ mod schedule;
 mod sketch;
 mod unreachable;
 
-pub use cells::cut;
+pub use cells::{cut, whole_stripes};
 pub use census::{Census, Holding, NodeSet, Tally};
 pub use domains::{Domains, deal};
 pub use locality::{settle, stretches};

@@ -3,6 +3,7 @@
 use prost::Message;
 use sheaf_core::Checkpoint;
 use sheaf_core::codec::Malformed;
+use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::records::{File, Kept, MAX_KEPT, MAX_SERIES, Series};
 
 use crate::Stored;
@@ -20,6 +21,44 @@ pub struct FileSchema {
     /// A list of [`SeriesSchema`], the oldest first.
     #[prost(bytes = "vec", tag = 2)]
     expired: Vec<u8>,
+    /// Absent on a cluster.
+    #[prost(message, optional, tag = 3)]
+    policy: Option<PolicySchema>,
+}
+
+const SEGMENTS: u32 = 1;
+const FLAT: u32 = 2;
+
+#[derive(Message)]
+struct PolicySchema {
+    /// One of the constants above.
+    #[prost(uint32, tag = 1)]
+    format: u32,
+    #[prost(uint32, tag = 2)]
+    keep: u32,
+}
+
+impl From<FilePolicy> for PolicySchema {
+    fn from(FilePolicy { format, keep }: FilePolicy) -> Self {
+        let format = match format {
+            Format::Segments => SEGMENTS,
+            Format::Flat => FLAT,
+        };
+        Self { format, keep: keep.get() }
+    }
+}
+
+impl TryFrom<PolicySchema> for FilePolicy {
+    type Error = Malformed;
+
+    fn try_from(policy: PolicySchema) -> Result<Self, Malformed> {
+        let format = match policy.format {
+            SEGMENTS => Format::Segments,
+            FLAT => Format::Flat,
+            _ => return Err(Malformed("format")),
+        };
+        Ok(Self { format, keep: required(Some(policy.keep), "keep")? })
+    }
 }
 
 #[derive(Message)]
@@ -42,6 +81,7 @@ impl Stored for File {
         FileSchema {
             kept: encode_checkpoints(&self.kept),
             expired: encode_list(self.expired.iter().map(series)),
+            policy: self.policy.map(Into::into),
         }
     }
 
@@ -50,6 +90,7 @@ impl Stored for File {
         checked(Self {
             kept: decode_checkpoints(&file.kept)?,
             expired: decode_list(&file.expired, MAX_SERIES, series)?,
+            policy: optional(file.policy, "policy")?,
         })
     }
 }

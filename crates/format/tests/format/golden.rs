@@ -8,8 +8,10 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Policy};
+use sheaf_core::folder::Format;
 use sheaf_core::records::{Duty, Purpose, Rendezvous};
 use sheaf_core::{Checkpoint, RunId, ServerId, Status};
+use sheaf_format::folder::FolderLogEntry;
 use sheaf_format::server::{CopyRecord, Stamp, Trailer, record};
 use sheaf_format::{FormatError, Stored};
 
@@ -106,6 +108,16 @@ impl Golden {
         self.check("copy", copy);
     }
 
+    fn check_folder(&mut self) {
+        self.check("index-in-folder", samples::folder_index());
+        self.check("file-segments", samples::folder_file(Format::Segments));
+        self.check("file-flat", samples::folder_file(Format::Flat));
+        let entry = samples::folder_log_entry();
+        let stored = self.read("folder-log-file", &entry.to_file());
+        assert_eq!(FolderLogEntry::from_file(&stored).as_ref(), Ok(&entry));
+        self.check("folder-log-entry", entry);
+    }
+
     fn check_server_files(&mut self) {
         let (stamp, trailer) = (samples::stamp(), samples::trailer());
         let stored = self.read("stamp-file", &stamp.to_file());
@@ -129,6 +141,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check_log();
     golden.check_runs();
     golden.check_attempts();
+    golden.check_folder();
     golden.check_server_files();
 
     let files = fs::read_dir(folder("0.3")).unwrap();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use prost::Message;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Entry, Index, Manifest, Segment};
+use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Segment};
 use sheaf_core::records::{File, MAX_RECORD, OpenAttempt, Purpose, Run};
 use sheaf_core::{ByteRange, FileName, Status};
 use sheaf_format::Stored;
@@ -23,6 +23,11 @@ fn top_segment(manifest: &mut Manifest) -> &mut Segment {
     Arc::make_mut(&mut manifest.layers[0][0].segment)
 }
 
+fn first_group(blob: &mut Blob) -> &mut Group {
+    let Blob::Groups(groups) = blob else { panic!("{blob:?} is not on servers") };
+    &mut groups[0]
+}
+
 #[test]
 fn a_value_that_breaks_its_rule_does_not_decode() {
     assert_refused(samples::manifest(), |manifest| manifest.layers[1].reverse());
@@ -31,14 +36,14 @@ fn a_value_that_breaks_its_rule_does_not_decode() {
     assert_refused(samples::manifest(), |manifest| top_segment(manifest).bytes = 1 << 20);
     assert_refused(samples::manifest(), |manifest| {
         let Index::Stored(blob) = &mut top_segment(manifest).index else { panic!() };
-        blob.groups[0].stripes.pop();
+        first_group(blob).stripes.pop();
     });
     assert_refused(samples::index(), |entries| entries.clear());
     assert_refused(samples::index(), |entries| entries.reverse());
-    assert_refused(samples::index(), |entries| entries[0].data.groups[0].length -= 1);
+    assert_refused(samples::index(), |entries| first_group(&mut entries[0].data).length -= 1);
     assert_refused(samples::file(), |file| file.kept.reverse());
     assert_refused(samples::file(), |file| {
-        let stripes = &mut file.kept[0].root.blob.groups[0].stripes;
+        let stripes = &mut first_group(&mut file.kept[0].root.blob).stripes;
         stripes[1] = stripes[0];
     });
 }
@@ -47,8 +52,9 @@ fn a_value_that_breaks_its_rule_does_not_decode() {
 fn a_commit_is_refused_just_when_the_stored_record_would_be_too_long() {
     let name = FileName::new("f").unwrap();
     let fitting =
-        MAX_RECORD / File { kept: vec![samples::kept(1000)], expired: vec![] }.encode().len();
-    let mut file = File { kept: (1..fitting as u64).map(samples::kept).collect(), expired: vec![] };
+        MAX_RECORD / File { kept: vec![samples::kept(1000)], ..File::default() }.encode().len();
+    let mut file =
+        File { kept: (1..fitting as u64).map(samples::kept).collect(), ..File::default() };
     let refusal = loop {
         assert!(file.encode().len() <= MAX_RECORD);
         let newest = file.kept.last().unwrap();

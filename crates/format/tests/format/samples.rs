@@ -7,13 +7,17 @@ use std::time::Duration;
 
 use sheaf_core::arrays::{Array, Contents, Element, Order};
 use sheaf_core::fingerprint::Fingerprint;
-use sheaf_core::image::{Blob, Entry, Group, Index, Manifest, Part, Root, Segment, Slice, Stripe};
+use sheaf_core::folder::{FilePolicy, Format};
+use sheaf_core::image::{
+    Blob, Entry, FileSpan, Group, Index, Manifest, Part, Root, Segment, Slice, Stripe,
+};
 use sheaf_core::records::{Fate, File, Kept, OpenAttempt, Purpose, Run, Series};
 use sheaf_core::{
     AttemptId, Boot, ByteRange, Call, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId,
     Outcome, Phases, Report, RunId, ServerId, Traffic,
 };
 use sheaf_format::Stored;
+use sheaf_format::folder::{FolderLogEntry, KeyWrite};
 use sheaf_format::server::{Checksums, Geometry, Stamp, Trailer};
 
 pub const GEOMETRY: Geometry = Geometry { alignment: 16, block: 32, stripe: 512 };
@@ -35,7 +39,7 @@ fn blob(serial: u32, length: u32) -> Blob {
         checksum: 0xc0ff_ee00 + u32::from(server),
     };
     let stripes = [(0, serial), (1, serial), (500, 99)].map(stripe).into();
-    Blob { groups: vec![Group { length, stripe_length: 512, stripes }] }
+    Blob::Groups(vec![Group { length, stripe_length: 512, stripes }])
 }
 
 fn parts(serial: u32) -> Vec<Part> {
@@ -128,6 +132,7 @@ pub fn file() -> File {
             Series { first: 10, last: 30, step: 5 },
             Series { first: 31, last: 33, step: 2 },
         ],
+        policy: None,
     }
 }
 
@@ -168,4 +173,29 @@ pub fn gathered_manifest() -> Manifest {
     let slice =
         |byte| Slice { range, segment: segment.clone(), owner: Some(Fingerprint([byte; 16])) };
     Manifest { layers: vec![vec![slice(1), slice(0xfe)]] }
+}
+
+fn span(serial: u32, offset: Option<u64>, length: u64) -> Blob {
+    let checksums = vec![0xc0ff_ee00, 0xc0ff_ee01];
+    Blob::File(FileSpan { object: object(serial), offset, length, block: 512, checksums })
+}
+
+/// One entry that is packed in a segment's file, and one that is in place in a flat image.
+pub fn folder_index() -> Vec<Entry> {
+    let mut entries = index();
+    (entries[0].data, entries[1].data) = (span(1, Some(1 << 33), 1000), span(0, None, 600));
+    entries
+}
+
+pub fn folder_file(format: Format) -> File {
+    let (blob, parts) = (span(4, Some(0), 900), vec![Part::in_folder(object(4), 900)]);
+    let root = Root { blob, parts, attempts: [attempt(7)].into() };
+    let policy = Some(FilePolicy { format, keep: 300.try_into().unwrap() });
+    File { kept: vec![Kept { root, ..kept(50) }], expired: Vec::new(), policy }
+}
+
+pub fn folder_log_entry() -> FolderLogEntry {
+    let write = |key: &str, value, version| KeyWrite { key: key.into(), value, version };
+    let writes = vec![write("files/f", Some(vec![1, 2, 3]), 70), write("runs/7", None, 97)];
+    FolderLogEntry { number: 96, staging: vec![u64::MAX - 3, 1 << 40], writes }
 }

@@ -45,7 +45,12 @@ pub fn as_bound(asked: &Address, bound: &SockAddr) -> io::Result<Address> {
 
 /// This machine's address on the cluster's network: the one from which it reaches the catalog.
 /// If the catalog's name is this machine's own and leads to loopback, the next name decides.
+/// With a folder there is no catalog to reach, and it is the address of this machine's own name.
 pub fn own_ip(cluster: &Cluster) -> io::Result<IpAddr> {
+    if cluster.folder.is_some() {
+        let own_name = format!("{}:1", nix::unistd::gethostname()?.display());
+        return source_towards(&own_name).or(Ok(Ipv4Addr::LOCALHOST.into()));
+    }
     let members = cluster.catalog.members.iter().map(|member| &member.address);
     let mut fallback = Err(io::Error::other("the cluster file has no addresses"));
     for landmark in members.chain(cluster.servers.iter().map(|server| &server.address)) {

@@ -22,7 +22,11 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
+use sheaf_core::codec::checksum;
 use sheaf_core::message::PROTOCOL_VERSION;
+
+use super::folder::hard_link;
+use crate::if_present;
 
 const CERTIFICATE_FILE: &str = "cert.pem";
 
@@ -64,6 +68,21 @@ impl Keys {
         let key = read_pem(&secret_dir.join(Self::KEY_FILE))?;
         Self::configure(authority, certificate, key)
             .map_err(|error| complaint(secret_dir, io::ErrorKind::InvalidData, &*error))
+    }
+
+    /// Reads a key from one file. The first process to find none makes it, for its owner's eyes only.
+    pub fn shared_through(path: &Path) -> io::Result<Self> {
+        let text = match if_present(fs::read(path))? {
+            Some(text) => text,
+            None => publish_new_key(path).and_then(|()| fs::read(path))?,
+        };
+        let parse = || -> Result<Self, Box<dyn Error>> {
+            let mut certificates = CertificateDer::pem_slice_iter(&text);
+            let mut next = || certificates.next().ok_or("a certificate is missing");
+            Self::configure(next()??, next()??, PrivateKeyDer::from_pem_slice(&text)?)
+        };
+        let advice = |error| format!("{} is damaged, and may be removed: {error}", path.display());
+        parse().map_err(|error| io::Error::other(advice(error)))
     }
 
     /// A certificate, as PEM, that is also good for `host`, which is a name or an IP address.
@@ -136,6 +155,23 @@ impl Keys {
             authority,
         })
     }
+}
+
+/// Puts a new key at `path`, whole or not at all, unless another process does so first.
+fn publish_new_key(path: &Path) -> io::Result<()> {
+    let text = issue().map_err(io::Error::other)?.map(|(_, text)| text).concat();
+    let draft = path.with_extension(format!("{:08x}", checksum(text.as_bytes())));
+    path.parent().map(fs::create_dir_all).transpose()?;
+    let publish = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        drop(file);
+        hard_link(&draft, path)
+    };
+    let published = publish();
+    fs::remove_file(&draft).ok();
+    published.or_else(|error| if path.exists() { Ok(()) } else { Err(error) })
 }
 
 /// The names and contents of a new key's files. rcgen's default, P-384, is slow to check.

@@ -19,11 +19,12 @@ use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cluster_file::ClusterFile;
+use super::folder::OsFolder;
 use super::listener::OsListener;
 use super::socket::Priority;
 use super::usage::memory_figure;
 use super::{Site, block_signals, handshake, processor_time};
-use crate::{Address, Host, Listener, Machine, Pipe, SharedMemory};
+use crate::{Address, FileSystem, Host, Listener, Machine, Pipe, SharedMemory};
 
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
@@ -103,6 +104,7 @@ fn start_threads(workers: usize) -> io::Result<Threads> {
         .unwrap_or_else(|_| Err(io::Error::other("cannot start a thread: see `ulimit -u`")))
 }
 
+#[derive(Clone)]
 struct Os {
     handle: Handle,
     shared: Arc<Shared>,
@@ -185,6 +187,9 @@ impl Machine for Os {
     }
 
     fn latest_cluster(&self) -> BoxFuture<'static, Option<Arc<Cluster>>> {
+        if self.shared.site.cluster.folder.is_some() {
+            return std::future::ready(None).boxed();
+        }
         // The file may be on a shared file system, whose troubles must not become a call's.
         let (shared, too_long) = (self.shared.clone(), self.sleep(FILE_PATIENCE));
         let read = self.handle.spawn_blocking(move || shared.cluster_file.read(&shared.site));
@@ -195,6 +200,12 @@ impl Machine for Os {
                 () = too_long => None,
             }
         })
+    }
+
+    fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
+        let Site { path, cluster, .. } = &self.shared.site;
+        let folder = || OsFolder { host: Host::new(Arc::new(self.clone())), root: path.clone() };
+        cluster.folder.map(|_| Arc::new(folder()) as _)
     }
 
     fn share_memory(&self, length: u32) -> Option<SharedMemory> {

@@ -1,27 +1,63 @@
-//! All that a process needs in order to take part: the cluster file, and `secret/` beside it.
+//! All that a process needs in order to take part: the cluster file and `secret/` beside it, or
+//! else a shared folder.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
+use nix::unistd::{AccessFlags, access, geteuid};
+use sheaf_core::folder::{FolderOptions, KEYS_DIR};
 use sheaf_core::{Cluster, Failure, Status};
 
-use super::Keys;
+use super::{Keys, Location};
+use crate::file_failure;
 
 const SECRET_DIR: &str = "secret";
 
-/// A cluster, as this machine's files describe it.
+/// A cluster or a folder, as this machine's files describe it.
 #[derive(Clone)]
 pub struct Site {
-    /// The cluster file.
+    /// The cluster file, or the folder.
     pub path: PathBuf,
-    /// Its contents.
+    /// The contents of that file. For a folder, the default settings.
     pub cluster: Arc<Cluster>,
     /// The cluster's key.
     pub keys: Keys,
 }
 
 impl Site {
+    /// Loads a cluster file, or checks that a folder can be used.
+    pub fn open(location: &Location) -> Result<Self, Failure> {
+        match location {
+            Location::Cluster(path) => Self::load(path),
+            Location::Folder(path, options) => Self::in_folder(path, *options),
+        }
+    }
+
+    /// Where it is.
+    pub fn location(&self) -> Location {
+        match self.cluster.folder {
+            Some(options) => Location::Folder(self.path.clone(), options),
+            None => Location::Cluster(self.path.clone()),
+        }
+    }
+
+    fn in_folder(path: &Path, options: FolderOptions) -> Result<Self, Failure> {
+        let shown = path.display().to_string();
+        let unusable = |error: io::Error| match error.kind() {
+            io::ErrorKind::NotFound => Status::Invalid
+                .because(format!("SHEAF_STORE names {shown}, which does not exist; make it first")),
+            _ => file_failure("use the folder", &shown, &error),
+        };
+        // With the final slash, anything but a directory is an error.
+        let path = path.join("").canonicalize().map_err(unusable)?;
+        access(&path, AccessFlags::W_OK).map_err(|errno| unusable(errno.into()))?;
+        let key_file = path.join(KEYS_DIR).join(geteuid().to_string());
+        let keys = Keys::shared_through(&key_file).map_err(unusable)?;
+        let cluster = Arc::new(Cluster { folder: Some(options), ..Cluster::default() });
+        Ok(Self { path, cluster, keys })
+    }
+
     /// Fails with `Invalid` if the cluster file is bad, and with `Denied` if the key is.
     pub fn load(path: &Path) -> Result<Self, Failure> {
         let unreadable = |error: io::Error| {

@@ -55,7 +55,7 @@ impl Session {
     pub fn from_env() -> Result<Self, Failure> {
         crate::log_to_stderr();
         let settings = Settings::alone()?;
-        let (site, runtime, context) = crate::job::connect(&settings.cluster)?;
+        let (site, runtime, context) = crate::job::connect(&settings.location)?;
         let keeper = Keeper::new(&context.host, site.cluster.clone(), context.ledger.clone());
         // If the launcher names its run, other runs on this node have places of their own.
         let run = Settings::from_env().ok().map(|launched| launched.job);

@@ -81,6 +81,7 @@ impl Leader {
             let all_left = state.children.iter().all(|child| child.presence == Presence::Left);
             (state.call > Call(0) && all_left, state.parent.clone(), state.roll.is_some())
         });
+        self.context.finish_reclaiming().await;
         match parent {
             _ if !in_good_order => {}
             Some(parent) => _ = parent.call(&Leave).await,

@@ -9,7 +9,7 @@ use sheaf_core::Checkpoint;
 use sheaf_core::message::server::Scrub;
 use sheaf_net::Host;
 use sheaf_server::format::Kind;
-use sheaf_store::{Reader, Servers};
+use sheaf_store::{Reader, SegmentReader, Servers};
 
 use super::check_durability;
 use crate::Promise;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use sheaf_core::image::Root;
 use sheaf_core::{AttemptId, ServerId};
 use sheaf_net::{Budget, Host};
-use sheaf_store::{Reader, Servers};
+use sheaf_store::{Reader, SegmentReader, Servers};
 
 use super::history::Image;
 use crate::Promise;
@@ -88,7 +88,7 @@ async fn read_back(
         return Err(format!("it also lacks {lacking:?}").into());
     }
     if let Some(slice) = manifest.layers.first().and_then(|layer| layer.first())
-        && reader.entries(&slice.segment).await?.iter().any(|entry| entry.data.groups.len() > 1)
+        && reader.entries(&slice.segment).await?.iter().any(|entry| entry.data.groups().len() > 1)
     {
         world.count("regrouped");
     }
@@ -97,7 +97,9 @@ async fn read_back(
     }
     let all = image.file.extents(image.size());
     let (mut bytes, memory) = (vec![0; image.bytes.len()], Budget::new(usize::MAX));
-    sheaf_store::Image::new(reader, manifest).paint(&all, &all, &mut bytes, &memory).await?;
+    sheaf_store::Image::new(Arc::new(reader), manifest)
+        .paint(&all, &all, &mut bytes, &memory)
+        .await?;
     if let Some(offset) = bytes.iter().zip(&image.bytes).position(|(found, due)| found != due) {
         let (promise, story) = image.wrong_byte(offset, Promise::Durable);
         world.violate(promise, story);

@@ -6,12 +6,10 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::Blob;
 use sheaf_core::{ByteRange, Failure};
 use sheaf_net::{Budget, Buffer, Permit};
 
 use super::{Image, Stroke, meeting, slices_meeting};
-use crate::Reader;
 
 /// A window of more runs than this is painted, since all its runs would be fetched at once.
 const MAX_RUNS: usize = 8;
@@ -36,15 +34,15 @@ impl Image {
         memory: &Budget,
     ) -> Result<Option<(Vec<Bytes>, Permit)>, Failure> {
         let Some(runs) = self.runs(wanted).await? else { return Ok(None) };
-        let room = runs.iter().map(|run| Reader::footprint(run.stroke.data(), run.span)).sum();
-        let permit = memory.reserve(room).await;
+        let room = |run: &Run| self.reader.footprint(&run.stroke.entry().data, run.span);
+        let permit = memory.reserve(runs.iter().map(room).sum()).await;
         let place_of = |run: &Run| {
             let place = ByteRange::at(run.position, run.span.len());
             window.and_then(|window| window.part(place.indices()))
         };
         let reads = runs
             .iter()
-            .map(|run| self.reader.read_into(run.stroke.data(), run.span, place_of(run)));
+            .map(|run| self.reader.read_entry(run.stroke.entry(), run.span, place_of(run)));
         Ok(Some((try_join_all(reads).await?.concat(), permit)))
     }
 
@@ -71,10 +69,6 @@ impl Image {
 }
 
 impl Stroke {
-    fn data(&self) -> &Blob {
-        &self.entries[self.index].data
-    }
-
     /// Adds its run, if it has any of `wanted`. Fails if what it has is not one run.
     fn add_to(self, runs: &mut Vec<Run>, wanted: &Extents) -> bool {
         let mut copies = self.copies(wanted, wanted);

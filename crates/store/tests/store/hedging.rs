@@ -4,6 +4,7 @@ use sheaf_core::extents::Extents;
 use sheaf_core::image::Entry;
 use sheaf_core::{ByteRange, ServerId};
 use sheaf_net::Budget;
+use sheaf_store::{SegmentReader, SegmentWriter};
 
 use crate::rig::{Rig, STRIPE, SUSPICION, server_of};
 
@@ -32,7 +33,7 @@ async fn a_mend_waits_neither_for_the_old_server_nor_for_the_new_one() {
         let rig = Rig::new(11, 1);
         let (first, length) = (rig.writer(0), 8 * STRIPE as u64);
         let data = rig.put(0).await;
-        let stripe = data.groups[0].stripes[0];
+        let stripe = data.groups()[0].stripes[0];
         let unused = (0..11).map(ServerId).filter(|id| data.stripes().all(|s| s.server != *id));
         for server in [stripe.server, unused.clone().nth(late).unwrap()] {
             rig.disk(server).hang_secretly();

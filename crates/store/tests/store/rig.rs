@@ -13,7 +13,7 @@ use sheaf_core::message::server::{Health, Hello, Probe, Read, Refused, Seal, Wri
 use sheaf_core::{AttemptId, Boot, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
 use sheaf_net::testing::Bench;
 use sheaf_net::{Address, Answer, Budget, Host, Incoming, Router, Service, Task, Watched};
-use sheaf_store::{Reader, Servers, Writer};
+use sheaf_store::{Reader, SegmentWriter, Servers, Writer};
 
 pub const STRIPE: usize = 1024;
 /// The default of `suspect_after`.
@@ -172,5 +172,5 @@ fn content(length: usize) -> Bytes {
 
 /// The server of a stripe of the first group.
 pub fn server_of(blob: &Blob, stripe: usize) -> ServerId {
-    blob.groups[0].stripes[stripe].server
+    blob.groups()[0].stripes[stripe].server
 }

@@ -1,0 +1,285 @@
+//! A catalog in a shared folder, with no process of its own.
+//!
+//! It is a log of swaps, each in a file that is named by its number. A writer syncs its entry under
+//! a private name, and then links it to the next number. The file system lets only one link win.
+//!
+//! - **A read may be stale**, since a client may cache the absence of the next entry. A swap never
+//!   is: it wins only if its writer has seen every earlier entry.
+//! - **A number is never won twice.** Entries are grouped in generations. The first of each holds
+//!   the whole catalog, and names the *staging directory* in which the next entries get their
+//!   private names. That directory is removed before any entry that came through it. So a writer
+//!   that was paused for long finds that it has nothing left to link.
+//! - **Entry zero is never removed**, because it has no staging directory to guard it.
+
+mod reserve;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::{join, join_all};
+use sheaf_core::Status;
+use sheaf_core::folder::{CATALOG_DIR, DATA_DIR};
+use sheaf_format::folder::{FolderLogEntry, KeyWrite};
+use sheaf_net::{Backoff, FileSystem, Host, file_failure, if_present, is_full};
+use tokio::sync::Mutex;
+
+use self::reserve::Reserve;
+use crate::memory::select;
+use crate::{Catalog, Item, Selector, Swap, Unknown, Version};
+
+/// Entries in a generation. A new client reads half as many on average, and two generations are kept.
+const GENERATION: u64 = 32;
+/// The longest pause between two tries, when others keep winning or a cache is stale.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// A log that still seems to have a hole after this long is damaged. NFS caches a directory for a minute.
+const STALE_AT_MOST: Duration = Duration::from_secs(90);
+
+/// The catalog of the folder that a machine saves to.
+pub struct FolderCatalog {
+    host: Host,
+    files: Arc<dyn FileSystem>,
+    reserve: Reserve,
+    replica: Mutex<Replica>,
+}
+
+/// The log, as far as this process has read it.
+#[derive(Default)]
+struct Replica {
+    items: BTreeMap<String, Item>,
+    /// The number of the next entry. Zero if the log is empty, or has yet to be read.
+    next: u64,
+    /// The staging directory of the current generation, and that of the one before.
+    staging: Vec<u64>,
+}
+
+impl Replica {
+    fn apply(&mut self, entry: FolderLogEntry) {
+        if entry.number.is_multiple_of(GENERATION) {
+            (self.items, self.staging) = (BTreeMap::new(), entry.staging);
+        }
+        for KeyWrite { key, value, version } in entry.writes {
+            match value {
+                Some(value) => {
+                    self.items.insert(key.clone(), Item { key, value, version: Version(version) })
+                }
+                None => self.items.remove(&key),
+            };
+        }
+        self.next = entry.number + 1;
+    }
+
+    fn meets(&self, swap: &Swap) -> bool {
+        let version = |key| self.items.get(key).map_or(Version::ABSENT, |item| item.version);
+        swap.expect.iter().all(|(key, expected)| version(key) == *expected)
+    }
+
+    /// The next entry. If it starts a generation, that one is staged in `fresh_staging`.
+    fn entry_for(&self, swap: &Swap, fresh_staging: u64) -> FolderLogEntry {
+        let mut entry = FolderLogEntry { number: self.next, ..FolderLogEntry::default() };
+        if self.next.is_multiple_of(GENERATION) {
+            entry.staging =
+                [fresh_staging].into_iter().chain(self.staging.first().copied()).collect();
+            let unchanged = |item: &&Item| swap.write.iter().all(|(key, _)| *key != item.key);
+            entry.writes.extend(self.items.values().filter(unchanged).cloned().map(|item| {
+                KeyWrite { key: item.key, value: Some(item.value), version: item.version.0 }
+            }));
+        }
+        let write = |(key, value)| KeyWrite { key, value, version: self.next + 1 };
+        entry.writes.extend(swap.write.iter().cloned().map(write));
+        entry
+    }
+}
+
+fn entry_path(number: u64) -> String {
+    format!("{CATALOG_DIR}/{number:012}")
+}
+
+/// The staging directory of the generation that has entry `number`.
+fn staging_dir(number: u64, nonce: u64) -> String {
+    format!("{CATALOG_DIR}/staging-{}-{nonce:016x}", number / GENERATION)
+}
+
+/// The generation of the staging directory that has this name.
+fn generation_of(name: &str) -> Option<u64> {
+    name.strip_prefix("staging-")?.split_once('-')?.0.parse().ok()
+}
+
+impl FolderCatalog {
+    /// Nothing is read until it is needed.
+    pub fn new(host: &Host, files: Arc<dyn FileSystem>) -> Self {
+        let (reserve, replica) = (Reserve::new(files.clone()), Mutex::default());
+        Self { host: host.clone(), files, reserve, replica }
+    }
+
+    fn unknown(&self, verb: &str, error: &io::Error) -> Unknown {
+        match file_failure(verb, &self.files.show(CATALOG_DIR), error) {
+            // Another client has removed something that this one was using.
+            failure if matches!(failure.status, Status::Unavailable | Status::Corrupt) => {
+                Unknown::Unreachable(failure.message)
+            }
+            failure => Unknown::Refused(failure),
+        }
+    }
+
+    fn damaged(&self, number: u64, why: impl std::fmt::Display) -> Unknown {
+        let path = self.files.show(&entry_path(number));
+        Unknown::Refused(Status::Corrupt.because(format!("the catalog's file {path}: {why}")))
+    }
+
+    /// Reads entries for as long as there are any, and says whether the replica may be built on.
+    /// It may not if the log has been compacted past it.
+    async fn follow(&self, replica: &mut Replica) -> Result<bool, Unknown> {
+        let unreadable = |error| self.unknown("read", &error);
+        while let Some(file) = if_present(self.files.read_whole(&entry_path(replica.next)).await)
+            .map_err(unreadable)?
+        {
+            match FolderLogEntry::from_file(&file) {
+                Ok(entry) if entry.number == replica.next => replica.apply(entry),
+                Ok(_) => return Err(self.damaged(replica.next, "it holds another entry")),
+                Err(error) => return Err(self.damaged(replica.next, error)),
+            }
+        }
+        let Some(&nonce) = replica.staging.first() else { return Ok(false) };
+        let staging = self.files.kind(&staging_dir(replica.next - 1, nonce)).await;
+        Ok(if_present(staging).map_err(unreadable)?.is_some())
+    }
+
+    /// Brings the replica as far as this client can see, starting afresh if it has fallen behind.
+    async fn catch_up(&self, replica: &mut Replica) -> Result<(), Unknown> {
+        if replica.next > 0 && self.follow(replica).await? {
+            return Ok(());
+        }
+        let (mut backoff, mut stuck) = (Backoff::up_to(LONGEST_PAUSE), None);
+        loop {
+            let names = if_present(self.files.list(CATALOG_DIR).await);
+            let names = names.map_err(|error| self.unknown("list", &error))?.unwrap_or_default();
+            let Some(last) = names.iter().filter_map(|name| name.parse::<u64>().ok()).max() else {
+                *replica = Replica::default();
+                return Ok(());
+            };
+            let mut fresh = Replica { next: last - last % GENERATION, ..Replica::default() };
+            if self.follow(&mut fresh).await? && fresh.next > last {
+                *replica = fresh;
+                return Ok(());
+            }
+            let (at, now) = ((last, fresh.next), self.host.now());
+            let (_, since) =
+                *stuck.insert(stuck.filter(|(was, _)| *was == at).unwrap_or((at, now)));
+            if now > since + STALE_AT_MOST {
+                return Err(self.damaged(fresh.next, "it, or its staging directory, is missing"));
+            }
+            backoff.wait(&self.host).await;
+        }
+    }
+
+    /// Tries to make `swap` the next entry, and says whether that is known to have succeeded.
+    async fn append(&self, replica: &mut Replica, swap: &Swap) -> io::Result<bool> {
+        let entry = replica.entry_for(swap, self.host.random());
+        let (number, file) = (entry.number, entry.to_file());
+        if let Some(&fresh) = entry.staging.first() {
+            self.prepare_generation(replica, fresh).await?;
+        }
+        let staged_in = match replica.staging.first() {
+            Some(&nonce) => staging_dir(number - 1, nonce),
+            None => staging_dir(0, entry.staging[0]),
+        };
+        if !self.link_new(&staged_in, file, &entry_path(number)).await? {
+            return Ok(false);
+        }
+        replica.apply(entry);
+        if number.is_multiple_of(GENERATION) {
+            self.compact(number).await.ok();
+        }
+        self.reserve.refill(number.is_multiple_of(GENERATION)).await;
+        Ok(true)
+    }
+
+    /// Writes a file under a private name in `dir`, and links it to `path` if that is free.
+    async fn link_new(&self, dir: &str, file: Vec<u8>, path: &str) -> io::Result<bool> {
+        let private = format!("{dir}/{:016x}", self.host.random());
+        let link = async {
+            self.files.write_new(&private, file).await?;
+            self.files.link(&private, path).await
+        };
+        let linked = match if_present(link.await) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
+            linked => linked.map(|linked| linked.is_some()),
+        };
+        let sync = async {
+            if linked? { self.files.sync_dir(CATALOG_DIR).await.map(|()| true) } else { Ok(false) }
+        };
+        join(sync, self.files.remove(&private)).await.0
+    }
+
+    /// Makes the next generation's staging directory, and removes that of the generation whose
+    /// entries are about to go. Every entry that starts a generation thus proves that removal.
+    async fn prepare_generation(&self, replica: &Replica, fresh: u64) -> io::Result<()> {
+        if replica.next == 0 {
+            self.files.make_dirs(DATA_DIR).await?;
+            self.files.make_dirs(CATALOG_DIR).await?;
+        }
+        if let Some(&old) = replica.staging.get(1) {
+            let dir = staging_dir(replica.next.saturating_sub(2 * GENERATION), old);
+            self.files.remove_with_files(&dir).await?;
+        }
+        self.files.ensure_dir(&staging_dir(replica.next, fresh)).await
+    }
+
+    /// Removes what is older than the generation before the one that `first` has started.
+    async fn compact(&self, first: u64) -> io::Result<()> {
+        let oldest = first.saturating_sub(GENERATION);
+        let remove = async |name: String| {
+            let path = format!("{CATALOG_DIR}/{name}");
+            if name.parse().is_ok_and(|number| (1..oldest).contains(&number)) {
+                self.files.remove(&path).await.ok();
+            } else if generation_of(&name).is_some_and(|old| old < oldest / GENERATION) {
+                // A writer made it, and then lost the race to start its generation.
+                self.files.remove_with_files(&path).await.ok();
+            }
+        };
+        for batch in self.files.list(CATALOG_DIR).await?.chunks(8) {
+            join_all(batch.iter().cloned().map(remove)).await;
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Catalog for FolderCatalog {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+        let mut replica = self.replica.lock().await;
+        self.catch_up(&mut replica).await?;
+        Ok(selectors.iter().flat_map(|selector| select(&replica.items, selector)).collect())
+    }
+
+    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+        let (mut replica, mut backoff) = (self.replica.lock().await, Backoff::up_to(LONGEST_PAUSE));
+        // The caller has usually just read, and a replica that is behind only loses the race.
+        if replica.next == 0 || !replica.meets(swap) {
+            self.catch_up(&mut replica).await?;
+        }
+        while replica.meets(swap) {
+            match self.append(&mut replica, swap).await {
+                Ok(true) => return Ok(true),
+                Ok(false) => backoff.wait(&self.host).await,
+                Err(error) if is_full(&error) && self.reserve.release().await => {}
+                Err(error) => return Err(self.unknown("write to", &error)),
+            }
+            self.catch_up(&mut replica).await?;
+        }
+        Ok(false)
+    }
+
+    fn is_in_folder(&self) -> bool {
+        true
+    }
+
+    async fn sync(&self) -> Result<(), Unknown> {
+        self.files.sync_dir(CATALOG_DIR).await.map_err(|error| self.unknown("sync", &error))
+    }
+}

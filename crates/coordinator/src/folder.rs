@@ -1,0 +1,190 @@
+//! What an attempt does differently when it saves to a folder.
+//!
+//! Every writer has synced its own files by the time that its task is done. There is no parity, so
+//! nothing is rebuilt. What is left is to store the manifest, and to make the names durable.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use sheaf_core::extents::Extents;
+use sheaf_core::folder::{Format, flat_path};
+use sheaf_core::image::{Entry, Manifest, Root, Slice};
+use sheaf_core::records::{Kept, Purpose};
+use sheaf_core::{AttemptId, ByteRange, Failure, FileName, ObjectId, Outcome, Status};
+use sheaf_net::{Backoff, Budget, Buffer, Step};
+use sheaf_store::{Folder, Image};
+
+use crate::attempt::Attempt;
+use crate::{Context, Keeper};
+
+/// Windows in each segment of a draft that is copied to a flat file.
+const WINDOWS_A_SEGMENT: usize = 64;
+
+impl Attempt<'_> {
+    /// The format in which it writes.
+    pub fn format(&self) -> Format {
+        self.file_policy.map(|policy| policy.format).unwrap_or_default()
+    }
+
+    /// The folder, if the attempt is for a flat file in one.
+    pub fn flat_folder(&self) -> Option<&Folder> {
+        self.context.folder.as_ref().filter(|_| self.format() == Format::Flat)
+    }
+
+    /// Gets the folder ready for an attempt that has just been opened, and `holds` these checkpoints.
+    pub async fn prepare(
+        &self,
+        folder: &Folder,
+        file: &FileName,
+        purpose: Purpose,
+        holds: &[Kept],
+    ) -> Result<(), Failure> {
+        let is_writing = matches!(purpose, Purpose::Save(_) | Purpose::Draft);
+        if is_writing && self.format() == Format::Flat {
+            flat_path(file)?;
+        }
+        // The job that committed the newest may have died before it could publish it.
+        if let (Format::Flat, Some(newest)) = (self.format(), holds.last()) {
+            match is_writing {
+                true => self.retrying(|| folder.publish(newest.attempt, file)).await?,
+                false => _ = folder.publish(newest.attempt, file).await,
+            }
+        }
+        if is_writing { self.retrying(|| folder.begin(self.id)).await } else { Ok(()) }
+    }
+
+    /// Creates the image, if the attempt is for a flat file.
+    pub async fn create_image(&self, file: &FileName, size: u64) -> Result<(), Failure> {
+        let Some(folder) = self.flat_folder() else { return Ok(()) };
+        self.retrying(|| folder.create_image(self.id, file, size)).await
+    }
+
+    /// Does `step`, and again for as long as its failure may pass.
+    async fn retrying<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        step: impl Fn() -> F,
+    ) -> Result<T, Failure> {
+        let mut tries = self.patience.tries(1);
+        loop {
+            match step().await {
+                Ok(done) => return Ok(done),
+                Err(failure) => {
+                    let failure = self.make_room_after(failure).await;
+                    tries.bear(failure).await?
+                }
+            }
+        }
+    }
+
+    async fn make_room_after(&self, failure: Failure) -> Failure {
+        if failure.status == Status::NoSpace {
+            let keeper = Keeper::within(self.context.clone());
+            keeper.make_room(self.id, &BTreeSet::new(), false).await.ok();
+        }
+        failure
+    }
+
+    fn new_object(&mut self) -> ObjectId {
+        self.last_epoch.0 += 1;
+        ObjectId { attempt: self.id, epoch: self.last_epoch, serial: 0 }
+    }
+
+    /// Stores `manifest`, and makes sure that it and all that it names will survive a loss of power.
+    pub async fn make_durable_in(
+        &mut self,
+        folder: &Folder,
+        manifest: &Manifest,
+    ) -> Result<Root, Failure> {
+        let (first, host) = (self.new_object(), &self.context.host);
+        let serials = AtomicU32::new(0);
+        let try_once = async || {
+            let serial = serials.fetch_add(1, Relaxed);
+            let writer = folder.writer(ObjectId { serial, ..first }, Format::Segments);
+            let root = writer.root(manifest).await?;
+            folder.sync_names(first.attempt).await?;
+            host.step(Step::Sealed).await;
+            folder.confirm(manifest.parts().iter().map(|part| part.object).collect()).await?;
+            Ok(root)
+        };
+        self.retrying(&try_once).await
+    }
+
+    /// Copies the first `size` bytes of `source` into the attempt's flat image, through this process.
+    pub async fn flatten(
+        &mut self,
+        folder: &Folder,
+        source: Manifest,
+        size: u64,
+    ) -> Result<Manifest, Failure> {
+        let (image, cluster) = (Image::new(folder.reader(), source), &self.context.cluster);
+        let (window_bytes, memory) = (cluster.stripe, Budget::new(cluster.stripe as usize));
+        let (mut rest, mut slices) = (ByteRange::new(0, size), Vec::new());
+        while !rest.is_empty() {
+            let (writer, mut entries) =
+                (folder.writer(self.new_object(), Format::Flat), Vec::new());
+            let mut index_bytes = 0;
+            while entries.len() < WINDOWS_A_SEGMENT
+                && index_bytes < window_bytes as usize / 8
+                && let Some(extents) = next_window(&image, &mut rest, window_bytes).await?
+            {
+                let mut window = Buffer::new(extents.bytes() as usize);
+                image.read(&extents, &mut window, &memory).await?;
+                let data = writer.put_window(&extents, window.freeze()).await?;
+                index_bytes += extents.encoded_len();
+                entries.push(Entry { extents, data });
+            }
+            if !entries.is_empty() {
+                slices.push(Slice::whole(writer.finish(&entries, &[]).await?));
+            }
+        }
+        Ok(Manifest { layers: Vec::from_iter((!slices.is_empty()).then_some(slices)) })
+    }
+}
+
+/// Takes up to `limit` bytes that `image` holds from the start of `rest`.
+async fn next_window(
+    image: &Image,
+    rest: &mut ByteRange,
+    limit: u64,
+) -> Result<Option<Extents>, Failure> {
+    /// Extents that are read of each layer at a time.
+    const BATCH: usize = 4096;
+    let mut window = Extents::default();
+    while window.count() == 0 && !rest.is_empty() {
+        let (until, held) = image.list_all(*rest, BATCH).await?;
+        rest.start = until;
+        for range in held {
+            let taken = ByteRange::at(range.start, range.len().min(limit - window.bytes()));
+            window.push(taken);
+            if window.bytes() == limit {
+                rest.start = taken.end;
+                break;
+            }
+        }
+    }
+    Ok((window.count() > 0).then_some(window))
+}
+
+impl Context {
+    /// Waits until the flat checkpoint that `id` has committed has the name of `file`. No rank may
+    /// see success before that, and none can be told of failure any more.
+    pub(crate) async fn publish(&self, folder: &Folder, id: AttemptId, file: &FileName) {
+        let mut backoff = Backoff::up_to(Duration::from_secs(10));
+        while let Err(why) = folder.publish(id, file).await {
+            tracing::warn!("a checkpoint is committed, and waits to be given its name: {why}");
+            backoff.wait(&self.host).await;
+        }
+    }
+
+    /// As [`Self::publish`], for a rank that has learnt the `outcome` of `id` from the catalog.
+    pub(crate) async fn publish_if_saved(&self, id: AttemptId, outcome: Option<Outcome>) {
+        let has_saved = outcome.is_some_and(|it| it.is_ok_and(|it| it.saved_by == Some(id)));
+        let Some(folder) = self.folder.as_ref().filter(|_| has_saved) else { return };
+        // If it is no longer the newest of its file, a later save has published it.
+        let found = self.ledger.insist(|| self.ledger.file_with_newest(id)).await;
+        if let Some((name, _)) = found.filter(|(_, file)| file.format() == Format::Flat) {
+            self.publish(folder, id, &name).await;
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Where checkpoints are kept: on a cluster of Sheaf's servers, or in a shared folder.
+
+use std::ffi::OsString;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use sheaf_core::folder::FolderOptions;
+use sheaf_core::{Failure, Status};
+
+/// What `SHEAF_CLUSTER` or `SHEAF_STORE` names. A path converts to a cluster file.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Location {
+    /// A cluster file.
+    Cluster(PathBuf),
+    /// A folder that all the job's nodes see, and how to save new files to it.
+    Folder(PathBuf, FolderOptions),
+}
+
+impl<P: AsRef<Path>> From<P> for Location {
+    fn from(cluster_file: P) -> Self {
+        Self::Cluster(cluster_file.as_ref().to_owned())
+    }
+}
+
+/// A variable of this process's environment. An empty one counts as not set.
+pub fn environment(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+/// Parses the variable `name`, if it is set.
+pub fn parse_variable<T: FromStr<Err: Display>>(
+    variable: &dyn Fn(&str) -> Option<String>,
+    name: &str,
+) -> Result<Option<T>, Failure> {
+    let invalid = |text, error| Status::Invalid.because(format!("{name}={text}: {error}"));
+    variable(name).map(|text| text.trim().parse().map_err(|why| invalid(text, why))).transpose()
+}
+
+impl Location {
+    /// The location that the variables name. Exactly one of the two must be set.
+    pub fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, Failure> {
+        let advice = "set SHEAF_STORE to a shared folder, or SHEAF_CLUSTER to a cluster file";
+        match (variable("SHEAF_STORE"), variable("SHEAF_CLUSTER")) {
+            (Some(folder), None) => Self::folder(folder.into(), variable),
+            (None, Some(cluster_file)) => Ok(cluster_file.into()),
+            (None, None) => Err(Status::Invalid.because(format!("nowhere to save: {advice}"))),
+            (Some(_), Some(_)) => Err(Status::Invalid.because(format!("{advice}, but not both"))),
+        }
+    }
+
+    /// A folder or a cluster file, whichever is at `path`. Without one, what the environment names.
+    pub fn at_or_from_env(path: Option<PathBuf>) -> Result<Self, Failure> {
+        match path {
+            Some(folder) if folder.is_dir() => Self::folder(folder, &environment),
+            Some(cluster_file) => Ok(cluster_file.into()),
+            None => Self::from_variables(&environment),
+        }
+    }
+
+    /// The folder at `path`, with the options that the variables give.
+    pub fn folder(
+        path: PathBuf,
+        variable: &dyn Fn(&str) -> Option<String>,
+    ) -> Result<Self, Failure> {
+        let format = parse_variable(variable, "SHEAF_FORMAT")?.unwrap_or_default();
+        let keep = parse_variable(variable, "SHEAF_KEEP")?;
+        Ok(Self::Folder(path, FolderOptions { format, keep }))
+    }
+
+    /// The variables that name it to another process. One that must not be set is empty.
+    pub fn to_variables(&self) -> Vec<(&'static str, OsString)> {
+        match self {
+            Self::Cluster(path) => vec![("SHEAF_CLUSTER", path.into()), ("SHEAF_STORE", "".into())],
+            Self::Folder(path, FolderOptions { format, keep }) => vec![
+                ("SHEAF_CLUSTER", "".into()),
+                ("SHEAF_STORE", path.into()),
+                ("SHEAF_FORMAT", format.to_string().into()),
+                ("SHEAF_KEEP", keep.map(|keep| keep.to_string()).unwrap_or_default().into()),
+            ],
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Checkpoints in a shared folder. [`sheaf_core::folder`] says what lies where.
+//!
+//! A file system cannot refuse a writer that has been replaced, so such a writer is made harmless:
+//!
+//! - Every attempt writes only in a directory of its own, which only its coordinator makes.
+//! - In `segments`, every grant writes files of its own, and a manifest names only those of grants
+//!   that were accepted. Their writers had finished and synced by then.
+//! - In `flat`, all grants of an attempt write one new file, in which each offset has only one
+//!   possible value. Nobody writes a byte that is not in its window.
+
+mod flat;
+mod reader;
+mod writer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use sheaf_core::folder::{DATA_DIR, Format, attempt_dir, object_path, parse_attempt, parse_object};
+use sheaf_core::{AttemptId, Failure, ObjectId};
+use sheaf_net::{FileSystem, Host, if_present};
+
+use self::reader::FolderReader;
+use self::writer::FolderWriter;
+use crate::{SegmentReader, SegmentWriter};
+
+/// The data in a folder. It keeps no state, and clones are cheap.
+#[derive(Clone)]
+pub struct Folder {
+    files: Arc<dyn FileSystem>,
+    stripe: u64,
+}
+
+impl Folder {
+    /// The folder that `host` saves to, if it saves to one.
+    pub fn of(host: &Host, stripe: u64) -> Option<Self> {
+        host.file_system().map(|files| Self { files, stripe })
+    }
+
+    /// A reader of either format.
+    pub fn reader(&self) -> Arc<dyn SegmentReader> {
+        Arc::new(FolderReader::new(self.clone()))
+    }
+
+    /// A writer of `object`, whose attempt has [begun](Self::begin).
+    pub fn writer(&self, object: ObjectId, format: Format) -> Arc<dyn SegmentWriter> {
+        Arc::new(FolderWriter::new(self.clone(), object, format))
+    }
+
+    /// Makes the directory of an attempt, which the catalog must already have as open.
+    pub async fn begin(&self, attempt: AttemptId) -> Result<(), Failure> {
+        let dir = attempt_dir(attempt);
+        self.files.ensure_dir(&dir).await.map_err(self.files.failure("make", &dir))
+    }
+
+    /// Makes the names of all that `attempt` has written durable.
+    pub async fn sync_names(&self, attempt: AttemptId) -> Result<(), Failure> {
+        let sync = async |dir: &str| {
+            self.files.sync_dir(dir).await.map_err(self.files.failure("sync", dir))
+        };
+        futures::future::try_join(sync(&attempt_dir(attempt)), sync(DATA_DIR)).await.map(drop)
+    }
+
+    /// Checks that all `objects` are still there. Sites purge old files, and people make mistakes.
+    pub async fn confirm(&self, objects: BTreeSet<ObjectId>) -> Result<(), Failure> {
+        let mut by_attempt = BTreeMap::<_, Vec<_>>::new();
+        objects.into_iter().for_each(|it| by_attempt.entry(it.attempt).or_default().push(it));
+        for (attempt, wanted) in by_attempt {
+            let listed = self.objects(attempt).await?;
+            // The listing may be stale, so it can show only that a file is there.
+            for path in wanted.into_iter().filter(|it| !listed.contains(it)).map(object_path) {
+                self.files.kind(&path).await.map_err(self.files.failure("find", &path))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn list(&self, dir: &str) -> Result<Vec<String>, Failure> {
+        let names = if_present(self.files.list(dir).await);
+        Ok(names.map_err(self.files.failure("list", dir))?.unwrap_or_default())
+    }
+
+    /// The attempts that have a directory. Recent changes may not show.
+    pub async fn attempts(&self) -> Result<BTreeSet<AttemptId>, Failure> {
+        Ok(self.list(DATA_DIR).await?.iter().filter_map(|name| parse_attempt(name)).collect())
+    }
+
+    /// The objects of one attempt. Recent changes may not show.
+    pub async fn objects(&self, attempt: AttemptId) -> Result<BTreeSet<ObjectId>, Failure> {
+        let names = self.list(&attempt_dir(attempt)).await?;
+        Ok(names.iter().filter_map(|name| parse_object(attempt, name)).collect())
+    }
+
+    /// Deletes one object, if it is there.
+    pub async fn delete(&self, object: ObjectId) -> Result<(), Failure> {
+        self.remove(&object_path(object)).await
+    }
+
+    /// Deletes an attempt's directory. Its writers can create nothing afterwards.
+    pub async fn delete_attempt(&self, attempt: AttemptId) -> Result<(), Failure> {
+        let dir = attempt_dir(attempt);
+        self.files.remove_with_files(&dir).await.map_err(self.files.failure("remove", &dir))
+    }
+
+    async fn remove(&self, path: &str) -> Result<(), Failure> {
+        let removed = if_present(self.files.remove(path).await);
+        removed.map(drop).map_err(self.files.failure("remove", path))
+    }
+}

@@ -1,0 +1,131 @@
+//! Writing one segment to a folder: to a file of its own, or into the image of a flat checkpoint.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join;
+use sheaf_core::codec::checksum;
+use sheaf_core::extents::Extents;
+use sheaf_core::folder::{Format, flat_image, object_path};
+use sheaf_core::image::{Blob, FileSpan, Part};
+use sheaf_core::{ByteRange, Failure, ObjectId, Status};
+use sheaf_net::{OpenFile, OpenMode};
+use tokio::sync::OnceCell;
+
+use super::Folder;
+use crate::SegmentWriter;
+
+/// Checksums in a stripe. A small read fetches one block, and a block takes four bytes of index.
+const BLOCKS_A_STRIPE: u64 = 16;
+/// Pages in a stripe. Each blob starts on a page of its own, so that it can be written directly.
+const PAGES_A_STRIPE: u64 = 256;
+
+pub struct FolderWriter {
+    folder: Folder,
+    /// The file that no other writer has. In a flat checkpoint it holds only the index.
+    own: Target,
+    /// Where the next blob starts in that file.
+    end: AtomicU64,
+    image: Option<Target>,
+}
+
+/// A file that is opened when it is first written to.
+struct Target {
+    object: ObjectId,
+    mode: OpenMode,
+    file: OnceCell<Arc<dyn OpenFile>>,
+    written: AtomicU64,
+}
+
+impl Target {
+    fn new(object: ObjectId, mode: OpenMode) -> Self {
+        Self { object, mode, file: OnceCell::new(), written: AtomicU64::new(0) }
+    }
+}
+
+/// A write can be made again from the ranks' buffers, so it never finds anything corrupt.
+fn as_write_failure(failure: Failure) -> Failure {
+    match failure.status {
+        Status::Corrupt => Status::Unavailable.because(failure.message),
+        _ => failure,
+    }
+}
+
+impl FolderWriter {
+    pub fn new(folder: Folder, object: ObjectId, format: Format) -> Self {
+        let image = Target::new(flat_image(object.attempt), OpenMode::Write);
+        Self {
+            folder,
+            own: Target::new(object, OpenMode::Create),
+            end: AtomicU64::new(0),
+            image: (format == Format::Flat).then_some(image),
+        }
+    }
+
+    async fn write(
+        &self,
+        target: &Target,
+        places: Extents,
+        offset: Option<u64>,
+        bytes: Bytes,
+    ) -> Result<Blob, Failure> {
+        let (files, path) = (&self.folder.files, object_path(target.object));
+        let (length, block) = (bytes.len() as u64, self.folder.stripe / BLOCKS_A_STRIPE);
+        let checksums = bytes.chunks(block as usize).map(checksum).collect();
+        let write = async {
+            let file = target.file.get_or_try_init(|| files.open(&path, target.mode)).await?;
+            file.write(places, bytes).await
+        };
+        write.await.map_err(files.failure("write", &path)).map_err(as_write_failure)?;
+        target.written.fetch_add(length, Relaxed);
+        let (object, block) = (target.object, block as u32);
+        Ok(Blob::File(FileSpan { object, offset, length, block, checksums }))
+    }
+
+    async fn sync(&self, target: Option<&Target>) -> Result<Option<Part>, Failure> {
+        let Some((target, file)) = target.and_then(|it| Some((it, it.file.get()?))) else {
+            return Ok(None);
+        };
+        let path = object_path(target.object);
+        let synced = file.sync().await.map_err(self.folder.files.failure("sync", &path));
+        synced.map_err(as_write_failure)?;
+        Ok(Some(Part::in_folder(target.object, target.written.load(Relaxed))))
+    }
+}
+
+#[async_trait]
+impl SegmentWriter for FolderWriter {
+    fn object(&self) -> ObjectId {
+        self.own.object
+    }
+
+    async fn put(&self, bytes: Bytes) -> Result<Blob, Failure> {
+        let (length, page) = (bytes.len() as u64, (self.folder.stripe / PAGES_A_STRIPE).max(1));
+        let offset = self.end.fetch_add(length.next_multiple_of(page), Relaxed);
+        let place = [ByteRange::at(offset, length)].into_iter().collect();
+        self.write(&self.own, place, Some(offset), bytes).await
+    }
+
+    async fn put_window(&self, extents: &Extents, bytes: Bytes) -> Result<Blob, Failure> {
+        match &self.image {
+            Some(image) => self.write(image, extents.clone(), None, bytes).await,
+            None => self.put(bytes).await,
+        }
+    }
+
+    async fn close(&self) -> Result<Vec<Part>, Failure> {
+        let (own, image) =
+            try_join(self.sync(Some(&self.own)), self.sync(self.image.as_ref())).await?;
+        Ok(own.into_iter().chain(image).collect())
+    }
+
+    fn stripe(&self) -> u64 {
+        self.folder.stripe
+    }
+
+    fn traffic(&self) -> u64 {
+        self.image.iter().chain([&self.own]).map(|target| target.written.load(Relaxed)).sum()
+    }
+}

@@ -1,0 +1,121 @@
+//! The seam between what every backend shares and what each does in its own way.
+//!
+//! Above it are windows, indexes, manifests and images. Below it are stripes and parity on servers,
+//! or files in a folder. A backend only stores a string of bytes, and reads a range of it back.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use sheaf_core::extents::Extents;
+use sheaf_core::image::{Blob, Entry, Index, Manifest, Part, Root, Segment};
+use sheaf_core::{ByteRange, Failure, ObjectId, Status};
+use sheaf_format::{Stored, encode_index};
+use sheaf_net::Buffer;
+
+/// Reads what a [`SegmentWriter`] of the same backend has stored. No byte comes back unchecked.
+#[async_trait]
+pub trait SegmentReader: Send + Sync {
+    /// The `span` of an entry's data, in order, in one or more chunks. They are received into
+    /// `place` if the backend can do that.
+    async fn read_entry(
+        &self,
+        entry: &Entry,
+        span: ByteRange,
+        place: Option<Buffer>,
+    ) -> Result<Vec<Bytes>, Failure>;
+
+    /// All of an index or a manifest.
+    async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, Failure>;
+
+    /// The most memory that the chunks of `span` of `blob` take.
+    fn footprint(&self, blob: &Blob, span: ByteRange) -> usize;
+
+    /// The bytes in a stripe, by which limits on memory are scaled.
+    fn stripe(&self) -> u64;
+
+    /// How many bytes it has fetched.
+    fn traffic(&self) -> u64;
+
+    /// The manifest at `root`.
+    async fn manifest(&self, root: &Root) -> Result<Manifest, Failure> {
+        Manifest::decode(&self.read_whole(&root.blob).await?)
+            .map_err(|error| Status::Corrupt.because(error.to_string()))
+    }
+
+    /// The entries of `segment`.
+    async fn entries(&self, segment: &Segment) -> Result<Vec<Entry>, Failure> {
+        let entries = match &segment.index {
+            Index::Inline(encoded) => Vec::decode(encoded),
+            Index::Stored(blob) => Vec::decode(&self.read_whole(blob).await?),
+        };
+        entries.map_err(|error| Status::Corrupt.because(format!("segment {}: {error}", segment.id)))
+    }
+}
+
+/// Writes one segment or one manifest, under a name that nothing else has.
+#[async_trait]
+pub trait SegmentWriter: Send + Sync {
+    /// That name.
+    fn object(&self) -> ObjectId;
+
+    /// Stores an index or a manifest.
+    async fn put(&self, bytes: Bytes) -> Result<Blob, Failure>;
+
+    /// Stores a window, which has the `extents` of the file back to back.
+    async fn put_window(&self, _extents: &Extents, bytes: Bytes) -> Result<Blob, Failure> {
+        self.put(bytes).await
+    }
+
+    /// Ends the writing, and gives every part that was written to. In a folder their bytes are now
+    /// durable. On servers they are not until the coordinator has had them sealed.
+    async fn close(&self) -> Result<Vec<Part>, Failure>;
+
+    /// The bytes in a stripe, by which limits on memory are scaled.
+    fn stripe(&self) -> u64;
+
+    /// How many bytes it has sent.
+    fn traffic(&self) -> u64;
+
+    /// Stores the index of `entries`, which are in file order and use its own or `older` parts.
+    async fn finish(&self, entries: &[Entry], older: &[Part]) -> Result<Arc<Segment>, Failure> {
+        let encoded = Bytes::from(encode_index(entries));
+        let (index, stored) = if encoded.len() as u64 <= self.stripe() / 1024 + 128 {
+            (Index::Inline(encoded), Blob::default())
+        } else {
+            let blob = self.put(encoded).await?;
+            (Index::Stored(blob.clone()), blob)
+        };
+        let parts = [older, &self.close().await?].concat();
+        let hulls = entries.iter().map(|entry| entry.extents.hull());
+        Ok(Arc::new(Segment {
+            id: self.object(),
+            hull: hulls
+                .reduce(|first, last| ByteRange::new(first.start, last.end))
+                .unwrap_or_default(),
+            bytes: entries.iter().map(|entry| entry.extents.bytes()).sum(),
+            index,
+            parts: used_by(entries.iter().map(|entry| &entry.data).chain([&stored]), parts),
+        }))
+    }
+
+    /// Stores a manifest, unless it is one that no reader would accept.
+    async fn root(&self, manifest: &Manifest) -> Result<Root, Failure> {
+        if !manifest.is_sound() {
+            return Err(Status::Corrupt.because("the new manifest would not be readable"));
+        }
+        let blob = self.put(manifest.encode().into()).await?;
+        let parts = used_by([&blob], self.close().await?);
+        let named = manifest.slices().flat_map(|slice| &slice.segment.parts);
+        Ok(Root { blob, parts, attempts: named.map(|part| part.object.attempt).collect() })
+    }
+}
+
+/// Those of `parts` that have bytes of the `blobs`.
+pub fn used_by<'a>(blobs: impl IntoIterator<Item = &'a Blob>, mut parts: Vec<Part>) -> Vec<Part> {
+    let used: BTreeSet<_> = blobs.into_iter().flat_map(Blob::places).collect();
+    parts.retain(|part| used.contains(&(part.server, part.object)));
+    parts.shrink_to_fit();
+    parts
+}
