@@ -47,7 +47,7 @@ fn load_one(job: &mut Job, block: &Block, cells: &mut [i32]) -> Outcome {
 }
 
 #[test]
-fn arrays_are_found_by_name_on_another_grid() {
+pub fn arrays_are_found_by_name_on_another_grid() {
     let rig = Rig::new();
     rig.job(6, |job, rank| {
         // The second save has the same layout, and other values.
@@ -75,7 +75,7 @@ fn arrays_are_found_by_name_on_another_grid() {
 }
 
 #[test]
-fn one_rank_that_is_wrong_gives_all_the_same_clear_error() {
+pub fn one_rank_that_is_wrong_gives_all_the_same_clear_error() {
     let (rig, good) = (Rig::new(), vector("a", 4));
     agreed(rig.job(3, |job, _| save_one(job, 1, &good, &[1, 2, 3, 4]))).unwrap();
     let float = Block::whole("a", Element::Float32, Order::C, &[4]);
@@ -100,7 +100,7 @@ fn one_rank_that_is_wrong_gives_all_the_same_clear_error() {
 }
 
 #[test]
-fn an_array_that_is_replicated_on_some_ranks_only_is_refused_and_not_left_out() {
+pub fn an_array_that_is_replicated_on_some_ranks_only_is_refused_and_not_left_out() {
     let saved = agreed(Rig::new().job(2, |job, rank| match rank {
         0 => save_one(job, 1, &vector("a", 2).part(&[0], &[0]), &[]),
         _ => save_one(job, 1, &vector("a", 2), &[1, 2]),
@@ -109,7 +109,7 @@ fn an_array_that_is_replicated_on_some_ranks_only_is_refused_and_not_left_out() 
 }
 
 #[test]
-fn cells_that_nobody_holds_are_inherited_only_from_the_same_arrays() {
+pub fn cells_that_nobody_holds_are_inherited_only_from_the_same_arrays() {
     Rig::new().job(1, |job, _| {
         let mut cells = [9; 3];
         save_one(job, 1, &vector("a", 3), &[1, 2, 3]).unwrap();
@@ -125,7 +125,7 @@ fn cells_that_nobody_holds_are_inherited_only_from_the_same_arrays() {
 }
 
 #[test]
-fn a_list_near_the_limit_is_saved_and_one_past_it_is_refused() {
+pub fn a_list_near_the_limit_is_saved_and_one_past_it_is_refused() {
     let rig = Rig::new();
     let blocks: Vec<_> =
         (0..2049).map(|index| vector(&format!("tracer number {index:04}"), 1)).collect();
@@ -139,7 +139,7 @@ fn a_list_near_the_limit_is_saved_and_one_past_it_is_refused() {
 }
 
 #[test]
-fn a_pinned_checkpoint_is_read_or_has_expired() {
+pub fn a_pinned_checkpoint_is_read_or_has_expired() {
     let rig = Rig::new();
     rig.job(1, |job, _| {
         let save = |job: &mut Job, number, value| {
@@ -164,7 +164,7 @@ fn a_pinned_checkpoint_is_read_or_has_expired() {
 }
 
 #[test]
-fn a_load_of_the_newest_starts_again_if_that_expires_between_its_two_calls() {
+pub fn a_load_of_the_newest_starts_again_if_that_expires_between_its_two_calls() {
     let (rig, block) = (Rig::new(), vector("a", 1));
     let save = |number| rig.job(1, |job, _| save_one(job, number, &block, &[number as i32]));
     save(1);
@@ -185,7 +185,7 @@ fn a_load_of_the_newest_starts_again_if_that_expires_between_its_two_calls() {
 }
 
 #[test]
-fn a_save_in_the_background_has_its_snapshot_and_ends_only_with_the_last_rank() {
+pub fn a_save_in_the_background_has_its_snapshot_and_ends_only_with_the_last_rank() {
     let (rig, turn) = (Rig::new(), Barrier::new(2));
     rig.job(2, |job, rank| {
         // Each round's snapshot is larger or smaller than the last.
@@ -208,7 +208,7 @@ fn a_save_in_the_background_has_its_snapshot_and_ends_only_with_the_last_rank() 
 }
 
 #[test]
-fn leaving_waits_for_the_background_and_a_death_fails_it() {
+pub fn leaving_waits_for_the_background_and_a_death_fails_it() {
     let rig = Rig::new();
     let savings = rig.job(3, |job, _| job.begin_save("f", Checkpoint(1), &[]));
     assert!(savings.iter().all(|saving| matches!(saving.test(), Some(Ok(_)))));

@@ -71,25 +71,25 @@ fn invalid_write(spoil: impl Fn(&mut Call, usize) + Sync, words: &[&str]) {
 }
 
 #[test]
-fn overlap_within_a_rank() {
+pub fn overlap_within_a_rank() {
     let spoil = by(3, |call| call.pieces.push(piece(3 * MIB + 99, 7)));
     invalid_write(spoil, &["rank 3", "3145827+7", "overlap"]);
 }
 
 #[test]
-fn overlap_within_a_node() {
+pub fn overlap_within_a_node() {
     let spoil = by(3, |call| call.pieces.push(piece(2 * MIB + 99, 1)));
     invalid_write(spoil, &["rank 3", "rank 2", "2097251+1", "overlap"]);
 }
 
 #[test]
-fn overlap_between_nodes() {
+pub fn overlap_between_nodes() {
     let spoil = by(5, |call| call.pieces.push(piece(MIB + 99, 1)));
     invalid_write(spoil, &["rank 5", "rank 1", "1048675+1", "overlap"]);
 }
 
 #[test]
-fn overlap_that_a_gap_makes_up_for() {
+pub fn overlap_that_a_gap_makes_up_for() {
     let halves = [piece(0, SIZE / 2), piece(SIZE / 2 - 1, SIZE / 2)];
     let spoil = |call: &mut Call, rank: usize| {
         call.pieces =
@@ -100,40 +100,40 @@ fn overlap_that_a_gap_makes_up_for() {
 }
 
 #[test]
-fn a_piece_past_the_end() {
+pub fn a_piece_past_the_end() {
     invalid_write(by(4, |call| call.pieces.push(piece(SIZE - 1, 2))), &["rank 4", "20971519+2"]);
 }
 
 #[test]
-fn a_piece_whose_end_overflows() {
+pub fn a_piece_whose_end_overflows() {
     let spoil = by(1, |call| call.pieces.push(piece(u64::MAX - 1, 5)));
     invalid_write(spoil, &["rank 1", "18446744073709551614+5"]);
 }
 
 #[test]
-fn a_buffer_that_is_too_short() {
+pub fn a_buffer_that_is_too_short() {
     invalid_write(by(2, |call| call.buffer.truncate(99)), &["rank 2"]);
 }
 
 #[test]
-fn a_file_that_is_too_large() {
+pub fn a_file_that_is_too_large() {
     invalid_write(|call, _| call.size = MAX_FILE_SIZE + 1, &["larger than 2^60"]);
 }
 
 #[test]
-fn checkpoint_zero() {
+pub fn checkpoint_zero() {
     invalid_write(|call, _| call.number = 0, &["checkpoint"]);
 }
 
 #[test]
-fn ranks_that_disagree() {
+pub fn ranks_that_disagree() {
     invalid_write(by(4, |call| call.file = "g".into()), &["rank 4"]);
     invalid_write(by(1, |call| call.number = 7), &["rank 1"]);
     invalid_write(by(5, |call| call.size += 1), &["rank 5"]);
 }
 
 #[test]
-fn a_rank_that_reads_while_the_others_write() {
+pub fn a_rank_that_reads_while_the_others_write() {
     let mixed = |call: &mut Call, job: &mut Job| match call.pieces[0].offset {
         MIB => call.read(job),
         _ => call.write(job),
@@ -142,7 +142,7 @@ fn a_rank_that_reads_while_the_others_write() {
 }
 
 #[test]
-fn hostile_file_names() {
+pub fn hostile_file_names() {
     for name in ["", "../../etc/passwd", "a\0b", "a\nb", &"x".repeat(100_000)] {
         invalid_write(|call, _| call.file = name.into(), &["file name"]);
     }
@@ -150,7 +150,7 @@ fn hostile_file_names() {
 }
 
 #[test]
-fn a_number_that_is_not_above_the_newest() {
+pub fn a_number_that_is_not_above_the_newest() {
     for old in [4, 5] {
         let outcome = attempt(Call::write, |call, _| call.number = old);
         mentions(&refused(outcome, Status::Conflict), &["newest"]);
@@ -158,7 +158,7 @@ fn a_number_that_is_not_above_the_newest() {
 }
 
 #[test]
-fn bad_reads() {
+pub fn bad_reads() {
     let past_the_end = attempt(Call::read, by(4, |call| call.pieces.push(piece(SIZE - 1, 2))));
     mentions(&refused(past_the_end, Status::Invalid), &["rank 4", "20971519+2"]);
     let other_number = attempt(Call::read, by(3, |call| call.number = 3));

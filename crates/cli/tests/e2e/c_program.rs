@@ -32,7 +32,7 @@ pub fn compile(rig: &Rig, source: &str, arguments: &[&OsStr], program: &str) {
 }
 
 #[test]
-fn the_example_carries_on_where_it_stopped_on_any_number_of_ranks() {
+pub fn the_example_carries_on_where_it_stopped_on_any_number_of_ranks() {
     let rig = rig_with("examples/checkpoint.c");
     let first = succeeds(&mut rig.sheaf("run -n 8 --nodes 4 -- ./program"));
     assert_eq!(first, "starting afresh\nsaved step 1\nsaved step 2\nsaved step 3\n");
@@ -47,13 +47,13 @@ fn the_example_carries_on_where_it_stopped_on_any_number_of_ranks() {
 }
 
 #[test]
-fn the_interface_keeps_its_contract() {
+pub fn the_interface_keeps_its_contract() {
     let rig = rig_with("crates/cli/tests/e2e/contract.c");
     assert_eq!(succeeds(&mut rig.sheaf("run -n 6 --nodes 3 -- ./program")), "");
 }
 
 #[test]
-fn the_interface_works_in_exit_handlers_and_destructors() {
+pub fn the_interface_works_in_exit_handlers_and_destructors() {
     let rig = rig_with("crates/cli/tests/e2e/exiting.c");
     for when in ["atexit", "destructor", "thread-local", "last-thread-local", "thread-key"] {
         let printed = succeeds(&mut rig.sheaf(&format!("run -n 3 --nodes 2 -- ./program {when}")));
@@ -62,7 +62,7 @@ fn the_interface_works_in_exit_handlers_and_destructors() {
 }
 
 #[test]
-fn logging_leaves_no_colours_in_a_file_and_survives_a_broken_pipe() {
+pub fn logging_leaves_no_colours_in_a_file_and_survives_a_broken_pipe() {
     let rig = rig_with("crates/cli/tests/e2e/contract.c");
     let output = rig.sheaf("run -n 6 --nodes 3 -- ./program").output().unwrap();
     let log = String::from_utf8(output.stderr).unwrap();
@@ -75,7 +75,7 @@ fn logging_leaves_no_colours_in_a_file_and_survives_a_broken_pipe() {
 }
 
 #[test]
-fn the_example_of_arrays_restarts_on_another_grid() {
+pub fn the_example_of_arrays_restarts_on_another_grid() {
     let rig = rig_with("examples/arrays.c");
     assert_eq!(succeeds(&mut rig.sheaf("run -n 4 --nodes 2 -- ./program")), "saved step 3\n");
     assert_eq!(succeeds(&mut rig.sheaf("run -n 3 -- ./program")), "saved step 6\n");
@@ -88,13 +88,13 @@ fn the_example_of_arrays_restarts_on_another_grid() {
 }
 
 #[test]
-fn arrays_and_the_background_keep_their_contract() {
+pub fn arrays_and_the_background_keep_their_contract() {
     let rig = rig_with("crates/cli/tests/e2e/arrays.c");
     assert_eq!(succeeds(&mut rig.sheaf("run -n 3 --nodes 2 -- ./program")), "");
 }
 
 #[test]
-fn a_job_spans_launchers() {
+pub fn a_job_spans_launchers() {
     let rig = rig_with("examples/checkpoint.c");
     let share =
         |first| rig.sheaf(&format!("run -n 2 --job j --size 4 --first-rank {first} ./program"));
@@ -104,7 +104,7 @@ fn a_job_spans_launchers() {
 }
 
 #[test]
-fn survivors_learn_that_a_rank_died_and_the_name_serves_again() {
+pub fn survivors_learn_that_a_rank_died_and_the_name_serves_again() {
     let rig = rig_with("crates/cli/tests/e2e/contract.c");
     for victim in [0, 2, 3] {
         let mut run = rig.sheaf(&format!("run -n 6 --nodes 3 --job j -- ./program {victim}"));
@@ -116,7 +116,7 @@ fn survivors_learn_that_a_rank_died_and_the_name_serves_again() {
 }
 
 #[test]
-fn other_launchers_variables_are_understood() {
+pub fn other_launchers_variables_are_understood() {
     let rig = rig_with("examples/checkpoint.c");
     let launchers = [
         "SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_PROCID=$SHEAF_RANK SLURM_NTASKS=3",
@@ -124,13 +124,16 @@ fn other_launchers_variables_are_understood() {
         "PMI_JOBID=9 PMI_RANK=$SHEAF_RANK PMI_SIZE=3",
     ];
     for variables in launchers {
-        let script = format!("exec env -i SHEAF_CLUSTER=$SHEAF_CLUSTER {variables} ./program");
+        let script = format!(
+            "exec env -i SHEAF_CLUSTER=$SHEAF_CLUSTER SHEAF_STORE=$SHEAF_STORE \
+             {variables} ./program"
+        );
         mentions(&succeeds(rig.sheaf("run -n 3 -- sh -c").arg(script)), &["saved step"]);
     }
 }
 
 #[test]
-fn a_crowded_node_stays_within_its_memory() {
+pub fn a_crowded_node_stays_within_its_memory() {
     const SOURCE: &str = "crates/cli/tests/e2e/footprint.c";
     const RANKS: u64 = 96;
     const PIECES: u64 = 50;

@@ -14,7 +14,7 @@ use crate::rig::*;
 const SIZE: u64 = 32 * MIB;
 
 #[test]
-fn old_numbers_expire_and_unused_ones_were_never_committed() {
+pub fn old_numbers_expire_and_unused_ones_were_never_committed() {
     let rig = Rig::shaped(Shape { keep: 3, ..Shape::default() });
     let images = [10, 20, 30, 40, 50].map(|number| rig.save_whole("f", number, MIB));
     let load = |number, image| rig.load("f", Some(number), &whole(MIB, 2), image);
@@ -48,7 +48,7 @@ fn space_follows_what_is_kept() {
 }
 
 #[test]
-fn inherited_bytes_outlive_the_checkpoint_that_wrote_them() {
+pub fn inherited_bytes_outlive_the_checkpoint_that_wrote_them() {
     let rig = Rig::shaped(Shape { keep: 1, ..Shape::default() });
     let (first, rest) = (rig.save_whole("f", 1, SIZE), vec![vec![piece(5, 10)]]);
     rig.save("f", 2, SIZE, &rest).unwrap();
@@ -60,7 +60,7 @@ fn inherited_bytes_outlive_the_checkpoint_that_wrote_them() {
 }
 
 #[test]
-fn a_removed_file_starts_again_from_nothing() {
+pub fn a_removed_file_starts_again_from_nothing() {
     let (rig, layout) = (Rig::new(), vec![vec![piece(100, 100)]]);
     let removed = rig.save_whole("f", 9, MIB);
     succeeds(&mut rig.sheaf("rm f"));
@@ -70,7 +70,7 @@ fn a_removed_file_starts_again_from_nothing() {
 }
 
 #[test]
-fn of_two_jobs_that_save_one_number_exactly_one_wins() {
+pub fn of_two_jobs_that_save_one_number_exactly_one_wins() {
     let (rig, start) = (Rig::new(), Barrier::new(2));
     let mut image = Image::default();
     for number in 1..=5 {
@@ -93,7 +93,7 @@ fn of_two_jobs_that_save_one_number_exactly_one_wins() {
 }
 
 #[test]
-fn a_job_name_serves_again_with_any_number_of_ranks() {
+pub fn a_job_name_serves_again_with_any_number_of_ranks() {
     let rig = Rig::new();
     for (number, ranks) in (1..).zip([4, 4, 7, 1, 3]) {
         let (share, layout) =

@@ -24,7 +24,7 @@ fn exported(rig: &Rig, arguments: &str) -> Vec<u8> {
 }
 
 #[test]
-fn an_export_is_the_checkpoint_that_was_asked_for() {
+pub fn an_export_is_the_checkpoint_that_was_asked_for() {
     let (rig, size) = (Rig::new(), 150 * MIB + 5);
     let first = rig.save_whole("f", 1, 140 * MIB);
     let layout = scattered(&mut Rng::with_seed(1), size, 3, 9_000, 0.2);
@@ -38,7 +38,7 @@ fn an_export_is_the_checkpoint_that_was_asked_for() {
 }
 
 #[test]
-fn a_terabyte_of_holes_goes_in_and_out_as_holes() {
+pub fn a_terabyte_of_holes_goes_in_and_out_as_holes() {
     let (rig, size) = (Rig::new(), 1 << 40);
     let pieces = [piece(10_000, 3 * MIB), piece(size / 2 + 1, 1), piece(size - 70_000, 9_000)];
     sparse(&rig, "in", 1, size, &pieces);
@@ -57,7 +57,7 @@ fn a_terabyte_of_holes_goes_in_and_out_as_holes() {
 }
 
 #[test]
-fn an_import_inherits_nothing() {
+pub fn an_import_inherits_nothing() {
     let (rig, size) = (Rig::new(), 20 * MIB + 3);
     rig.save_whole("f", 6, size);
     let layout = vec![vec![piece(MIB + 1, 50_000), piece(size - 2, 2)]];
@@ -67,7 +67,7 @@ fn an_import_inherits_nothing() {
 }
 
 #[test]
-fn an_import_takes_more_pieces_than_can_be_mapped() {
+pub fn an_import_takes_more_pieces_than_can_be_mapped() {
     let (rig, size) = (Rig::new(), 33_000 * 8192);
     let layout = vec![(0..size).step_by(8192).map(|offset| piece(offset, 100)).collect::<Vec<_>>()];
     sparse(&rig, "in", 1, size, &layout[0]);
@@ -76,7 +76,7 @@ fn an_import_takes_more_pieces_than_can_be_mapped() {
 }
 
 #[test]
-fn an_import_finds_its_direction_and_its_number() {
+pub fn an_import_finds_its_direction_and_its_number() {
     let rig = Rig::new();
     fs::write(rig.dir().join("in"), "some text").unwrap();
     fs::write(rig.dir().join("empty"), "").unwrap();

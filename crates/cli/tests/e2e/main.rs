@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod arrays;
+mod backends;
 mod bad_input;
 mod bench;
 mod c_program;
@@ -14,6 +15,7 @@ mod copies;
 mod damage;
 mod descriptors;
 mod etcd;
+mod folder;
 mod full_disk;
 mod gathering;
 mod hung_disks;

@@ -35,7 +35,7 @@ fn random_series(rig: &Rig, seed: u64, length: usize) {
 }
 
 #[test]
-fn random_checkpoints_match_a_plain_image() {
+pub fn random_checkpoints_match_a_plain_image() {
     random_series(&Rig::new(), 1, 24);
 }
 
@@ -50,7 +50,7 @@ fn random_checkpoints_match_on_the_smallest_cluster() {
 }
 
 #[test]
-fn a_long_series_of_small_updates_stays_right_and_small() {
+pub fn a_long_series_of_small_updates_stays_right_and_small() {
     let (rig, mut rng, size) = (Rig::new(), Rng::with_seed(4), 20 * MIB);
     let mut image = rig.save_whole("f", 1, size);
     for number in 2..=80 {
@@ -64,7 +64,7 @@ fn a_long_series_of_small_updates_stays_right_and_small() {
 }
 
 #[test]
-fn bytes_that_were_cut_off_do_not_come_back() {
+pub fn bytes_that_were_cut_off_do_not_come_back() {
     let rig = Rig::new();
     let mut image = rig.save_whole("f", 1, 20 * MIB);
     for (number, size) in [(2, 9 * MIB + 1), (3, 20 * MIB), (4, 0), (5, 3 * MIB)] {
@@ -76,7 +76,7 @@ fn bytes_that_were_cut_off_do_not_come_back() {
 }
 
 #[test]
-fn one_byte_pieces() {
+pub fn one_byte_pieces() {
     let (rig, mut rng, size) = (Rig::new(), Rng::with_seed(5), 2 * MIB + 3);
     let mut layout = dealt(size, 7, 1);
     layout[3].clear();
@@ -88,7 +88,7 @@ fn one_byte_pieces() {
 }
 
 #[test]
-fn one_rank_has_nearly_everything_and_most_have_nothing() {
+pub fn one_rank_has_nearly_everything_and_most_have_nothing() {
     let (rig, size) = (Rig::new(), 50 * MIB);
     let mut layout = vec![Vec::new(); 12];
     layout[5] = vec![piece(size, 0), piece(size - 1, 1), piece(17, 0), piece(0, 1)];
@@ -98,7 +98,7 @@ fn one_rank_has_nearly_everything_and_most_have_nothing() {
 }
 
 #[test]
-fn a_piece_over_four_gibibytes() {
+pub fn a_piece_over_four_gibibytes() {
     const LARGE: u64 = (4 << 30) + 12_345;
     let (rig, pieces) = (Rig::new(), [piece(777, LARGE)]);
     rig.job(1, |job, _| {

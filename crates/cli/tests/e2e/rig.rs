@@ -1,6 +1,9 @@
-//! A cluster to test against, and jobs and commands that use it.
+//! A cluster or a folder to test against, and jobs and commands that use it.
 
+use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::num::NonZero;
 use std::ops::Deref;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -9,11 +12,12 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use serde_json::Value;
-use sheaf::{Job, Piece};
+use sheaf::{FolderOptions, Format, Job, Location, Piece};
 use sheaf_core::{Checkpoint, Failure, Outcome, Status};
 use sheaf_local::{LocalCluster, Process, Role, Shape, Share, Throwaway};
+use tempfile::TempDir;
 
-use crate::image::{Image, Layout, content, whole};
+use crate::image::{Image, Layout, content, same_bytes, whole};
 
 pub const SHEAF: &str = env!("CARGO_BIN_EXE_sheaf");
 pub const SCRATCH: &str = env!("CARGO_TARGET_TMPDIR");
@@ -22,7 +26,16 @@ pub const MIB: u64 = 1 << 20;
 const PATIENCE: Duration = Duration::from_secs(180);
 const MOST_NODES: u32 = 3;
 
-pub struct Rig(Throwaway);
+thread_local! {
+    /// Set by a test that is run again in a folder. See [`crate::backends`].
+    pub static FORMAT: Cell<Option<Format>> = const { Cell::new(None) };
+}
+
+pub enum Rig {
+    Cluster(Box<Throwaway>),
+    /// A directory to work in, and the options of its `store`.
+    Folder(TempDir, FolderOptions),
+}
 
 impl Rig {
     pub fn new() -> Self {
@@ -30,12 +43,44 @@ impl Rig {
     }
 
     pub fn shaped(shape: Shape) -> Self {
-        Self(Throwaway::start(SCRATCH.as_ref(), SHEAF.as_ref(), shape).unwrap())
+        match FORMAT.get() {
+            Some(format) => Self::folder_keeping(format, shape.keep),
+            None => {
+                let cluster = Throwaway::start(SCRATCH.as_ref(), SHEAF.as_ref(), shape);
+                Self::Cluster(Box::new(cluster.unwrap()))
+            }
+        }
+    }
+
+    pub fn folder_keeping(format: Format, keep: u32) -> Self {
+        let dir = TempDir::with_prefix_in("sheaf-", SCRATCH).unwrap();
+        ["store", "log"].into_iter().for_each(|it| fs::create_dir(dir.path().join(it)).unwrap());
+        Self::Folder(dir, FolderOptions { format, keep: NonZero::new(keep) })
+    }
+
+    /// Where commands work.
+    pub fn dir(&self) -> &Path {
+        match self {
+            Self::Cluster(cluster) => cluster.dir(),
+            Self::Folder(dir, _) => dir.path(),
+        }
+    }
+
+    /// The folder that is saved to.
+    pub fn store(&self) -> PathBuf {
+        self.dir().join("store")
+    }
+
+    pub fn location(&self) -> Location {
+        match self {
+            Self::Cluster(cluster) => cluster.site().location(),
+            Self::Folder(_, options) => Location::Folder(self.store(), *options),
+        }
     }
 
     /// A job of `ranks` ranks, with a fresh name.
     pub fn share(&self, ranks: usize) -> Share {
-        Share::whole(&self.site().path, ranks as u32, MOST_NODES.min(ranks as u32))
+        Share::whole(self.location(), ranks as u32, MOST_NODES.min(ranks as u32))
     }
 
     /// Runs a job whose ranks are threads.
@@ -65,12 +110,15 @@ impl Rig {
     pub fn expect(&self, file: &str, image: &Image) {
         let report = self.load(file, None, &whole(image.size, 5), image).unwrap();
         assert_eq!((report.checkpoint, report.file_size), (Checkpoint(image.number), image.size));
+        if let Self::Folder(_, FolderOptions { format: Format::Flat, .. }) = self {
+            same_bytes(&fs::read(self.store().join(file)).unwrap(), &image.bytes);
+        }
     }
 
     /// The command, told of this cluster, and working in its folder.
     pub fn sheaf(&self, arguments: &str) -> Command {
         let mut command = sheaf(self.dir(), arguments);
-        command.env("SHEAF_CLUSTER", &self.site().path);
+        command.envs(self.location().to_variables());
         command
     }
 
@@ -97,8 +145,13 @@ impl Rig {
         fs::read_dir(self.folder(server)).unwrap().map(|entry| entry.unwrap().path())
     }
 
-    /// The space that the servers' files take, according to the file system.
+    /// The space that the servers' files or the folder take, according to the file system.
     pub fn stored_bytes(&self) -> u64 {
+        if matches!(self, Self::Folder(..)) {
+            let files = files_under(&self.store()).into_iter().flat_map(|file| file.metadata());
+            let blocks: BTreeMap<_, _> = files.map(|file| (file.ino(), file.blocks())).collect();
+            return blocks.values().sum::<u64>() * 512;
+        }
         let servers = self.processes().into_iter().filter(|process| process.role == Role::Server);
         let files = servers.flat_map(|server| self.files_of(server));
         files.filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * 512).sum()
@@ -109,8 +162,15 @@ impl Deref for Rig {
     type Target = LocalCluster;
 
     fn deref(&self) -> &LocalCluster {
-        &self.0
+        let Self::Cluster(cluster) = self else { panic!("a folder has no cluster") };
+        cluster
     }
+}
+
+/// Every file in `dir` and below, as far as they are not removed meanwhile.
+pub fn files_under(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
 /// Has every rank join, play its part and leave.
@@ -152,7 +212,7 @@ pub fn mentions(text: &str, words: &[&str]) {
 pub fn sheaf(dir: &Path, arguments: &str) -> Command {
     let mut command = Command::new(SHEAF);
     command.args(arguments.split_whitespace()).current_dir(dir).stdin(Stdio::null());
-    command.env_remove("SHEAF_CLUSTER").env_remove("SHEAF_JOB");
+    command.env_remove("SHEAF_CLUSTER").env_remove("SHEAF_STORE").env_remove("SHEAF_JOB");
     command
 }
 

@@ -1,0 +1,77 @@
+//! One suite for three backends. The tests that are named here run on servers where they stand, and
+//! again in a folder of each format.
+
+/// Runs each test again with [`crate::rig::Rig::new`] making a folder.
+macro_rules! in_both_formats {
+    ($($module:ident: $($test:ident),+;)+) => {
+        in_both_formats!(@in segments Segments $($module: $($test),+;)+);
+        in_both_formats!(@in flat Flat $($module: $($test),+;)+);
+    };
+    (@in $name:ident $format:ident $($module:ident: $($test:ident),+;)+) => {
+        mod $name {$($(
+            #[test]
+            fn $test() {
+                crate::rig::FORMAT.set(Some(sheaf::Format::$format));
+                crate::$module::$test();
+            }
+        )+)+}
+    };
+}
+
+in_both_formats! {
+    arrays:
+        arrays_are_found_by_name_on_another_grid,
+        one_rank_that_is_wrong_gives_all_the_same_clear_error,
+        an_array_that_is_replicated_on_some_ranks_only_is_refused_and_not_left_out,
+        cells_that_nobody_holds_are_inherited_only_from_the_same_arrays,
+        a_list_near_the_limit_is_saved_and_one_past_it_is_refused,
+        a_pinned_checkpoint_is_read_or_has_expired,
+        a_load_of_the_newest_starts_again_if_that_expires_between_its_two_calls,
+        a_save_in_the_background_has_its_snapshot_and_ends_only_with_the_last_rank,
+        leaving_waits_for_the_background_and_a_death_fails_it;
+    bad_input:
+        overlap_within_a_rank,
+        overlap_within_a_node,
+        overlap_between_nodes,
+        overlap_that_a_gap_makes_up_for,
+        a_piece_past_the_end,
+        a_piece_whose_end_overflows,
+        a_buffer_that_is_too_short,
+        a_file_that_is_too_large,
+        checkpoint_zero,
+        ranks_that_disagree,
+        a_rank_that_reads_while_the_others_write,
+        hostile_file_names,
+        a_number_that_is_not_above_the_newest,
+        bad_reads;
+    c_program:
+        the_example_carries_on_where_it_stopped_on_any_number_of_ranks,
+        the_interface_keeps_its_contract,
+        the_interface_works_in_exit_handlers_and_destructors,
+        logging_leaves_no_colours_in_a_file_and_survives_a_broken_pipe,
+        the_example_of_arrays_restarts_on_another_grid,
+        arrays_and_the_background_keep_their_contract,
+        a_job_spans_launchers,
+        survivors_learn_that_a_rank_died_and_the_name_serves_again,
+        other_launchers_variables_are_understood,
+        a_crowded_node_stays_within_its_memory;
+    checkpoints:
+        old_numbers_expire_and_unused_ones_were_never_committed,
+        inherited_bytes_outlive_the_checkpoint_that_wrote_them,
+        a_removed_file_starts_again_from_nothing,
+        of_two_jobs_that_save_one_number_exactly_one_wins,
+        a_job_name_serves_again_with_any_number_of_ranks;
+    copies:
+        an_export_is_the_checkpoint_that_was_asked_for,
+        a_terabyte_of_holes_goes_in_and_out_as_holes,
+        an_import_inherits_nothing,
+        an_import_takes_more_pieces_than_can_be_mapped,
+        an_import_finds_its_direction_and_its_number;
+    patterns:
+        random_checkpoints_match_a_plain_image,
+        a_long_series_of_small_updates_stays_right_and_small,
+        bytes_that_were_cut_off_do_not_come_back,
+        one_byte_pieces,
+        one_rank_has_nearly_everything_and_most_have_nothing,
+        a_piece_over_four_gibibytes;
+}
