@@ -138,7 +138,11 @@ impl<'a> Conduct<'a> {
                 // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
                 let inherited = base.as_ref().filter(|_| inherit && demand.bytes < size);
                 let inherited = inherited.filter(|base| arrays.is_empty() || base.arrays == arrays);
-                let root = lease.during(self.save_over(&file, demand, size, inherited)).await?;
+                let save = async {
+                    self.attempt.create_image(&file, size, base.as_ref(), &arrays).await?;
+                    self.save_over(&file, demand, size, inherited).await
+                };
+                let root = lease.during(save).await?;
                 Ok(self.attempt.commit_checkpoint(&file, base.as_ref(), root, arrays).await)
             }
             Intent::Load { file, number, saved_by } => {
@@ -158,7 +162,6 @@ impl<'a> Conduct<'a> {
         size: u64,
         base: Option<&Kept>,
     ) -> Result<Root, Failure> {
-        self.attempt.create_image(file, size).await?;
         let Some(base) = base else { return self.save(demand, size, None).await };
         let mut hold = Hold::new(&self.attempt, file, base.clone());
         hold.lend(self, |call, base| call.save(demand.clone(), size, Some(base)).boxed()).await

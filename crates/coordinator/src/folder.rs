@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Format, flat_path};
 use sheaf_core::image::{Entry, Manifest, Root, Slice};
@@ -54,10 +55,18 @@ impl Attempt<'_> {
         if is_writing { self.retrying(|| folder.begin(self.id)).await } else { Ok(()) }
     }
 
-    /// Creates the image, if the attempt is for a flat file.
-    pub async fn create_image(&self, file: &FileName, size: u64) -> Result<(), Failure> {
+    /// If the attempt is for a flat file, creates its image and describes the `arrays` in it.
+    pub async fn create_image(
+        &self,
+        file: &FileName,
+        size: u64,
+        base: Option<&Kept>,
+        arrays: &Contents,
+    ) -> Result<(), Failure> {
         let Some(folder) = self.flat_folder() else { return Ok(()) };
-        self.retrying(|| folder.create_image(self.id, file, size)).await
+        let old = base.map(|base| base.arrays.clone()).unwrap_or_default();
+        self.retrying(|| folder.create_image(self.id, file, size)).await?;
+        self.retrying(|| folder.describe(self.id, &old, arrays)).await
     }
 
     /// Does `step`, and again for as long as its failure may pass.

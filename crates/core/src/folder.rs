@@ -3,10 +3,12 @@
 //! | path | contents |
 //! | --- | --- |
 //! | `FILE` | the newest checkpoint of a flat file: a hard link to its image |
+//! | `FILE.sheaf.json` | where its named arrays are, if it has had any |
 //! | `.sheaf/catalog/` | the log that decides outcomes |
 //! | `.sheaf/data/ATTEMPT/EPOCH-SERIAL` | an object: a segment or a manifest, with one writer |
 //! | `.sheaf/data/ATTEMPT/0-0` | the image of a flat checkpoint, which all aggregators write |
 //! | `.sheaf/data/ATTEMPT/publish` | a link to that image, until it is renamed to `FILE` |
+//! | `.sheaf/data/ATTEMPT/undescribe`, `describe` | what is renamed to `FILE.sheaf.json` before and after that |
 //! | `.sheaf/keys/` | what a job's nodes show each other |
 
 use std::fmt;
@@ -25,6 +27,9 @@ pub const CATALOG_DIR: &str = ".sheaf/catalog";
 pub const DATA_DIR: &str = ".sheaf/data";
 /// The directory of the keys.
 pub const KEYS_DIR: &str = ".sheaf/keys";
+
+/// Added to the name of a flat file, this gives the name of the description of its arrays.
+pub const DESCRIPTION_SUFFIX: &str = ".sheaf.json";
 
 /// How many checkpoints of a new file are kept, unless `SHEAF_KEEP` is set.
 const DEFAULT_KEEP: NonZero<u32> = NonZero::new(2).unwrap();
@@ -126,15 +131,26 @@ pub fn staged_path(attempt: AttemptId) -> String {
     format!("{}/publish", attempt_dir(attempt))
 }
 
+/// The names that are renamed to the description of the file's arrays: the first before the image
+/// is, and the second after.
+pub fn staged_descriptions(attempt: AttemptId) -> [String; 2] {
+    ["undescribe", "describe"].map(|name| format!("{}/{name}", attempt_dir(attempt)))
+}
+
 /// The path of a flat file. It is the file's name, which must lead to a place of its own.
 pub fn flat_path(file: &FileName) -> Result<&str, Failure> {
-    let is_plain = |part: &str| !matches!(part, "" | "." | "..") && part.len() <= 255;
+    let is_plain = |part: &str| {
+        !matches!(part, "" | "." | "..")
+            && !part.ends_with(DESCRIPTION_SUFFIX)
+            && part.len() + DESCRIPTION_SUFFIX.len() <= 255
+    };
     let name = file.as_str();
     if name.split('/').all(is_plain) && name.split('/').next() != Some(OWN_DIR) {
         return Ok(name);
     }
     Err(Status::Invalid.because(format!(
-        "{name:?} cannot be a flat file: its name must be a plain relative path outside {OWN_DIR}"
+        "{name:?} cannot be a flat file: its name must be a plain relative path outside {OWN_DIR}, \
+         whose parts have at most 244 bytes and do not end in {DESCRIPTION_SUFFIX}"
     )))
 }
 
@@ -161,7 +177,9 @@ mod tests {
         for good in ["f", "ocean/restart.nc", "-rf", "a/.sheaf"] {
             assert_eq!(flat_path(&name(good)), Ok(good));
         }
-        for bad in ["/etc/passwd", "a//b", "./a", "a/", ".sheaf/data", &"x".repeat(256)] {
+        for bad in
+            ["/etc/passwd", "a//b", "./a", "a/", ".sheaf/data", "f.sheaf.json", &"x".repeat(245)]
+        {
             assert_eq!(flat_path(&name(bad)).unwrap_err().status, Status::Invalid, "{bad}");
         }
     }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 
 use nix::unistd::Pid;
+use serde_json::{Value, json};
 use sheaf::{FolderOptions, Format, Job, Location};
 use sheaf_core::Status;
 use sheaf_local::{Share, Signal};
@@ -73,6 +74,25 @@ fn a_flat_file_is_replaced_and_not_changed_and_its_holes_stay_holes() {
     let replaced = fs::metadata(rig.store().join(name)).unwrap();
     assert_eq!(replaced.len(), 1 << 37);
     assert!(replaced.blocks() * 512 < SIZE + MIB);
+}
+
+#[test]
+fn the_arrays_of_a_flat_file_are_described_beside_it() {
+    let rig = rig(Format::Flat);
+    let path = rig.store().join("sea.sheaf.json");
+    let arrays =
+        || serde_json::from_slice::<Value>(&fs::read(&path).unwrap()).unwrap()["arrays"].take();
+    link(&rig, "examples/arrays.c");
+    succeeds(&mut rig.sheaf("run -n 4 --nodes 2 -- ./program"));
+    let height = json!({ "dtype": "float64", "order": "C", "shape": [60, 100], "offset": 0 });
+    assert_eq!(arrays()["height"], height);
+    let step = arrays()["step"]["offset"].as_u64().unwrap() as usize;
+    assert_eq!(fs::read(rig.store().join("sea")).unwrap()[step..], 3i64.to_ne_bytes());
+
+    rig.save_whole("sea", 4, 100);
+    assert_eq!(arrays(), json!({}));
+    succeeds(&mut rig.sheaf("rm sea"));
+    assert!(!path.exists());
 }
 
 #[test]

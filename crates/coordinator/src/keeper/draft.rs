@@ -149,9 +149,9 @@ impl Draft {
         let Report { checkpoint, file_size, bytes, .. } = &mut attempt.report;
         (*checkpoint, *file_size, *bytes) = (number, newest.size, declared);
         let (lease, arrays) = (attempt.lease_holder(), newest.arrays.clone());
+        lease.during(attempt.create_image(file, newest.size, self.base.as_ref(), &arrays)).await?;
         let mut hold = Hold::new(&attempt, &FileName::of_draft(self.id.run), newest);
-        let secured = hold
-            .lend(&mut attempt, |attempt, newest| secure_as(attempt, newest, file.clone()).boxed());
+        let secured = hold.lend(&mut attempt, |attempt, newest| secure_as(attempt, newest).boxed());
         let root = lease.throughout(secured).await?;
         attempt.commit_checkpoint(file, self.base.as_ref(), root, arrays).await.map(drop)
     }
@@ -166,15 +166,10 @@ impl Draft {
     }
 }
 
-/// Secures a manifest of the same bytes as `kept`, in the format of `file`.
-async fn secure_as(
-    attempt: &mut Attempt<'_>,
-    kept: &Kept,
-    file: FileName,
-) -> Result<Root, Failure> {
+/// Secures a manifest of the same bytes as `kept`, in the attempt's format.
+async fn secure_as(attempt: &mut Attempt<'_>, kept: &Kept) -> Result<Root, Failure> {
     let mut manifest = attempt.manifest(&kept.root).await?;
     if let Some(folder) = attempt.flat_folder().cloned() {
-        attempt.create_image(&file, kept.size).await?;
         manifest = attempt.flatten(&folder, manifest, kept.size).await?;
     }
     secure(attempt, manifest).await

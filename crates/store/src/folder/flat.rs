@@ -7,11 +7,17 @@
 
 use std::io;
 
-use sheaf_core::folder::{flat_image, flat_path, object_path, staged_path};
+use sheaf_core::folder::{
+    DESCRIPTION_SUFFIX, flat_image, flat_path, object_path, staged_descriptions, staged_path,
+};
 use sheaf_core::{AttemptId, Failure, FileName, Status};
 use sheaf_net::{FileKind, OpenMode, if_present, parent_dir};
 
 use super::Folder;
+
+fn description_of(target: &str) -> String {
+    format!("{target}{DESCRIPTION_SUFFIX}")
+}
 
 impl Folder {
     /// Creates the image that `attempt` writes, as one hole of `size` bytes, and its staged name.
@@ -49,8 +55,10 @@ impl Folder {
 
     async fn check_target(&self, attempt: AttemptId, target: &str) -> io::Result<()> {
         let (files, parent) = (&self.files, parent_dir(target));
-        if if_present(files.kind(target).await)? == Some(FileKind::Directory) {
-            return Err(io::ErrorKind::IsADirectory.into());
+        for path in [target, &description_of(target)] {
+            if if_present(files.kind(path).await)? == Some(FileKind::Directory) {
+                return Err(io::ErrorKind::IsADirectory.into());
+            }
         }
         if parent.is_empty() {
             return Ok(());
@@ -65,28 +73,39 @@ impl Folder {
     /// Makes sure that the checkpoint which `attempt` saved has durably taken the name of `file`,
     /// unless it has had it before. The caller vouches that its commit is durable.
     pub async fn publish(&self, attempt: AttemptId, file: &FileName) -> Result<(), Failure> {
-        let (files, target, staged) = (&self.files, flat_path(file)?, staged_path(attempt));
+        let (files, target) = (&self.files, flat_path(file)?);
+        let ([before, after], description) = (staged_descriptions(attempt), description_of(target));
         let publish = async {
-            let is_renamed = if_present(files.rename(&staged, target).await)?.is_some();
-            if !is_renamed && if_present(files.kind(&staged).await)?.is_some() {
-                // Someone has removed the target's directory, or this client's cache is stale.
-                files.make_dirs(parent_dir(target)).await?;
-                if_present(files.rename(&staged, target).await)?;
-            }
+            self.rename_once(&before, &description).await?;
+            self.rename_once(&staged_path(attempt), target).await?;
+            self.rename_once(&after, &description).await?;
             if_present(files.sync_dir(parent_dir(target)).await).map(drop)
         };
         publish.await.map_err(files.failure("replace", target))
     }
 
+    /// Renames `staged` to `target`, unless that has been done, or was never to be.
+    async fn rename_once(&self, staged: &str, target: &str) -> io::Result<()> {
+        let files = &self.files;
+        let is_renamed = if_present(files.rename(staged, target).await)?.is_some();
+        if !is_renamed && if_present(files.kind(staged).await)?.is_some() {
+            // Someone has removed the target's directory, or this client's cache is stale.
+            files.make_dirs(parent_dir(target)).await?;
+            if_present(files.rename(staged, target).await)?;
+        }
+        Ok(())
+    }
+
     /// Removes the ordinary file of `file`, whose newest checkpoint `attempt` saved.
     pub async fn unpublish(&self, attempt: AttemptId, file: &FileName) -> Result<(), Failure> {
-        let target = flat_path(file)?;
-        self.remove(&staged_path(attempt)).await?;
-        // A directory in its place is somebody else's.
-        self.remove(target).await.or_else(|failure| match failure.status {
-            Status::Invalid => Ok(()),
-            _ => Err(failure),
-        })?;
+        let (target, [before, after]) = (flat_path(file)?, staged_descriptions(attempt));
+        for path in [&after, &staged_path(attempt), &before, &description_of(target), target] {
+            // A directory in the place of a file is somebody else's.
+            self.remove(path).await.or_else(|failure| match failure.status {
+                Status::Invalid => Ok(()),
+                _ => Err(failure),
+            })?;
+        }
         let synced = if_present(self.files.sync_dir(parent_dir(target)).await);
         synced.map(drop).map_err(self.files.failure("remove", target))
     }

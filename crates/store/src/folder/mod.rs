@@ -8,6 +8,7 @@
 //! - In `flat`, all grants of an attempt write one new file, in which each offset has only one
 //!   possible value. Nobody writes a byte that is not in its window.
 
+mod description;
 mod flat;
 mod reader;
 mod writer;
