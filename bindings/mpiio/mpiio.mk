@@ -1,6 +1,7 @@
 # MPI-IO: one library for each MPI, made of the shim and the crate. See docs/mpiio.md.
 
 MPIS ?= $(foreach mpi,openmpi mpich,$(if $(shell command -v mpicc.$(mpi)),$(mpi)))
+MPIIO_TESTS := $(patsubst bindings/mpiio/tests/test_%.py,%,$(wildcard bindings/mpiio/tests/test_*.py))
 MPIIO_SHIM := $(wildcard bindings/mpiio/shim/*.c)
 
 # Links the libraries in the folder $(1), where the crate has been built.
@@ -23,4 +24,9 @@ test-mpiio: MPIS = openmpi mpich
 test-mpiio: tools
 	$(CARGO) build $(PRODUCTS)
 	$(call link_mpiio,$(TARGET_DIR)/debug)
-	SHEAF_BUILD=$(TARGET_DIR)/debug /usr/bin/python3 -m unittest discover -v -s bindings/mpiio/tests
+	$(MAKE) --jobs=4 --keep-going --output-sync $(MPIIO_TESTS:%=run-mpiio-%)
+
+# One file of tests, such as run-mpiio-clients, with what test-mpiio has built.
+run-mpiio-%:
+	SHEAF_BUILD=$(TARGET_DIR)/debug /usr/bin/python3 -m unittest discover -v -s bindings/mpiio/tests \
+		-p test_$*.py

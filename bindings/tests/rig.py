@@ -16,6 +16,9 @@ PATIENCE = 300
 class ClusterTest(unittest.TestCase):
     """Each test has a cluster of its own, and programs are told of nothing but that."""
 
+    # If this is set, it has a folder to save to instead.
+    folder_format = None
+
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(dir=PREFIX.parent)))
         self.cluster = self.folder / "cluster" / "cluster.toml"
@@ -23,8 +26,15 @@ class ClusterTest(unittest.TestCase):
             "PATH": f"{PREFIX}/bin:{os.environ['PATH']}",
             "HOME": str(self.folder),
             "PKG_CONFIG_PATH": f"{PREFIX}/lib/pkgconfig",
-            "SHEAF_CLUSTER": str(self.cluster),
         }
+        if self.folder_format:
+            store = self.folder / "store"
+            store.mkdir()
+            self.location = {"SHEAF_STORE": str(store), "SHEAF_FORMAT": self.folder_format}
+            self.environment |= self.location
+            return
+        self.location = {"SHEAF_CLUSTER": str(self.cluster)}
+        self.environment |= self.location
         self.addCleanup(self.succeeds, "sheaf down cluster")
         self.succeeds("sheaf up cluster --servers 4 --aggregators 2")
 

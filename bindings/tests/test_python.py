@@ -20,7 +20,7 @@ TYPES = "i1 i2 i4 i8 u1 u2 u4 u8 f4 f8 c8 c16".split()
 class Python(ClusterTest):
     def setUp(self):
         super().setUp()
-        self.enterContext(mock.patch.dict(os.environ, SHEAF_CLUSTER=str(self.cluster)))
+        self.enterContext(mock.patch.dict(os.environ, self.location))
         self.job = self.enterContext(sheaf.Job.alone())
 
     def write(self, number, content):

@@ -1,4 +1,4 @@
-"""A cluster to test against, and MPI jobs that use it."""
+"""A cluster or a shared folder to test against, and MPI jobs that use it."""
 
 import json
 import os
@@ -31,11 +31,19 @@ class Rig(unittest.TestCase):
     """Each test has a cluster, and works in its folder."""
 
     server_count, aggregators = 5, 2
+    # If this is set, it has a folder to save to instead.
+    folder_format = None
 
     def setUp(self):
         self.dir = Path(tempfile.mkdtemp(prefix="mpiio-", dir=BUILD))
-        self.env = {**os.environ, "SHEAF_CLUSTER": str(self.dir / "cluster.toml")}
         self.addCleanup(shutil.rmtree, self.dir)
+        if self.folder_format:
+            self.store = self.dir / "store"
+            self.store.mkdir()
+            settings = {"SHEAF_STORE": str(self.store), "SHEAF_FORMAT": self.folder_format}
+            self.env = {**os.environ, **settings}
+            return
+        self.env = {**os.environ, "SHEAF_CLUSTER": str(self.dir / "cluster.toml")}
         self.addCleanup(self.sheaf, "down", ".")
         self.sheaf("up", ".", "--servers", self.server_count, "--aggregators", self.aggregators)
 
@@ -85,6 +93,8 @@ class Rig(unittest.TestCase):
         copy = self.dir / f"exported-{name}"
         copy.unlink(missing_ok=True)
         self.sheaf("export", name, copy)
+        if self.folder_format == "flat":
+            self.succeeds("cmp", copy, self.store / name)
         return copy
 
     def assert_same_bytes(self, name, native):
@@ -100,8 +110,8 @@ class Rig(unittest.TestCase):
         shutil.rmtree(self.dir / server["dir"])
 
     def stored_bytes(self):
-        total = 0
-        for path in self.dir.glob("data/server-*/*"):
+        total, files = 0, "store/.sheaf/data/*/*" if self.folder_format else "data/server-*/*"
+        for path in self.dir.glob(files):
             try:
                 total += path.stat().st_blocks * 512
             except FileNotFoundError:

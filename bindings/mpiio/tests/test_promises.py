@@ -11,7 +11,9 @@ from rig import CLIENTS, Rig
 MIB = 1 << 20
 
 
-class Promises(Rig):
+class Writers:
+    """What holds on servers and in a folder alike."""
+
     def begin(self, seed, blocks):
         """Has a job write `blocks` MiB a rank, sync, and wait. Gives it, and rank 0's process."""
         job = self.launch("openmpi", RANKS, sys.executable, CLIENTS / "writer.py", seed, blocks)
@@ -37,6 +39,19 @@ class Promises(Rig):
                 self.assertTrue(copy.read(MIB) == block(seed, index), f"block {index} differs")
             self.assertEqual(copy.read(), b"")
 
+    def test_of_two_jobs_that_have_a_file_open_the_second_to_close_fails(self):
+        (first, _), (second, _) = self.begin(1, 2), self.begin(2, 2)
+        self.commit(second)
+        self.assertEqual(self.close(first)[0], ["in-use"] * RANKS)
+        self.expect([1], 2, 2)
+
+    def test_memory_does_not_grow_with_what_is_written(self):
+        blocks = 256
+        self.assertLess(self.commit(self.begin(1, blocks)[0]), blocks * MIB // 4)
+        self.expect([1], 1, blocks)
+
+
+class Promises(Writers, Rig):
     def test_a_crash_before_the_close_leaves_the_previous_checkpoint_and_nothing_else(self):
         self.commit(self.begin(1, 2)[0])
         before = self.stored_bytes()
@@ -86,14 +101,3 @@ class Promises(Rig):
             self.destroy(server)
         self.assertEqual(self.close(job)[0], ["io"] * RANKS)
         self.assertEqual(self.checkpoints(), {})
-
-    def test_of_two_jobs_that_have_a_file_open_the_second_to_close_fails(self):
-        (first, _), (second, _) = self.begin(1, 2), self.begin(2, 2)
-        self.commit(second)
-        self.assertEqual(self.close(first)[0], ["in-use"] * RANKS)
-        self.expect([1], 2, 2)
-
-    def test_memory_does_not_grow_with_what_is_written(self):
-        blocks = 256
-        self.assertLess(self.commit(self.begin(1, blocks)[0]), blocks * MIB // 4)
-        self.expect([1], 1, blocks)
