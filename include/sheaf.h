@@ -38,7 +38,8 @@ typedef struct {
 
 /* Joins the job, and waits for all its ranks. On failure *job is NULL.
  *
- * Reads SHEAF_CLUSTER, and SHEAF_JOB, SHEAF_RANK, SHEAF_SIZE and SHEAF_NODE. Under srun or
+ * Reads SHEAF_STORE or SHEAF_CLUSTER, and SHEAF_JOB,
+ * SHEAF_RANK, SHEAF_SIZE and SHEAF_NODE. Under srun or
  * mpiexec the first is enough. SHEAF_SILENCE (20) and SHEAF_LATENESS (600) are the seconds for
  * which a rank may be silent, and may be late for a call. SHEAF_LOG is a level, such as "info". */
 int sheaf_join(sheaf_job **job);
