@@ -86,7 +86,7 @@ for real TCP only, and was made from the kernel's schedule rather than after a f
 
 With these rules, mixed runs had 549 faults with etcd and 442 with the embedded catalog, and no violation. A run of only
 cuts had 177, of 18 to 19.98 s each, and lost no job to any of them. All were on Linux 7.3: older kernels
-[retransmit too rarely](../docs/guarantees.md#where-promise-7-is-not-yet-kept) for cuts so long.
+retransmit too rarely for cuts so long, which is why leaders now [dial again](reconnecting.md).
 
 ```sh
 cargo run -p sheaf-cli -- chaos --catalog etcd --clusters 4 --faults 160 --only-rank-cuts --seed 5

@@ -19,6 +19,7 @@ cargo run -p sheaf-sim -- --scenario drafts     # any of those below
 | `relay` | scripted: a load, a save, a listing, or a draft's beginning or close is paused, while more disks are lost than parity covers and repair keeps up |
 | `relapse` | scripted: what a save has just mended is lost before it is synced |
 | `bystander` | scripted: up to eight jobs each have a rank paused for 19 s, and another job must not wait for them ([why](isolating-jobs.md)) |
+| `outages` | scripted: two nodes are out in turn, their connections are reset or stuck, or one dies ([why](reconnecting.md)) |
 | `stampede` | scripted: 100 aggregators die at once, and the catalog may be asked for 50 swaps at most ([why](full-size.md)) |
 
 A seed belongs to a commit: any change to what is sent, or when, makes it another story.
@@ -127,7 +128,7 @@ With the new rules, 20 of the first 6,000 seeds of `jobs` failed.
 The new rules were wrong twice. They gave a job no time to wait while it was cut off from every server (seed 49801). And
 they took a cut between a server and the catalog for harmless, although that server takes no writes (seed 48772).
 
-One excuse is still wider than the contract: a reset connection within a job's tree loses the job.
+Resets between a job's nodes, and outages of two nodes that added up, were excused for longer. [They no longer are](reconnecting.md).
 
 ## Whether the checks can fail
 

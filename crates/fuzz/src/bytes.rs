@@ -86,7 +86,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
     requests: Identify, aggregator::Introduce, aggregator::Task,
         job::Greet, job::Enlist, job::Attach, job::Arrive, job::Describe, job::Enter, job::Stir,
         job::Survey, job::Mourn, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
-        job::PullWindow, job::DeliverWindow, job::CopyShared,
+        job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::Echo,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
         server::Replicate, server::Hello, server::DescribeCopy, server::FetchCopy, server::Inventory, server::Delete, server::Probe, Swap,
         watch::ProbeAggregator, watch::ProbeCatalog;

@@ -65,7 +65,8 @@ impl Member {
         let Settings { rank, size, .. } = *settings;
         let (call, layout, fate) = Default::default();
         let mut member = Self { context, rank, run, call, link, lender, layout, fate, leader };
-        let joined = match member.link.call(&Arrive { rank, size, crowd: 1 }).await {
+        let arrival = Arrive { rank, ticket: member.context.host.random(), size, crowd: 1 };
+        let joined = match member.link.call(&arrival).await {
             Ok(false) => {
                 let job = &settings.job;
                 Err(Status::Invalid.because(format!("job {job} already has a rank {rank}")))

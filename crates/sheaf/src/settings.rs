@@ -62,6 +62,11 @@ impl Settings {
         self.silence.saturating_add(Duration::from_secs(2))
     }
 
+    /// How long a link between leaders may hear nothing, or a dial may take, before another is tried.
+    pub(crate) fn redial_after(&self) -> Duration {
+        (self.link_silence() / 4).min(Duration::from_secs(3))
+    }
+
     /// The settings of one rank on this machine, with the default times.
     pub fn new(location: impl Into<Location>, job: &str, rank: Rank, size: u32) -> Self {
         let host_name = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();

@@ -261,9 +261,8 @@ impl Nemesis {
                 join_all(role.into_iter().map(|other| self.cut([site, other], length))).await;
             }
             (Fault::Reset, ..) => {
-                let has_split_a_job = world.reset(site);
-                let effect = if has_split_a_job { Effect::Severed } else { Effect::Impaired };
-                self.suffer(site, effect, &[], Duration::ZERO).await;
+                world.reset(site);
+                self.impair(site, &[], Duration::ZERO).await;
             }
             (Fault::Dithering, ..) => self.impair(site, &[Condition::Dithering], length).await,
             (Fault::Disk(fault), _, Site::Server(id)) => self.harm_disk(fault, id, length).await,
@@ -282,6 +281,7 @@ impl Nemesis {
 
     async fn impose(&self, conditions: &[Condition], length: Duration) {
         let world = &self.world;
+        world.receive_what_has_arrived();
         let _imposed: Vec<_> = conditions.iter().map(|one| world.conditions.impose(*one)).collect();
         self.before(Phase::Healing, world.sleep(length)).await;
     }

@@ -33,7 +33,7 @@ pub enum Effect {
     Outdated,
     /// A rank has died.
     Fatal,
-    /// A connection between two ranks has been broken, or a rank is too late or too silent.
+    /// A rank is too late or too silent.
     Severed,
     /// A disk has lost what it had synced, which its server can tell.
     Lost,
@@ -48,6 +48,8 @@ struct Harm {
     until: Duration,
     /// The only lane that can notice it, if it is a cut from one of that lane's nodes.
     lane: Option<usize>,
+    /// The compute node at the other end, if it is a cut from one.
+    peer: Option<Site>,
 }
 
 /// A failure domain, by name.
@@ -80,7 +82,8 @@ impl Harms {
     }
 
     pub fn add(&self, site: Site, effect: Effect, from: Duration, length: Duration) {
-        self.all.lock().push(Harm { site, effect, from, until: from + length, lane: None });
+        let (until, lane, peer) = (from + length, None, None);
+        self.all.lock().push(Harm { site, effect, from, until, lane, peer });
     }
 
     /// Moves the end of the latest harm that has this `effect`.
@@ -106,7 +109,8 @@ impl Harms {
             [site, _] => (site, None),
         };
         let (effect, until) = (Effect::Impaired, from + length);
-        self.all.lock().push(Harm { site, effect, from, until, lane });
+        let peer = ends.into_iter().find(|end| *end != site && matches!(end, Node { .. }));
+        self.all.lock().push(Harm { site, effect, from, until, lane, peer });
     }
 
     /// From now on, all harm is over and made good.

@@ -64,6 +64,8 @@ pub enum Scenario {
     LostServer,
     /// A node is cut off from the aggregators, which must go on with the other nodes.
     SilentNode,
+    /// A job's nodes are out in turn, or their connections are reset or stuck, or one of them dies.
+    Outages,
 }
 
 /// What users may rely on.

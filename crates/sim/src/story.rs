@@ -14,7 +14,7 @@ use crate::job::{Job, Script};
 use crate::owner::{Ending, Owner};
 use crate::pattern::File;
 use crate::scripted::{
-    bystander, lost_server, recovery, relapse, relay, silent_node, stampede, straggler,
+    bystander, lost_server, outages, recovery, relapse, relay, silent_node, stampede, straggler,
 };
 use crate::world::{Cue, Site, World};
 use crate::{Promise, Scenario};
@@ -52,6 +52,7 @@ async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::Recovery => return recovery::tell(world, host).await,
         Scenario::LostServer => return lost_server::tell(world, host).await,
         Scenario::SilentNode => return silent_node::tell(world, host).await,
+        Scenario::Outages => return outages::tell(world).await,
         _ => act(world, host, &files, scenario).await,
     }
     // What has been repaired must stand up to fresh losses.

@@ -2,8 +2,8 @@
 
 use sheaf_net::{Flaw, Step};
 use sheaf_sim::Scenario::{
-    self, Bystander, Drafts, Jobs, LostServer, Recovery, Relapse, Relay, Retiring, SilentNode,
-    Stampede, Straggler, Wide,
+    self, Bystander, Drafts, Jobs, LostServer, Outages, Recovery, Relapse, Relay, Retiring,
+    SilentNode, Stampede, Straggler, Wide,
 };
 use sheaf_sim::{Promise, simulate, sweep};
 
@@ -19,7 +19,7 @@ const WORTH_REACHING: &str = "\
     fault Disk(FailingSyncs), fault Disk(FailingWrites), fault Disk(Full), fault Disk(Old), \
     fault Disk(Rot), fault Disk(Wiped), more lost than parity covers, swaps with unknown results, \
     fault Disk(Hung), fault Disk(HungSyncs), fault Disk(HungReads), fault Epidemic(Hung), \
-    struck at Frame, struck at Success, \
+    resets between nodes, struck at Frame, struck at Success, \
     status Ok, status Invalid, status NotCommitted, status Expired, status PeerLost, \
     status Unavailable, status NoSpace, status Corrupt, status Conflict, \
     gathered, updated gathered images, checks for overlaps, \
@@ -68,6 +68,12 @@ fn a_lost_or_crawling_server_adds_little_to_a_save() {
 #[test]
 fn a_silent_node_holds_up_only_its_own_cells() {
     holds(SilentNode, 50, "revoked");
+}
+
+#[test]
+fn a_job_survives_all_trouble_between_its_nodes_but_a_death() {
+    let listed = "case Overlapping, case Resets, case Stuck, case Killed, case PowerLoss";
+    holds(Outages, 1500, listed);
 }
 
 #[test]

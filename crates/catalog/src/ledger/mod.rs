@@ -290,6 +290,13 @@ impl Ledger {
         .await
     }
 
+    /// Why a run is lost, if the catalog says that it is. This is only a hint, since no server has
+    /// vouched for it: an outcome must come from [`Self::give_up`].
+    pub async fn peek_loss(&self, run: RunId) -> Result<Option<String>, Unknown> {
+        let record = self.read(&[Key::run(run).into()]).await?.get(&Key::run(run))?;
+        Ok(record.and_then(|record| record.fate.lost))
+    }
+
     /// A file's record, which is empty if there is no such file.
     pub async fn file(&self, name: &FileName) -> Result<File, Unknown> {
         self.try_change(&[Key::file(name).into()], |transaction| {

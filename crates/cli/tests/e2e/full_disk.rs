@@ -4,8 +4,8 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::process::Command;
 use std::sync::Barrier;
+use std::thread;
 use std::time::Duration;
-use std::{env, thread};
 
 use nix::sys::statvfs::statvfs;
 use sheaf_catalog::{Selector, Swap};
@@ -19,22 +19,13 @@ use crate::rig::*;
 
 const FILLER: &str = "something-else";
 
-/// Runs the calling test again in namespaces of its own, where `body` finds a tmpfs of `size` at
-/// [`SCRATCH`]. That needs no privilege, and leaves no mount and no process behind.
+/// Runs `body` where it finds a tmpfs of `size` at [`SCRATCH`].
 fn on_tmpfs(size: u64, body: impl FnOnce()) {
-    const INSIDE: &str = "SHEAF_TEST_ON_TMPFS";
-    /// Only there so that a test which would hang fails instead.
-    const TIME_LIMIT: &str = "timeout --signal KILL 300";
-    const UNSHARE: &str = "unshare --map-root-user --mount-proc --pid --fork --kill-child";
-    if env::var_os(INSIDE).is_some() {
+    in_own_namespaces("", || {
         let options = format!("size={size}");
         succeeds(Command::new("mount").args(["-t", "tmpfs", "-o", &options, "none", SCRATCH]));
-        return body();
-    }
-    let mut command = Command::new("sh");
-    command.args(["-c", &format!("exec {TIME_LIMIT} {UNSHARE} \"$0\" --exact \"$1\"")]);
-    command.arg(env::current_exe().unwrap()).arg(thread::current().name().unwrap());
-    mentions(&succeeds(command.env(INSIDE, "1")), &["1 passed"]);
+        body();
+    });
 }
 
 fn free_bytes() -> u64 {

@@ -245,3 +245,20 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 pub fn is_paused(child: &Child) -> bool {
     fs::read_to_string(format!("/proc/{}/stat", child.id())).unwrap().contains(") T ")
 }
+
+/// Runs the calling test again, as far as `body`, in namespaces of its own: of users, mounts and
+/// processes, and those that `more` asks `unshare` for. That needs no privilege, and leaves no mount
+/// and no process behind.
+pub fn in_own_namespaces(more: &str, body: impl FnOnce()) {
+    const INSIDE: &str = "SHEAF_TEST_IN_NAMESPACES";
+    /// Only there so that a test which would hang fails instead.
+    const TIME_LIMIT: &str = "timeout --signal KILL 300";
+    const UNSHARE: &str = "unshare --map-root-user --mount-proc --pid --fork --kill-child";
+    if std::env::var_os(INSIDE).is_some() {
+        return body();
+    }
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("exec {TIME_LIMIT} {UNSHARE} {more} \"$0\" --exact \"$1\"")]);
+    command.arg(std::env::current_exe().unwrap()).arg(std::thread::current().name().unwrap());
+    mentions(&succeeds(command.env(INSIDE, "1")), &["1 passed"]);
+}

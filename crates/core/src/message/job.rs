@@ -2,6 +2,8 @@
 //!
 //! A job is a tree. Its leaves are ranks, and the rest are node leaders. The leader of
 //! rank zero's node is the root, and runs the coordinator. Joining is call zero.
+//!
+//! A request from one leader to another may arrive more than once, and must then do no harm.
 
 use std::sync::Arc;
 
@@ -52,20 +54,38 @@ pub struct Seat {
     pub parent: String,
 }
 
+/// Names the edge of the tree between one leader and its parent. The child draws it at random.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EdgeId(pub u64);
+
 /// A node's leader becomes the child of the one that it asks. Refused by any other run.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Attach {
     /// The run.
     pub run: RunId,
+    /// What both will know each other by.
+    pub edge: EdgeId,
     /// The node's name.
     pub name: String,
+    /// Where its parent can dial it.
+    pub tree_address: String,
 }
+
+/// A parent or a child asks the other to use this link from now on.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Reattach(pub EdgeId);
+
+/// Asks a leader only to answer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Echo;
 
 /// A rank has arrived. Passed up to the root, which counts them, and refuses one too many.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Arrive {
     /// The rank.
     pub rank: Rank,
+    /// A random number, which tells a repeat of this request from a second process of that rank.
+    pub ticket: u64,
     /// How many it believes there to be.
     pub size: u32,
     /// The most ranks that any leader on its way has on its node.
@@ -303,6 +323,8 @@ requests! {
     39: Survey => Result<Census, Stale>;
     40: Mourn => ();
     41: Leave => ();
+    42: Reattach => bool;
+    43: Echo => ();
     48: List => Result<Listed, Stale>;
     49: Pull => Result<(), Stale>;
     50: Deliver => Result<(), Stale>;

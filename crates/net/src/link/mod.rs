@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -100,6 +100,8 @@ struct Shared {
     engaged: Notify,
     /// Set while we are not reading for want of memory, when silence is our own doing.
     admitting: AtomicBool,
+    /// See [`Pipe::progress`].
+    progress: Arc<AtomicU64>,
     /// Why the link was closed, if it was.
     why_closed: Watched<Option<LinkError>>,
 }
@@ -123,6 +125,7 @@ impl Link {
             outbox_filled: Notify::new(),
             engaged: Notify::new(),
             admitting: AtomicBool::new(false),
+            progress: pipe.progress.clone(),
             why_closed: Watched::default(),
         }));
         let Pipe { sender, receiver, progress } = pipe;
@@ -190,6 +193,11 @@ impl Link {
     pub fn hold(self) -> impl Future<Output = LinkError> + Send + 'static {
         let owner = Owner(self);
         async move { owner.0.closed().await }
+    }
+
+    /// A number that grows whenever anything arrives.
+    pub fn received(&self) -> u64 {
+        self.0.progress.load(Relaxed)
     }
 
     /// Whether the link is closed.

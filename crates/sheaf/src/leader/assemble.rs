@@ -7,7 +7,7 @@
 //!
 //! The servers keep no copy of that address, so the root writes it again if the catalog loses it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,12 +15,12 @@ use sheaf_catalog::Unknown;
 use sheaf_coordinator::Context;
 use sheaf_core::codec::encode;
 use sheaf_core::message::aggregator::MAX_NODES;
-use sheaf_core::message::job::{Arrive, Attach, Enlist, FAN_IN, Greet, MAX_NODE_RANKS, Node, Seat};
-use sheaf_core::records::Rendezvous;
+use sheaf_core::message::job::{Arrive, Enlist, FAN_IN, Greet, MAX_NODE_RANKS, Node, Seat};
+use sheaf_core::records::{Fate, Rendezvous};
 use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
-use sheaf_net::{Address, Backoff, Incoming, Link, LinkError, MAX_HEAD, Peer};
+use sheaf_net::{Backoff, Incoming, MAX_HEAD, Peer};
 
-use super::{Leader, State};
+use super::{Leader, State, Subtree};
 
 /// The bytes of names and addresses that fit in the message that introduces a run.
 const MAX_NAMES: usize = MAX_HEAD - 1024;
@@ -34,7 +34,8 @@ pub struct Roll {
     size: u32,
     /// By number, each with the address at which its children attach.
     nodes: Vec<(Node, String)>,
-    arrived: BTreeSet<Rank>,
+    /// Each with the ticket of the first process to arrive as that rank.
+    arrived: BTreeMap<Rank, u64>,
     flaw: Option<Failure>,
     /// The generation of the catalog in which the root last left its address.
     generation: u64,
@@ -58,12 +59,13 @@ impl Roll {
         }
     }
 
-    fn count(&mut self, Arrive { rank, size, crowd }: Arrive) -> bool {
+    /// Asking twice gets the same answer.
+    fn count(&mut self, Arrive { rank, ticket, size, crowd }: Arrive) -> bool {
         if self.is_full() {
-            return false;
+            return self.arrived.get(&rank) == Some(&ticket);
         }
-        let twice =
-            (!self.arrived.insert(rank)).then(|| format!("two processes claim to be rank {rank}"));
+        let twice = (*self.arrived.entry(rank).or_insert(ticket) != ticket)
+            .then(|| format!("two processes claim to be rank {rank}"));
         let disagrees = (size != self.size).then(|| {
             format!(
                 "ranks disagree: rank {rank} has a job of {size} ranks, and rank 0's node of {}",
@@ -91,7 +93,7 @@ impl Roll {
     }
 
     pub fn absentees(&self) -> Vec<String> {
-        let absent = (0..self.size).map(Rank).filter(|rank| !self.arrived.contains(rank));
+        let absent = (0..self.size).map(Rank).filter(|rank| !self.arrived.contains_key(rank));
         absent.map(|rank| format!("rank {rank}")).collect()
     }
 }
@@ -121,7 +123,7 @@ impl Leader {
         let roll = Roll {
             size: self.settings.size,
             nodes,
-            arrived: BTreeSet::new(),
+            arrived: BTreeMap::new(),
             flaw: None,
             generation: 0,
         };
@@ -197,22 +199,6 @@ impl Leader {
         self.context.ledger.ask_through_recovery(self.settings.link_silence(), ask).await
     }
 
-    /// Connects to the parent that the seat names.
-    pub(super) async fn attach_to(
-        self: &Arc<Self>,
-        run: RunId,
-        seat: &Seat,
-    ) -> Result<Link, LinkError> {
-        let (address, silence) =
-            (Address::Network(seat.parent.clone()), self.settings.link_silence());
-        let link = Link::dial(&self.context.host, &address, self.tree_service(), silence).await?;
-        if !link.call(&Attach { run, name: self.node.name.clone() }).await? {
-            link.close();
-            return Err(LinkError::Broken("it has finished joining".into()));
-        }
-        Ok(link)
-    }
-
     /// As the root, waits for every rank. Gives the run's nodes, or what is wrong with its ranks.
     pub(super) async fn call_the_roll(&self, run: RunId) -> Result<Vec<Node>, Failure> {
         let roll_is =
@@ -229,7 +215,7 @@ impl Leader {
         self.state.wait_for(|state| state.roll.as_ref().map(Roll::verdict)).await
     }
 
-    async fn own_run(&self) -> Result<RunId, Failure> {
+    pub(super) async fn own_run(&self) -> Result<RunId, Failure> {
         self.state.wait_for(|state| state.seat.clone()).await.map(|(run, _)| run)
     }
 
@@ -240,7 +226,7 @@ impl Leader {
         self.state.update(|state| match state.call {
             Call(0) if state.fate.lost.is_none() => {
                 state.ranks.insert(rank, link.clone());
-                state.adopt(link, format!("rank {rank}"), false);
+                state.adopt(Subtree::Rank(link), format!("rank {rank}"));
             }
             _ => link.close(),
         });
@@ -255,19 +241,10 @@ impl Leader {
         self.state.read(|state| state.roll.is_some()).then_some(())?;
         self.own_run().await.ok().filter(|run| *run == request.run)?;
         self.state.update(|state| {
-            let roll = state.roll.as_mut().filter(|roll| !roll.is_full())?;
+            // The leaders of a later run may find this one's address in the catalog.
+            let is_joining = state.fate == Fate::default();
+            let roll = state.roll.as_mut().filter(|roll| is_joining && !roll.is_full())?;
             Some(roll.seat(request.node, request.tree_address))
-        })
-    }
-
-    pub(super) async fn attach(
-        self: Arc<Self>,
-        Incoming { request, link, .. }: Incoming<Attach>,
-    ) -> bool {
-        let is_ours = self.own_run().await == Ok(request.run);
-        self.state.update(|state| {
-            let is_welcome = is_ours && state.call == Call(0) && state.fate.lost.is_none();
-            is_welcome.then(|| state.adopt(link, format!("node {}", request.name), true)).is_some()
         })
     }
 
@@ -298,8 +275,8 @@ mod tests {
     fn is_admitted(nodes: usize, name_length: usize, crowd: usize) -> bool {
         let node = Node { name: "n".repeat(name_length), address: "10.0.0.1:1".into() };
         let nodes = vec![(node, String::new()); nodes];
-        let mut roll = Roll { size: 1, nodes, arrived: BTreeSet::new(), flaw: None, generation: 0 };
-        roll.count(Arrive { rank: Rank(0), size: 1, crowd });
+        let mut roll = Roll { size: 1, nodes, arrived: BTreeMap::new(), flaw: None, generation: 0 };
+        roll.count(Arrive { rank: Rank(0), ticket: 0, size: 1, crowd });
         roll.verdict().is_ok()
     }
 

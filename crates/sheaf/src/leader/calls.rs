@@ -1,8 +1,8 @@
 //! A leader's life: call after call, until its ranks leave or the run is lost.
 //!
 //! A leader enters a call at its parent once all its children have entered it, and gives them
-//! whatever outcome comes back. Between calls nobody is watched, and a broken link is only noted.
-//! During one, a broken link or a late child makes the leader give up *at the catalog*, and what
+//! whatever outcome comes back. Between calls nobody is watched, and a lost neighbour is only noted.
+//! During one, a lost neighbour or a late child makes the leader give up *at the catalog*, and what
 //! it learns there, which may well be that the call succeeded, spreads through the tree.
 
 use std::convert::Infallible;
@@ -12,12 +12,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use sheaf_coordinator::{Context, Coordinator};
-use sheaf_core::message::job::{Enter, Leave, Mourn, Seat, Stir};
+use sheaf_core::message::job::{EdgeId, Enter, Leave, Mourn, Seat, Stir};
 use sheaf_core::summary::Summary;
 use sheaf_core::{AttemptId, Call, NodeId, Outcome, Report, RunId, Status};
 use sheaf_net::{Incoming, Link, Step};
 
-use super::{Child, Leader, Presence, State, unless_breached};
+use super::neighbour::{Lost, Neighbour};
+use super::{Child, Leader, Presence, State, Subtree, unless_breached};
 
 /// The most late ranks or nodes that a message names.
 const MAX_NAMED: usize = 4;
@@ -65,6 +66,8 @@ impl Leader {
             biased;
             () = signed_off => {}
             never = self.take_part(run, seat) => match never {},
+            never = self.keep_children(run) => match never {},
+            never = self.watch_neighbours(run) => match never {},
         }
     }
 
@@ -109,32 +112,28 @@ impl Leader {
             }
             let (fate, leaders) =
                 self.state.read(|state| (Mourn(state.fate.clone()), state.leaders()));
-            join_all(leaders.iter().map(|link| link.call(&fate))).await;
+            join_all(leaders.iter().map(|leader| leader.call(&fate))).await;
         };
         tokio::join!(biased; self.keep_parent(run, seat.as_ref()), mourn);
         std::future::pending().await
     }
 
-    /// Attaches to the parent, if there is one, and notes a breach when that link closes.
+    /// Attaches to the parent, if there is one, and notes a breach when it is lost.
     async fn keep_parent(self: &Arc<Self>, run: RunId, seat: Option<&Seat>) {
         let Some(seat) = seat else { return };
-        let error = match self.attach_to(run, seat).await {
-            Ok(parent) => {
-                self.state.update(|state| state.parent = Some(parent.clone()));
-                parent.hold().await
-            }
-            Err(error) => error,
-        };
-        let breach = format!("node {} lost the leader above it: {error}", self.node.name);
+        let parent = Neighbour::new(EdgeId(self.context.host.random()), seat.parent.clone());
+        self.state.update(|state| state.parent = Some(parent.clone()));
+        let Lost(why) = self.keep_connected(run, &parent).await;
+        let breach = format!("node {} lost the leader above it: {why}", self.node.name);
         self.state.update(|state| _ = state.breach.get_or_insert(breach));
     }
 
     /// Declares the run lost in the catalog, and takes on what that says of its calls.
     async fn give_up(&self, run: RunId, reason: &str) {
-        // If this node cannot reach the catalog, others may: a closed link sends them to try.
+        // If this node cannot reach the catalog, others may: losing this one sends them to try.
         let pass_it_on = async {
             self.context.host.sleep(self.context.cluster.suspicion()).await;
-            self.state.read(|state| state.leaders()).iter().for_each(Link::close);
+            self.state.read(State::leaders).iter().for_each(|one| one.lose(reason.to_owned()));
             std::future::pending::<Infallible>().await
         };
         let id = AttemptId { run, call: self.state.read(|state| state.call) };
@@ -205,14 +204,15 @@ impl Leader {
         self.state.wait_for(|state| all_entered(state).then(|| state.summary.take())).await
     }
 
-    /// Wakes the rest of the tree, and listens for silence. Ends if a rank is too late.
+    /// Wakes the rest of the tree, and listens for its ranks' silence. Ends if a rank is too late.
     async fn keep_watch(&self, call: Call) -> String {
-        let (all, leaders) = self.state.read(|state| (state.neighbours(), state.leaders()));
-        let _vigils: Vec<_> = all.iter().map(Link::vigil).collect();
+        let vigils = |state: &State| state.ranks.values().map(Link::vigil).collect::<Vec<_>>();
+        let (_vigils, leaders) = (self.state.read(vigils), self.state.read(State::leaders));
         let (lateness, stir) = (self.settings.lateness, Stir(call));
-        let stirred = join_all(leaders.iter().map(|link| link.call(&stir)));
+        let stirred = join_all(leaders.iter().map(|leader| leader.call(&stir)));
         tokio::join!(biased; stirred, self.context.host.sleep(lateness));
-        if self.state.read(|state| state.yet_to_enter(call).all(|child| child.is_leader)) {
+        let is_leader = |child: &Child| child.subtree.leader().is_some();
+        if self.state.read(|state| state.yet_to_enter(call).all(is_leader)) {
             // The leader that is next to the late rank can name it, so it should go first.
             self.context.host.sleep(self.context.cluster.suspicion() / 4).await;
         }
@@ -263,6 +263,7 @@ impl Leader {
     }
 
     pub(super) async fn leave(self: Arc<Self>, Incoming { link, .. }: Incoming<Leave>) {
-        self.state.update(|state| state.part_from(&link, Presence::Left, "has left the job"));
+        let is_it = |child: &Subtree| child.owns(&link);
+        self.state.update(|state| state.part_from(is_it, Presence::Left, "has left the job"));
     }
 }

@@ -12,9 +12,10 @@ use sheaf_coordinator::Surveyor;
 use sheaf_core::message::job::{Edition, PingRanks, Stale, Survey};
 use sheaf_core::plan::Census;
 use sheaf_core::{ByteRange, NodeId};
-use sheaf_net::{Incoming, Link, Task};
+use sheaf_net::{Incoming, Task};
 
-use super::{Leader, State, ping_all, unless_breached};
+use super::neighbour::Neighbour;
+use super::{Leader, ping_all, unless_breached};
 
 /// This node's part of a census, and all that it depends on.
 pub(super) struct Counted {
@@ -39,8 +40,11 @@ impl Leader {
     }
 
     async fn ping_children(&self) -> Result<(), Stale> {
-        let links = |state: &State| state.children.iter().map(|child| child.link.clone()).collect();
-        ping_all(self.state.read(links)).await
+        let (ranks, leaders) = self
+            .state
+            .read(|state| (state.ranks.values().cloned().collect(), state.leaders_below()));
+        let ping = async |leader: &Neighbour| leader.call(&PingRanks).await.unwrap_or(Err(Stale));
+        tokio::try_join!(biased; ping_all(ranks), try_join_all(leaders.iter().map(ping))).map(drop)
     }
 
     pub(super) async fn survey(
@@ -55,8 +59,8 @@ impl Leader {
         let (seat, below) = self.state.read(|state| (state.seat.clone(), state.leaders_below()));
         let (_, node) = seat.and_then(Result::ok).ok_or(Stale)?;
         let (survey, total) = (Arc::new(survey), Mutex::new(Census::default()));
-        let ask = async |link: &Link| {
-            let census = link.call(&*survey).await.unwrap_or(Err(Stale))?;
+        let ask = async |leader: &Neighbour| {
+            let census = leader.call(&*survey).await.unwrap_or(Err(Stale))?;
             total.lock().merge(census);
             Ok(())
         };

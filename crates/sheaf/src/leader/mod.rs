@@ -5,6 +5,7 @@
 //!
 //! - [`assemble`]: finding a place in the tree.
 //! - [`calls`]: gathering each call upward, passing its outcome downward, and noticing loss.
+//! - [`neighbour`], [`reconnect`] and [`silence`]: staying in touch with the leaders next to it.
 //! - [`census`]: counting who holds how much of each cell.
 //! - [`exchange`]: serving piece lists and bytes.
 //! - [`windows`]: serving bytes through shared memory.
@@ -13,9 +14,13 @@ mod assemble;
 mod calls;
 mod census;
 mod exchange;
+mod neighbour;
+mod reconnect;
+mod silence;
 mod windows;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -23,14 +28,16 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use sheaf_coordinator::Context;
 use sheaf_core::listing::NodeLists;
-use sheaf_core::message::job::{Node, PingRanks, Stale};
+use sheaf_core::message::job::{Echo, Node, PingRanks, Stale};
 use sheaf_core::records::Fate;
 use sheaf_core::summary::Summary;
 use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
-use sheaf_net::{Budget, Link, Listener, Router, Service, Task, Watched};
+use sheaf_net::{Budget, Incoming, Link, Listener, Router, Service, Task, Watched};
 
 use self::assemble::Roll;
 use self::census::Counted;
+use self::neighbour::Neighbour;
+use self::reconnect::NO_SILENCE_LIMIT;
 use self::windows::Arenas;
 use crate::Settings;
 
@@ -52,7 +59,7 @@ pub struct Leader {
 struct State {
     /// Known once the leader has a seat, or has failed to get one.
     seat: Option<Result<(RunId, NodeId), Failure>>,
-    parent: Option<Link>,
+    parent: Option<Neighbour>,
     children: Vec<Child>,
     /// Who has arrived, if this is the root.
     roll: Option<Roll>,
@@ -76,10 +83,9 @@ struct State {
 }
 
 struct Child {
-    link: Link,
+    subtree: Subtree,
     /// "rank 17" or "node n3".
     name: String,
-    is_leader: bool,
     /// The last call that it has entered.
     entered: Call,
     presence: Presence,
@@ -92,39 +98,55 @@ enum Presence {
     Vanished,
 }
 
+enum Subtree {
+    /// A rank of this node. Its link is local, and breaks only if one of the two processes ends.
+    Rank(Link),
+    Leader(Neighbour),
+}
+
+impl Subtree {
+    fn owns(&self, link: &Link) -> bool {
+        match self {
+            Self::Rank(own) => own == link,
+            Self::Leader(leader) => leader.owns(link),
+        }
+    }
+
+    fn leader(&self) -> Option<&Neighbour> {
+        if let Self::Leader(leader) = self { Some(leader) } else { None }
+    }
+}
+
 impl State {
-    fn adopt(&mut self, link: Link, name: String, is_leader: bool) {
+    fn adopt(&mut self, subtree: Subtree, name: String) {
         let (entered, presence) = (Call(0), Presence::Here);
-        self.children.push(Child { link, name, is_leader, entered, presence });
+        self.children.push(Child { subtree, name, entered, presence });
     }
 
     fn child(&mut self, link: &Link) -> Option<&mut Child> {
-        self.children.iter_mut().find(|child| child.link == *link)
+        self.children.iter_mut().find(|child| child.subtree.owns(link))
     }
 
     /// Notes that a child will make no more calls.
-    fn part_from(&mut self, link: &Link, presence: Presence, story: &str) {
-        let Some(child) = self.child(link).filter(|child| child.presence == Presence::Here) else {
-            return;
-        };
+    fn part_from(&mut self, is_it: impl Fn(&Subtree) -> bool, presence: Presence, story: &str) {
+        let child = self.children.iter_mut().find(|child| is_it(&child.subtree));
+        let Some(child) = child.filter(|child| child.presence == Presence::Here) else { return };
         child.presence = presence;
         let breach = format!("{} {story}", child.name);
         self.breach.get_or_insert(breach);
     }
 
-    /// The links to the children and to the parent.
-    fn neighbours(&self) -> Vec<Link> {
-        self.children.iter().map(|child| &child.link).chain(&self.parent).cloned().collect()
+    fn leaders_below(&self) -> Vec<Neighbour> {
+        self.children.iter().filter_map(|child| child.subtree.leader()).cloned().collect()
     }
 
-    fn leaders_below(&self) -> Vec<Link> {
-        let leaders = self.children.iter().filter(|child| child.is_leader);
-        leaders.map(|child| child.link.clone()).collect()
-    }
-
-    /// Those of the neighbours that are leaders.
-    fn leaders(&self) -> Vec<Link> {
+    /// The leaders below this one, and the one above.
+    fn leaders(&self) -> Vec<Neighbour> {
         self.leaders_below().into_iter().chain(self.parent.clone()).collect()
+    }
+
+    fn is_assembled(&self) -> bool {
+        self.fate != Fate::default() || matches!(self.seat, Some(Err(_)))
     }
 }
 
@@ -173,8 +195,8 @@ impl Leader {
         tokio::select! {
             biased;
             () = self.lead() => {}
-            () = self.admit(for_ranks) => {}
-            () = self.admit(for_leaders) => {}
+            () = self.admit_ranks(for_ranks) => {}
+            never = self.admit_leaders(for_leaders) => match never {},
             never = exchange => match never {},
         }
     }
@@ -183,23 +205,37 @@ impl Leader {
         let router = Router::new(self.clone());
         let assembling = router.on(Self::greet).on(Self::enlist).on(Self::attach).on(Self::arrive);
         let calling = assembling.on(Self::describe).on(Self::enter).on(Self::stir).on(Self::survey);
-        calling.on(Self::ping_subtree).on(Self::mourn).on(Self::leave).build()
+        let watching = calling.on(Self::ping_subtree).on(Self::reattach);
+        let watching = watching.on(|_, _: Incoming<Echo>| std::future::ready(()));
+        watching.on(Self::mourn).on(Self::leave).build()
     }
 
-    /// Takes connections while the job assembles, and keeps them for as long as the leader lasts.
+    /// Takes connections from other leaders, for as long as this one lasts.
+    async fn admit_leaders(self: &Arc<Self>, listener: Box<dyn Listener>) -> Infallible {
+        let shut_out = listener.shut_out(self.settings.link_silence() * 3 / 2);
+        let watch = async {
+            tokio::select! {
+                biased;
+                () = self.state.wait_until(State::is_assembled) => {}
+                why = shut_out => self.note_shut_out(&why),
+            }
+        };
+        let (host, service) = (&self.context.host, self.tree_service());
+        tokio::join!(biased; sheaf_net::serve(host, listener, service, NO_SILENCE_LIMIT), watch).0
+    }
+
+    /// Takes ranks while the job assembles, and keeps their links for as long as the leader lasts.
     /// The listener is closed after that, which frees its name for the job's next run.
-    async fn admit(self: &Arc<Self>, mut listener: Box<dyn Listener>) {
+    async fn admit_ranks(self: &Arc<Self>, mut listener: Box<dyn Listener>) {
         let (host, silence) = (&self.context.host, self.settings.link_silence());
         let (service, mut links) = (self.tree_service(), FuturesUnordered::new());
-        let is_assembled =
-            |state: &State| state.fate != Fate::default() || matches!(state.seat, Some(Err(_)));
         let mut accepted = Vec::new();
         // A rank that is turned away keeps trying for one silence.
         let mut shut_out = listener.shut_out(silence * 3 / 2).fuse();
         loop {
             tokio::select! {
                 biased;
-                () = self.state.wait_until(is_assembled) => break,
+                () = self.state.wait_until(State::is_assembled) => break,
                 Some(()) = links.next() => {}
                 why = &mut shut_out => self.note_shut_out(&why),
                 pipe = listener.accept() => {
@@ -230,7 +266,8 @@ impl Leader {
         let closed = link.clone().hold();
         async move {
             let story = format!("was lost: {}", closed.await);
-            self.state.update(|state| state.part_from(&link, Presence::Vanished, &story));
+            let is_it = |child: &Subtree| child.owns(&link);
+            self.state.update(|state| state.part_from(is_it, Presence::Vanished, &story));
         }
     }
 }
@@ -240,8 +277,8 @@ async fn ping_all(links: Vec<Link>) -> Result<(), Stale> {
     try_join_all(links.iter().map(ping)).await.map(drop)
 }
 
-/// Within the tree a request fails only if a link has closed. That breach ends the call by itself,
-/// so whoever made the request just waits to be dropped.
+/// Within the tree a request fails only if a neighbour is lost. That breach ends the call by
+/// itself, so whoever made the request just waits to be dropped.
 async fn unless_breached<T, E>(result: Result<T, E>) -> T {
     match result {
         Ok(value) => value,

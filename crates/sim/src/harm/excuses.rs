@@ -2,7 +2,7 @@
 //!
 //! | status | needs |
 //! | --- | --- |
-//! | `PEER_LOST` | a rank that died, came too late, or was silent for 20 s without a break |
+//! | `PEER_LOST` | a rank that died, came too late, or whose own node was silent for 20 s without a break |
 //! | `UNAVAILABLE` | too few servers or aggregators at one moment; in a join, 20 s without a catalog |
 //! | `UNAVAILABLE`, for an attempt that the catalog lost | a catalog that was outdated during the call |
 //! | `NO_SPACE` | too few servers, of which one is full |
@@ -79,18 +79,17 @@ impl Harms {
     fn may_lose_run(&self, span: Span) -> bool {
         let is_fatal = |harm: &Harm| matches!(harm.effect, Effect::Fatal | Effect::Severed);
         self.any(|harm| span.has(harm.site) && is_fatal(harm) && harm.from >= span.job_began)
-            || self.longest_silence(span.job_began, |harm| span.has(harm.site)) >= SILENCE
+            || self.has_silent_node(span, |harm| span.has(harm.site))
     }
 
     fn finds_no_catalog(&self, span: Span) -> bool {
-        span.is_join
-            && self.longest_silence(span.job_began, |harm| span.is_near(harm.site)) >= SILENCE
+        span.is_join && self.has_silent_node(span, |harm| span.is_near(harm.site))
     }
 
     /// Cuts from the job's own nodes count only if they last for 20 s.
     fn has_too_few(&self, span: Span) -> bool {
         let is_own = |harm: &Harm| span.has(harm.site) || harm.lane == Some(span.lane);
-        self.is_ever_short(span, self.longest_silence(span.job_began, is_own) >= SILENCE)
+        self.is_ever_short(span, self.has_silent_node(span, is_own))
     }
 
     /// Whether, at some moment of the call, it had no aggregator or more than parity's worth of
@@ -113,6 +112,19 @@ impl Harms {
         };
         let onsets: Vec<_> = self.all.lock().iter().map(|harm| harm.from).collect();
         onsets.into_iter().any(|onset| is_short_at(onset.max(span.call_began)))
+    }
+
+    /// Whether the outages that `pick` picks have lasted for a silence at any one node of the job.
+    /// An outage of the catalog counts at every node, and so does any slowing.
+    fn has_silent_node(&self, span: Span, pick: impl Fn(&Harm) -> bool) -> bool {
+        let ends = |harm: &Harm| [Some(harm.site), harm.peer].into_iter().flatten();
+        let sites: BTreeSet<_> = self.all.lock().iter().flat_map(ends).collect();
+        sites.into_iter().filter(|site| span.is_near(*site)).any(|node| {
+            let is_at_node = |harm: &Harm| {
+                ends(harm).any(|end| end == node || end == Site::Catalog) || !harm.delay().is_zero()
+            };
+            self.longest_silence(span.job_began, |harm| pick(harm) && is_at_node(harm)) >= SILENCE
+        })
     }
 
     /// The longest time, `since` then, that the pauses and cuts which `pick` picks have lasted

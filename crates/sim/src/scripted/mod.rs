@@ -3,6 +3,7 @@
 
 pub mod bystander;
 pub mod lost_server;
+pub mod outages;
 pub mod recovery;
 pub mod relapse;
 pub mod relay;

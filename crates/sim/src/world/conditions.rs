@@ -35,6 +35,14 @@ impl Drop for Imposed<'_> {
     }
 }
 
+fn lets_through(conditions: &[Condition], from: Site, to: Site) -> bool {
+    let blocks = |condition: &Condition| match *condition {
+        Condition::Cut(a, b) => a.unwrap_or(from) == from && b.unwrap_or(to) == to,
+        _ => false,
+    };
+    from == to || !conditions.iter().any(blocks)
+}
+
 impl Conditions {
     pub fn impose(&self, condition: Condition) -> Imposed<'_> {
         self.0.update(|all| all.push(condition));
@@ -49,12 +57,12 @@ impl Conditions {
         self.0.wait_until(|all| !all.contains(&condition)).await;
     }
 
+    pub fn is_open(&self, from: Site, to: Site) -> bool {
+        self.0.read(|all| lets_through(all, from, to))
+    }
+
     pub async fn until_open(&self, from: Site, to: Site) {
-        let blocks = |condition: &Condition| match *condition {
-            Condition::Cut(a, b) => a.unwrap_or(from) == from && b.unwrap_or(to) == to,
-            _ => false,
-        };
-        self.0.wait_until(|all| from == to || !all.iter().any(blocks)).await;
+        self.0.wait_until(|all| lets_through(all, from, to)).await;
     }
 
     pub async fn until_disk_works(&self, site: Site, access: DiskAccess) {

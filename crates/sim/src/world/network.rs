@@ -1,6 +1,7 @@
 //! Connections that behave as TCP's do.
 //!
 //! - Frames arrive in order or not at all. A cut holds them up, for however long it lasts.
+//! - What has arrived is kept for a process that is paused, whatever is cut afterwards.
 //! - A sender waits, and keeps its buffers, while a few stripes of its bulk data are unread.
 //! - What a process has sent is still delivered after its death.
 //! - A peer that lost its power says nothing, and resets the connection when it is next spoken to.
@@ -46,7 +47,11 @@ type Packet = (Vec<u8>, Vec<u8>);
 struct InFlight {
     /// Each with its time of arrival. `None` is the end.
     frames: VecDeque<(Duration, Option<Packet>)>,
+    /// How many of those have arrived already, so that no cut can hold them up.
+    received: usize,
     is_unheard: bool,
+    /// Nothing more will ever arrive.
+    is_stalled: bool,
 }
 
 impl InFlight {
@@ -57,6 +62,22 @@ impl InFlight {
 }
 
 impl Wire {
+    fn is_between_nodes(&self) -> bool {
+        matches!([self.from, self.to], [Site::Node { .. }, Site::Node { .. }])
+    }
+
+    /// Ends this direction, and loses most of what is in flight.
+    fn reset(&self, world: &World) {
+        self.state.update(|state| {
+            state.frames.truncate(world.dice.below(2));
+            state.received = state.received.min(state.frames.len());
+        });
+        self.carry(world, [None]);
+        if self.is_between_nodes() {
+            world.count("resets between nodes");
+        }
+    }
+
     fn carry(&self, world: &World, frames: impl IntoIterator<Item = Option<Packet>>) {
         let arrival = world.now() + world.latency(self.from, self.to);
         self.state.update(|state| state.frames.extend(frames.into_iter().map(|f| (arrival, f))));
@@ -125,19 +146,43 @@ impl World {
         })
     }
 
-    /// Breaks some of the connections between `site` and others, losing what is in flight.
-    /// Says whether one of them was between two compute nodes.
-    pub fn reset(&self, site: Site) -> bool {
-        let mut has_split_a_job = false;
-        let wires: Vec<_> = self.network.wires.lock().iter().filter_map(Weak::upgrade).collect();
-        let is_hit = |wire: &&Arc<Wire>| (wire.from == site) != (wire.to == site);
-        for wire in wires.iter().filter(is_hit).filter(|_| self.dice.one_in(3)) {
-            wire.state.update(|state| state.frames.truncate(self.dice.below(2)));
-            wire.carry(self, [None]);
-            has_split_a_job |=
-                matches!([wire.from, wire.to], [Site::Node { .. }, Site::Node { .. }]);
+    fn wires(&self) -> impl Iterator<Item = Arc<Wire>> + use<> {
+        let mut wires = self.network.wires.lock();
+        wires.retain(|wire| wire.strong_count() > 0);
+        wires.iter().filter_map(Weak::upgrade).collect::<Vec<_>>().into_iter()
+    }
+
+    fn wires_to_others(&self, site: Site) -> impl Iterator<Item = Arc<Wire>> + use<> {
+        self.wires().filter(move |wire| (wire.from == site) != (wire.to == site))
+    }
+
+    /// Breaks some of the connections between `site` and others.
+    pub fn reset(&self, site: Site) {
+        let hit = self.wires_to_others(site).filter(|_| self.dice.one_in(3));
+        hit.for_each(|wire| wire.reset(self));
+    }
+
+    /// Breaks most of the connections between `site` and other compute nodes.
+    pub fn reset_between_nodes(&self, site: Site) {
+        let is_hit = |wire: &Arc<Wire>| wire.is_between_nodes() && !self.dice.one_in(3);
+        self.wires_to_others(site).filter(is_hit).for_each(|wire| wire.reset(self));
+    }
+
+    /// Stops the connections between `site` and other compute nodes for good, and tells nobody.
+    pub fn stall_between_nodes(&self, site: Site) {
+        let stalled = self.wires_to_others(site).filter(|wire| wire.is_between_nodes());
+        stalled.for_each(|wire| wire.state.update(|state| state.is_stalled = true));
+    }
+
+    /// Does what the kernels of paused ranks have done by now. Call it before a cut begins.
+    pub fn receive_what_has_arrived(&self) {
+        let is_open = |wire: &Arc<Wire>| self.conditions.is_open(wire.from, wire.to);
+        for wire in self.wires().filter(|wire| wire.is_between_nodes()).filter(is_open) {
+            wire.state.update(|state| {
+                let arrivals = state.frames.iter().map(|(arrival, _)| *arrival);
+                state.received = arrivals.take_while(|arrival| *arrival <= self.now()).count();
+            });
         }
-        has_split_a_job
     }
 }
 
@@ -199,8 +244,16 @@ impl sheaf_net::Receiver for Receiver {
     async fn head(&mut self) -> io::Result<(Vec<u8>, usize)> {
         let End { world, inward, .. } = &*self.end;
         let arrival = inward.state.wait_for(|state| Some(state.frames.front()?.0)).await;
-        world.cross(inward.from, inward.to, arrival.saturating_sub(world.now())).await;
-        let frame = inward.state.update(|state| state.frames.pop_front()?.1);
+        tokio::select! {
+            biased;
+            () = inward.state.wait_until(|state| state.received > 0) => {}
+            () = world.cross(inward.from, inward.to, arrival.saturating_sub(world.now())) => {}
+        }
+        inward.state.wait_until(|state| !state.is_stalled).await;
+        let frame = inward.state.update(|state| {
+            state.received = state.received.saturating_sub(1);
+            state.frames.pop_front()?.1
+        });
         let (head, bulk) = frame.ok_or(ErrorKind::ConnectionReset)?;
         self.progress.fetch_add(1, Relaxed);
         self.bulk = bulk;
