@@ -45,6 +45,24 @@ the other end has had a reset.
 The simulator held a frame back if a cut began before a paused process had read it. A kernel would have had it already, and the
 rule for short pauses rests on that. So frames between nodes that have arrived before a cut now stay arrived.
 
+## A coordinator without a catalog
+
+Promise 2 has it wait. But it could not renew its lease, and maintenance declared the job lost after 30 s. Without the excuse for
+that, 8 of 10,000 seeds of `jobs` failed, one of 4,000 of `drafts`, and all 300 of the new `no-catalog`.
+
+| option | verdict |
+| --- | --- |
+| Maintenance asks the root before it gives up | Whoever cleans up must be able to dial the job. The owner of a draft does not listen at all |
+| Every leader renews during a call | Thousands of writers of one key, and they would keep a dead coordinator's attempt open |
+| The coordinator asks another leader to renew | Needs no server, but does nothing for a job on one node, or for a draft |
+| **It asks leaders first, and then servers** | One request, `Renew`, which is good for one renewal |
+
+It asks only while it cannot even read the catalog, which it tries every 2 s. Asking whenever a renewal is late would not cover the
+commit, during which nothing renews. The code is `coordinator/proxies.rs`, and chaos has a drill for it.
+
+The simulator still lets a long cut from the catalog excuse `PEER_LOST` if no server can be reached at some moment of it. That is wider
+than need be when the job has other nodes, so `no-catalog` demands success in just that case.
+
 ## What is left
 
 - A cut between two nodes, which both reach everything else, cannot be blamed on either. It counts as an outage of both.

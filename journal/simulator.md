@@ -20,6 +20,7 @@ cargo run -p sheaf-sim -- --scenario drafts     # any of those below
 | `relapse` | scripted: what a save has just mended is lost before it is synced |
 | `bystander` | scripted: up to eight jobs each have a rank paused for 19 s, and another job must not wait for them ([why](isolating-jobs.md)) |
 | `outages` | scripted: two nodes are out in turn, their connections are reset or stuck, or one dies ([why](reconnecting.md)) |
+| `no-catalog` | scripted: a coordinator is cut off from the catalog for 100 s, and its save must succeed |
 | `stampede` | scripted: 100 aggregators die at once, and the catalog may be asked for 50 swaps at most ([why](full-size.md)) |
 
 A seed belongs to a commit: any change to what is sent, or when, makes it another story.

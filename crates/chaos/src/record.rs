@@ -119,6 +119,8 @@ pub enum Harm {
     Silence,
     /// That, or have its join refused, since a node has had no catalog for as long.
     Disconnection,
+    /// Have only a join fail, since a node has had no catalog for as long, but reaches all else.
+    NoCatalog,
     /// Have a call refused meanwhile, since a node has reached no process of some role for as long.
     Isolation,
     /// Lose the run, which the other ranks must learn in time.

@@ -24,7 +24,7 @@ use crate::hold::Hold;
 use crate::patience::Patience;
 use crate::planner::{Planner, SavePlan};
 use crate::secure::Fallback;
-use crate::{Context, events};
+use crate::{Context, Proxy, events};
 
 /// The job's tree, as far as the coordinator needs it.
 pub trait Surveyor: Sync {
@@ -33,6 +33,9 @@ pub trait Surveyor: Sync {
 
     /// Ends once every rank has answered, and so never if one has been lost.
     fn ping(&self) -> BoxFuture<'_, ()>;
+
+    /// For each leader below the root, a request to renew `id`, which is sent when it is awaited.
+    fn renewers(&self, id: AttemptId) -> Vec<Proxy<'_>>;
 }
 
 /// Conducts the calls of one run.
@@ -61,15 +64,15 @@ impl Coordinator {
         tree: &dyn Surveyor,
     ) -> Outcome {
         self.follow_cluster_file().await;
-        let Context { host, servers, .. } = &self.context;
+        let host = &self.context.host;
         self.crew.muster();
         let attempt = Attempt::new(&self.context, &self.crew, id, self.silence);
-        let pings = keep_pinging(&self.context, tree, attempt.patience.clone());
         let to_reclaim = summary.as_ref().ok().and_then(|demand| match &demand.intent {
             Intent::Save { file, .. } => Some(file.clone()),
             // A restart is the first chance to clear up after the run that crashed.
             Intent::Load { file, .. } => Some(file.clone()).filter(|_| id.call == Call(1)),
         });
+        let every = attempt.lease_holder().every;
         let mut call = Conduct {
             attempt,
             tree,
@@ -77,14 +80,10 @@ impl Coordinator {
             checked: &mut self.checked,
             phase_began: host.now(),
         };
-        let result = tokio::select! {
+        let outcome = tokio::select! {
             biased;
-            result = call.run(summary) => result,
-            never = pings => match never {},
-        };
-        let outcome = match result {
-            Ok(recorded) => recorded,
-            Err(failure) => call.attempt.decide(Err(servers.explain(failure))).await,
+            outcome = call.decide(summary) => outcome,
+            never = self.context.renew_by_proxy(id, every, Some(tree)) => match never {},
         };
         host.step(Step::Decided).await;
         to_reclaim.into_iter().for_each(|file| self.context.reclaim_soon(id.run, file));
@@ -121,6 +120,21 @@ struct Conduct<'a> {
 }
 
 impl<'a> Conduct<'a> {
+    /// Gives an outcome that is on record.
+    async fn decide(&mut self, summary: Summary) -> Outcome {
+        let context = self.attempt.context;
+        let pings = keep_pinging(context, self.tree, self.attempt.patience.clone());
+        let result = tokio::select! {
+            biased;
+            result = self.run(summary) => result,
+            never = pings => match never {},
+        };
+        match result {
+            Ok(recorded) => recorded,
+            Err(failure) => self.attempt.decide(Err(context.servers.explain(failure))).await,
+        }
+    }
+
     /// Gives an outcome that is on record, or a failure that has yet to be.
     async fn run(&mut self, summary: Summary) -> Result<Outcome, Failure> {
         let demand = summary?;

@@ -17,6 +17,7 @@ mod late_seal;
 mod lease;
 mod patience;
 mod planner;
+mod proxies;
 mod replicas;
 mod secure;
 mod space;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 
 pub use call::{Coordinator, Surveyor};
 pub use keeper::{Backlog, Draft, Keeper, Opening, Recovered, Verdict};
+pub use proxies::Proxy;
 use sheaf_catalog::Ledger;
 use sheaf_core::records::Fate;
 use sheaf_core::{AttemptId, Cluster, ServerId};

@@ -11,7 +11,7 @@ use sheaf_catalog::{Selector, Swap};
 use sheaf_core::codec::{checksum, decode, encode};
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest};
-use sheaf_core::message::{Identify, Request, aggregator, job, server, watch};
+use sheaf_core::message::{Identify, Renew, Request, aggregator, job, server, watch};
 use sheaf_core::placement::Placement;
 use sheaf_core::{Cluster, catalog_log, records};
 use sheaf_format::Stored;
@@ -83,7 +83,7 @@ macro_rules! decoders {
 }
 
 const DECODERS: &[fn(&[u8])] = decoders! {
-    requests: Identify, aggregator::Introduce, aggregator::Task,
+    requests: Identify, Renew, aggregator::Introduce, aggregator::Task,
         job::Greet, job::Enlist, job::Attach, job::Arrive, job::Describe, job::Enter, job::Stir,
         job::Survey, job::Mourn, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
         job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::Echo,

@@ -62,6 +62,11 @@ impl Fences {
         }
     }
 
+    /// Renews an attempt for a coordinator that has no catalog. Says whether the catalog answered.
+    pub async fn renew(&self, attempt: AttemptId) -> bool {
+        self.ledger.try_renew(attempt, &BTreeSet::new()).await.is_ok()
+    }
+
     /// Whether `object` may be written at this moment, if that is known without asking.
     pub fn verdict(&self, object: ObjectId) -> Option<Result<(), Refusal>> {
         if self.host.flawed(Flaw::NoFence) {

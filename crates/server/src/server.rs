@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
+use sheaf_core::message::Renew;
 use sheaf_core::message::server::{
     Confirm, Counters, Delete, DescribeCopy, Fence, FetchCopy, Health, Hello, Inventory, Probe,
     Read, Refusal, Replicate, Scrub, Seal, Write,
@@ -170,6 +171,7 @@ impl Server {
                 server.fences.fence(asked.request.attempt, asked.request.epochs);
                 std::future::ready(())
             })
+            .on(async |server, asked: Incoming<Renew>| server.fences.renew(asked.request.0).await)
             .on(|server, _: Incoming<Probe>| std::future::ready(server.health()))
             .build()
     }

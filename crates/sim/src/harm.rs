@@ -26,6 +26,8 @@ pub enum Effect {
     Paused,
     /// It is out of reach or out of order for a while.
     Impaired,
+    /// It is a compute node, and cannot reach the catalog.
+    CutFromCatalog,
     /// Each of its frames and disk calls takes up to this much longer.
     Slowed(Duration),
     Full,
@@ -41,6 +43,7 @@ pub enum Effect {
     Rotted,
 }
 
+#[derive(Clone)]
 struct Harm {
     site: Site,
     effect: Effect,
@@ -98,9 +101,10 @@ impl Harms {
         let (site, lane) = match ends {
             [one, other] if one == other => return,
             [Node { lane, .. }, Node { lane: other, .. }] if lane != other => return,
-            [node @ Node { .. }, Node { .. } | Catalog] | [Catalog, node @ Node { .. }] => {
-                (node, None)
+            [node @ Node { .. }, Catalog] | [Catalog, node @ Node { .. }] => {
+                return self.add(node, Effect::CutFromCatalog, from, length);
             }
+            [node @ Node { .. }, Node { .. }] => (node, None),
             [Node { lane, .. }, site] | [site, Node { lane, .. }] => (site, Some(lane)),
             [Catalog, Aggregator(_)] | [Aggregator(_), Catalog] => return,
             // A server takes no writes once its lease on the fences has run out.

@@ -66,6 +66,8 @@ pub enum Scenario {
     SilentNode,
     /// A job's nodes are out in turn, or their connections are reset or stuck, or one of them dies.
     Outages,
+    /// A coordinator is cut off from the catalog for longer than its lease.
+    NoCatalog,
 }
 
 /// What users may rely on.

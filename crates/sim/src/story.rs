@@ -14,7 +14,8 @@ use crate::job::{Job, Script};
 use crate::owner::{Ending, Owner};
 use crate::pattern::File;
 use crate::scripted::{
-    bystander, lost_server, outages, recovery, relapse, relay, silent_node, stampede, straggler,
+    bystander, lost_server, no_catalog, outages, recovery, relapse, relay, silent_node, stampede,
+    straggler,
 };
 use crate::world::{Cue, Site, World};
 use crate::{Promise, Scenario};
@@ -53,6 +54,7 @@ async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::LostServer => return lost_server::tell(world, host).await,
         Scenario::SilentNode => return silent_node::tell(world, host).await,
         Scenario::Outages => return outages::tell(world).await,
+        Scenario::NoCatalog => return no_catalog::tell(world).await,
         _ => act(world, host, &files, scenario).await,
     }
     // What has been repaired must stand up to fresh losses.

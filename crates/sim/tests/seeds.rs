@@ -2,8 +2,8 @@
 
 use sheaf_net::{Flaw, Step};
 use sheaf_sim::Scenario::{
-    self, Bystander, Drafts, Jobs, LostServer, Outages, Recovery, Relapse, Relay, Retiring,
-    SilentNode, Stampede, Straggler, Wide,
+    self, Bystander, Drafts, Jobs, LostServer, NoCatalog, Outages, Recovery, Relapse, Relay,
+    Retiring, SilentNode, Stampede, Straggler, Wide,
 };
 use sheaf_sim::{Promise, simulate, sweep};
 
@@ -74,6 +74,11 @@ fn a_silent_node_holds_up_only_its_own_cells() {
 fn a_job_survives_all_trouble_between_its_nodes_but_a_death() {
     let listed = "case Overlapping, case Resets, case Stuck, case Killed, case PowerLoss";
     holds(Outages, 1500, listed);
+}
+
+#[test]
+fn a_job_whose_coordinator_has_no_catalog_waits() {
+    holds(NoCatalog, 300, "one node, several nodes, no servers either");
 }
 
 #[test]

@@ -163,7 +163,16 @@ impl Ledger {
 
     /// Renews an attempt's lease, and fences `epochs`. Says whether it is still open.
     pub async fn renew(&self, id: AttemptId, epochs: &BTreeSet<Epoch>) -> bool {
-        self.change(&[Key::open(id.run).into()], |transaction| {
+        self.insist(|| self.try_renew(id, epochs)).await
+    }
+
+    /// As [`Self::renew`], but tries once.
+    pub async fn try_renew(
+        &self,
+        id: AttemptId,
+        epochs: &BTreeSet<Epoch>,
+    ) -> Result<bool, Unknown> {
+        self.try_change(&[Key::open(id.run).into()], |transaction| {
             let Some(mut open) = transaction.attempt(id)? else { return Ok(false) };
             open.fenced.extend(epochs);
             // So that a catalog which has forgotten a fence is noticed.

@@ -8,6 +8,7 @@ use sheaf_local::{Role, Signal};
 use sheaf_net::Step;
 
 use super::jobs::{Errand, Run};
+use super::network::Direction;
 use super::stage::Stage;
 use super::victim::{Trap, signal};
 use crate::audit::eventually;
@@ -17,7 +18,8 @@ impl Stage {
     pub fn drill(&self) -> Result<()> {
         let wake =
             if self.aggregates_in_jobs() { Self::pause_a_leader } else { Self::wake_the_replaced };
-        for drill in [Self::lose_everything_after_a_success, Self::silence_the_verdict, wake] {
+        let (lose, outwait) = (Self::lose_everything_after_a_success, Self::outwait_the_lease);
+        for drill in [lose, Self::silence_the_verdict, wake, outwait] {
             drill(self)?;
             self.read_back(&self.slots[0])?;
         }
@@ -78,6 +80,28 @@ impl Stage {
                 Harm::Death,
             ),
         }
+    }
+
+    /// Promise 2. The coordinator alone has no catalog for longer than its lease, and must wait.
+    fn outwait_the_lease(&self) -> Result<()> {
+        let Some(network) = &self.network else { return Ok(()) };
+        let mut run = self.start_saving()?;
+        let pids: Vec<_> = run.living().iter().map(|(_, pid)| *pid).collect();
+        let trap = Trap::set(self, &pids, Step::Written, false)?;
+        eventually(Promise::Progress, "the save was written", || {
+            trap.has_sprung() || run.has_ended()
+        })?;
+        let (coordinator, machine) = (trap.lift()?, run.machine(Rank(0)));
+        if coordinator.is_empty() {
+            return run.finish();
+        }
+        let (since, number) = (now(), run.number);
+        network.cut(&machine, "catalog", Direction::Both)?;
+        coordinator.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
+        thread::sleep(self.silence() * 2);
+        network.heal(&machine)?;
+        run.finish()?;
+        self.note_drill("coordinator without a catalog", since, Some(number), Harm::NoCatalog)
     }
 
     /// Promises 5 and 7. A leader stops with a full window for long enough that its cells are

@@ -255,7 +255,9 @@ impl Stage {
         // A third of the lengths are just short of the silence, where a job is hardest to keep.
         let share =
             if random.u32(..3) == 0 { 1.0 - random.f64() / 8.0 } else { 1.6 * random.f64() };
-        let length = self.silence().mul_f64(share);
+        // A cut from the catalog matters only once it outlasts the lease, of 1.5 silences.
+        let stretch = if matches!(blow, Blow::Cut(_, "catalog")) { 2.0 } else { 1.0 };
+        let length = self.silence().mul_f64(share * stretch);
         let struck = run.as_mut().map(|run| self.strike_run(run, blow, length, random.fork()));
         drop(run);
         sleep(BREAK);
@@ -301,7 +303,8 @@ impl Stage {
             Blow::Cut(_, "aggregator") => Harm::Isolation,
             Blow::Cut(_, "server") if coordinates => Harm::Isolation,
             Blow::Cut(_, "server") => Harm::Delay,
-            Blow::Cut(_, "" | "catalog") => Harm::Disconnection,
+            Blow::Cut(_, "catalog") => Harm::NoCatalog,
+            Blow::Cut(_, "") => Harm::Disconnection,
             _ => Harm::Silence,
         };
         let survivable = if harm == Harm::Delay { ", which it must survive" } else { "" };

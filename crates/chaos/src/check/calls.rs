@@ -75,8 +75,8 @@ impl Case<'_> {
         let (call, allowances) = (self.call, self.allowances);
         let any_of = |harms: &[Harm]| harms.iter().any(|harm| self.suffered(*harm));
         let is_silence = any_of(&[Harm::Silence, Harm::Disconnection]) || allowances.silent_ranks;
-        let lacks_catalog =
-            call.ask == Ask::Join && any_of(&[Harm::Disconnection, Harm::LongCatalogOutage]);
+        let lacks_catalog = call.ask == Ask::Join
+            && any_of(&[Harm::Disconnection, Harm::NoCatalog, Harm::LongCatalogOutage]);
         // Where the faults are on record, a rank that is missing is no cause unless one hit it.
         let is_death = self.suffered(Harm::Death)
             || (self.history.faults.is_empty() && self.history.lacks_a_rank(call));

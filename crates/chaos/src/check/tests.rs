@@ -231,6 +231,7 @@ fn a_fault_excuses_only_the_status_that_the_contract_names_for_it() {
     for (harm, excused) in [
         (Harm::Silence, Some(PeerLost)),
         (Harm::Disconnection, Some(PeerLost)),
+        (Harm::NoCatalog, None),
         (Harm::Isolation, Some(Unavailable)),
         (Harm::Outage, Some(Unavailable)),
         (Harm::FullDisks, Some(NoSpace)),

@@ -54,8 +54,11 @@ impl Keeper {
         let (Attempt { id, policy, file_policy, .. }, mut holds) =
             self.begin(file, Purpose::Draft).await?;
         let (keeper, base) = (self.clone(), holds.pop());
-        let keep_lease =
-            async move { keeper.resume(id).lease_holder().during(std::future::pending()).await };
+        let keep_lease = async move {
+            let lease = keeper.resume(id).lease_holder();
+            let by_proxy = keeper.context.renew_by_proxy(id, lease.every, None);
+            lease.during(by_proxy.map(|never| match never {})).await
+        };
         let mut draft = Draft {
             keeper: self.clone(),
             id,

@@ -3,19 +3,21 @@
 //! The cells go down the tree and the counts come up, merged at each leader. So no process handles
 //! more than its children's counts, and a node whose lists and cells are unchanged counts nothing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
-use sheaf_coordinator::Surveyor;
+use sheaf_coordinator::{Proxy, Surveyor};
+use sheaf_core::message::Renew;
 use sheaf_core::message::job::{Edition, PingRanks, Stale, Survey};
 use sheaf_core::plan::Census;
-use sheaf_core::{ByteRange, NodeId};
+use sheaf_core::{AttemptId, ByteRange, NodeId};
 use sheaf_net::{Incoming, Task};
 
 use super::neighbour::Neighbour;
-use super::{Leader, ping_all, unless_breached};
+use super::{Leader, State, ping_all, unless_breached};
 
 /// This node's part of a census, and all that it depends on.
 pub(super) struct Counted {
@@ -32,9 +34,18 @@ impl Surveyor for Leader {
     fn ping(&self) -> BoxFuture<'_, ()> {
         self.ping_children().then(unless_breached).boxed()
     }
+
+    fn renewers(&self, id: AttemptId) -> Vec<Proxy<'_>> {
+        let ask = |leader: Neighbour| async move { leader.call(&Renew(id)).await.unwrap_or(false) };
+        self.state.read(State::leaders_below).into_iter().map(|one| ask(one).boxed()).collect()
+    }
 }
 
 impl Leader {
+    pub(super) async fn renew(self: Arc<Self>, asked: Incoming<Renew>) -> bool {
+        self.context.ledger.try_renew(asked.request.0, &BTreeSet::new()).await.is_ok()
+    }
+
     pub(super) async fn ping_subtree(self: Arc<Self>, _: Incoming<PingRanks>) -> Result<(), Stale> {
         self.ping_children().await
     }

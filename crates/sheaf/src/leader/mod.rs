@@ -205,7 +205,7 @@ impl Leader {
         let router = Router::new(self.clone());
         let assembling = router.on(Self::greet).on(Self::enlist).on(Self::attach).on(Self::arrive);
         let calling = assembling.on(Self::describe).on(Self::enter).on(Self::stir).on(Self::survey);
-        let watching = calling.on(Self::ping_subtree).on(Self::reattach);
+        let watching = calling.on(Self::ping_subtree).on(Self::reattach).on(Self::renew);
         let watching = watching.on(|_, _: Incoming<Echo>| std::future::ready(()));
         watching.on(Self::mourn).on(Self::leave).build()
     }

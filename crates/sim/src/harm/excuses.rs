@@ -79,7 +79,19 @@ impl Harms {
     fn may_lose_run(&self, span: Span) -> bool {
         let is_fatal = |harm: &Harm| matches!(harm.effect, Effect::Fatal | Effect::Severed);
         self.any(|harm| span.has(harm.site) && is_fatal(harm) && harm.from >= span.job_began)
-            || self.has_silent_node(span, |harm| span.has(harm.site))
+            || self.has_silent_node(span, |harm| span.has(harm.site) && self.silences(harm, span))
+    }
+
+    /// Whether `harm` counts toward a node's silence. A node without the catalog is silent only if it
+    /// reaches no server either, since it may then have no way to renew a lease.
+    fn silences(&self, harm: &Harm, span: Span) -> bool {
+        let has_no_server = |moment| {
+            let mut servers = self.cluster.servers.iter().filter(|server| !server.retired);
+            let is_out = |harm: &Harm| harm.is_out_at(moment, Some(span.lane));
+            servers.all(|server| self.any(|h| h.site == Site::Server(server.id) && is_out(h)))
+        };
+        harm.effect != Effect::CutFromCatalog
+            || self.onsets(harm.from).filter(|onset| *onset <= harm.until).any(has_no_server)
     }
 
     fn finds_no_catalog(&self, span: Span) -> bool {
@@ -88,7 +100,9 @@ impl Harms {
 
     /// Cuts from the job's own nodes count only if they last for 20 s.
     fn has_too_few(&self, span: Span) -> bool {
-        let is_own = |harm: &Harm| span.has(harm.site) || harm.lane == Some(span.lane);
+        let is_own = |harm: &Harm| {
+            (span.has(harm.site) && self.silences(harm, span)) || harm.lane == Some(span.lane)
+        };
         self.is_ever_short(span, self.has_silent_node(span, is_own))
     }
 
@@ -99,19 +113,19 @@ impl Harms {
         let in_service = self.cluster.servers.iter().filter(|server| !server.retired);
         let domains: BTreeSet<_> = in_service.map(|server| &server.failure_domain).collect();
         let is_short_at = |moment: Duration| {
-            let is_out = |harm: &Harm| {
-                let is_usable = matches!(harm.effect, Effect::Slowed(delay) if delay <= CRAWL);
-                let is_noticed = harm.lane.is_none_or(|lane| lane == span.lane && counts_own_cuts);
-                harm.from <= moment && harm.is_felt(moment) && is_noticed && !is_usable
-            };
+            let is_out = |harm: &Harm| harm.is_out_at(moment, counts_own_cuts.then_some(span.lane));
             let is_gone = |site| self.any(|harm| harm.site == site && is_out(harm));
             // A job that runs its own aggregators never lacks one.
             let listed = &self.cluster.aggregators;
             self.domains(is_out).len() > parity.min(domains.len() - parity - 1)
                 || !listed.is_empty() && listed.iter().all(|one| is_gone(Site::Aggregator(one.id)))
         };
-        let onsets: Vec<_> = self.all.lock().iter().map(|harm| harm.from).collect();
-        onsets.into_iter().any(|onset| is_short_at(onset.max(span.call_began)))
+        self.onsets(span.call_began).any(is_short_at)
+    }
+
+    /// The moments, from `since` on, at which things may have been at their worst.
+    fn onsets(&self, since: Duration) -> impl Iterator<Item = Duration> {
+        self.all.lock().iter().map(|harm| harm.from.max(since)).collect::<Vec<_>>().into_iter()
     }
 
     /// Whether the outages that `pick` picks have lasted for a silence at any one node of the job.
@@ -130,8 +144,8 @@ impl Harms {
     /// The longest time, `since` then, that the pauses and cuts which `pick` picks have lasted
     /// without a break. Where a site is slowed, a round trip is added to each outage, and to each break.
     fn longest_silence(&self, since: Duration, pick: impl Fn(&Harm) -> bool) -> Duration {
-        let all = self.all.lock();
-        let mut harms: Vec<_> = all.iter().filter(|h| pick(h) && h.until > since).collect();
+        let mut harms = self.all.lock().clone();
+        harms.retain(|harm| pick(harm) && harm.until > since);
         harms.sort_by_key(|harm| harm.from);
         let (mut longest, mut stretch) = (Duration::ZERO, since..since);
         for outage in harms.iter().filter(|harm| harm.delay().is_zero()) {
@@ -155,6 +169,14 @@ impl Harms {
 }
 
 impl Harm {
+    /// Whether it keeps its site from being used at `moment`. Of the cuts from compute nodes, only
+    /// those from the nodes of `lane` count.
+    fn is_out_at(&self, moment: Duration, lane: Option<usize>) -> bool {
+        let is_usable = matches!(self.effect, Effect::Slowed(delay) if delay <= CRAWL);
+        let is_noticed = self.lane.is_none() || self.lane == lane;
+        self.from <= moment && self.is_felt(moment) && is_noticed && !is_usable
+    }
+
     fn delay(&self) -> Duration {
         if let Effect::Slowed(delay) = self.effect { delay } else { Duration::ZERO }
     }

@@ -3,6 +3,7 @@
 
 pub mod bystander;
 pub mod lost_server;
+pub mod no_catalog;
 pub mod outages;
 pub mod recovery;
 pub mod relapse;

@@ -1,0 +1,66 @@
+//! Keeping an attempt open while its coordinator cannot reach the catalog.
+//!
+//! Whoever cleans up takes an attempt that is not renewed for that of a dead job. But promise 2 has
+//! a coordinator that is cut off from the catalog wait. So it asks others to renew for it: the
+//! leaders below it, and the servers. Each request is good for one renewal, so the lease of a
+//! coordinator that has died still lapses.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use sheaf_core::AttemptId;
+use sheaf_core::message::Renew;
+
+use crate::{Context, Surveyor};
+
+/// The most leaders, and the most servers, that are asked in one round. If the catalog is down,
+/// every job asks them in vain.
+const MAX_ASKED: usize = 8;
+
+/// A request to one other process. It gives whether the catalog answered that process.
+pub type Proxy<'a> = BoxFuture<'a, bool>;
+
+impl Context {
+    /// Has `id` renewed about `every` so often whenever the catalog does not answer this process.
+    pub(crate) async fn renew_by_proxy(
+        &self,
+        id: AttemptId,
+        every: Duration,
+        tree: Option<&dyn Surveyor>,
+    ) -> Infallible {
+        loop {
+            self.host.sleep(every / 2).await;
+            if let Some(Ok(_)) = self.host.timeout(every / 2, self.ledger.peek_loss(id.run)).await {
+                continue;
+            }
+            let leaders = tree.map(|tree| tree.renewers(id)).unwrap_or_default();
+            let proxies = self.some_of(leaders).chain(self.some_of(self.renewing_servers(id)));
+            self.host.timeout(every * 2, self.ask_in_turn(proxies.collect(), every / 16)).await;
+        }
+    }
+
+    fn renewing_servers(&self, id: AttemptId) -> Vec<Proxy<'_>> {
+        let ask = |server| self.servers.ask(server, Renew(id)).map(|answer| answer == Some(true));
+        self.cluster.servers.iter().map(|server| ask(server.id).boxed()).collect()
+    }
+
+    /// A few of `proxies`, and others the next time.
+    fn some_of<'a>(
+        &self,
+        mut proxies: Vec<Proxy<'a>>,
+    ) -> impl Iterator<Item = Proxy<'a>> + use<'a> {
+        let start = self.host.random() as usize % proxies.len().max(1);
+        proxies.rotate_left(start);
+        proxies.into_iter().take(MAX_ASKED)
+    }
+
+    /// Starts one more after each `gap`, until one has succeeded or all have failed.
+    async fn ask_in_turn(&self, proxies: Vec<Proxy<'_>>, gap: Duration) {
+        let turns = (0..).zip(proxies);
+        let turns = turns.map(|(turn, proxy)| self.host.sleep(gap * turn).then(|()| proxy));
+        turns.collect::<FuturesUnordered<_>>().any(std::future::ready).await;
+    }
+}
