@@ -18,6 +18,13 @@ gone. Meanwhile `sheaf bench` printed "IS EXCEEDED" and still succeeded.
 The last is `crates/local/src/footprint.rs`, which the benchmark, chaos and the C test share. The limit is
 `limits::of_node`. Joining maps most of the code, so for joining alone the shared pages are those at its end.
 
+Shared windows broke that bound. Every rank maps them, so they have to be subtracted, and they were subtracted as they stood at the
+end. A private peak from before they were mapped was then hidden: 96 ranks that each took 6 MB for a moment showed 114 MB, as they did
+without that. Not subtracting windows would charge each to every rank, and sampling would miss short peaks. So the peak is now also read
+just before each window is mapped, and reduced only by the windows that were there then. The same ranks show 609 MB, and honest ones
+113. One case is left: after a rest, a leader with an aggregator gives the windows' pages back, and its other ranks get them again by
+page faults, which nothing announces. A peak that shows only in such a call can still hide.
+
 That bound adds up peaks that need not coincide. Through MPI-IO ranks take turns at leading, so it gave 283 MB
 where sampling gave 151. `test_memory.py` therefore reads and resets the peaks many times a second, and takes
 the greater of that sum and of sampled `Pss`. It stops the ranks while it does so: before it did, its own test

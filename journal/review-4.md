@@ -166,7 +166,7 @@ By the authors, and not checked again by anyone else.
 
 - **8.** Copies are no longer trimmed. A refused removal is better than two answers to one call. The test of the trimming went with it.
 - **9.** A writer now takes one server's "fenced" as that server's refusal, and gives up only when more say so than parity covers.
-- The weaker reading of a first call's peak in `footprint.rs` is still there.
+- The weaker reading of a first call's peak in `footprint.rs` was [corrected later](footprint.md#how-to-measure-it).
 
 Eight scenarios were then run again, unchanged. `moved_catalog`, with and without `recover`, `outvoted 3`, `joining`,
 `joined_without_servers` and `gathering 0 gather 1 1` pass. In `trimmed_copy full` both survivors get `SHEAF_OK`; its summary

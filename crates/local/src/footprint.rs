@@ -4,9 +4,13 @@
 //! processes, whichever node they play. So this is an upper bound, from figures that have neither
 //! fault: each rank's peak resident size less its shared pages, and then each file or shared segment
 //! that any of the node's ranks maps, once and in full.
+//!
+//! The kernel's peak is of private and shared pages together, so windows that are mapped later would
+//! hide an earlier private peak. It is therefore also read just before each window is mapped.
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -16,6 +20,16 @@ use crate::limits;
 
 /// Mapped bytes, by device and inode.
 type Mappings = BTreeMap<String, u64>;
+
+/// This process's [`Sizes::unshared_peak`], each time that it was about to take on shared pages.
+static EARLIER_PEAKS: Mutex<Vec<u64>> = Mutex::new(Vec::new());
+
+fn note_peak() {
+    let status = fs::read_to_string("/proc/self/status").ok();
+    let sizes = status.and_then(|status| Sizes::parse(&status, "").ok());
+    let mut peaks = EARLIER_PEAKS.lock().unwrap_or_else(PoisonError::into_inner);
+    peaks.extend(sizes.map(|sizes| sizes.unshared_peak()));
+}
 
 /// What the kernel says of a process's memory at one moment.
 #[derive(Debug, Clone, Default)]
@@ -27,13 +41,28 @@ pub struct Sizes {
     /// And how much is in shared memory.
     shared: u64,
     mappings: Mappings,
+    /// The unshared peak just before each window that the process has mapped so far.
+    earlier_peaks: Vec<u64>,
 }
 
 impl Sizes {
-    /// Of this process.
+    /// Of this process, whose windows are watched from the first call of this on.
     pub fn now() -> Result<Self> {
+        sheaf_net::before_sharing(note_peak);
         let read = |file| fs::read_to_string(file).with_context(|| format!("cannot read {file}"));
-        Self::parse(&read("/proc/self/status")?, &read("/proc/self/maps")?)
+        let earlier_peaks = EARLIER_PEAKS.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let sizes = Self::parse(&read("/proc/self/status")?, &read("/proc/self/maps")?)?;
+        Ok(Self { earlier_peaks, ..sizes })
+    }
+
+    /// The same, in a process that had these sizes just before it mapped each of its windows.
+    pub fn after(self, before_windows: impl Iterator<Item = Self>) -> Self {
+        Self { earlier_peaks: before_windows.map(|sizes| sizes.unshared_peak()).collect(), ..self }
+    }
+
+    /// At least the peak of the pages that are not in shared memory, since that last grew.
+    fn unshared_peak(&self) -> u64 {
+        self.peak.saturating_sub(self.shared)
     }
 
     /// The same, with the peak that the process had reached `later`. The kernel's figure is
@@ -50,7 +79,7 @@ impl Sizes {
             *mappings.entry(file).or_default() += bytes;
         }
         let (peak, files, shared) = (size("VmHWM:")?, size("RssFile:")?, size("RssShmem:")?);
-        Ok(Self { peak, files, shared, mappings })
+        Ok(Self { peak, files, shared, mappings, earlier_peaks: Vec::new() })
     }
 }
 
@@ -89,12 +118,13 @@ impl RankFootprint {
     /// Over the time from `start` to `end`, in which the application held `own` bytes.
     ///
     /// Code that was first run in that time counts as private. It may have been mapped after the
-    /// peak, and subtracting it would then hide that much of the peak. Shared memory does not, since
-    /// every rank maps the same windows, and keeps them. A passing peak that is over before a rank
-    /// maps its windows therefore shows only in a call after the first.
+    /// peak, and subtracting it would then hide that much of the peak. Each peak is reduced only by
+    /// the windows that were mapped when it was read.
     pub fn between(start: &Sizes, end: &Sizes, own: u64, pieces: u64) -> Self {
         let resident = end.peak.saturating_sub(own);
-        let private = resident.saturating_sub(start.files.min(end.files) + end.shared);
+        let earlier = end.earlier_peaks.iter().skip(start.earlier_peaks.len());
+        let unshared = earlier.copied().fold(end.unshared_peak(), u64::max);
+        let private = unshared.saturating_sub(own + start.files.min(end.files));
         Self { private, resident, mappings: end.mappings.clone(), pieces, has_aggregators: false }
     }
 
@@ -195,9 +225,17 @@ mod tests {
     }
 
     #[test]
-    fn a_peak_that_is_over_still_counts() {
+    fn a_peak_before_the_last_measurement_is_not_charged_again() {
+        let start = sizes(30, 16, 1).after([sizes(500, 16, 1)].into_iter());
+        let end = sizes(40, 16, 1).after([sizes(500, 16, 1), sizes(60, 16, 1)].into_iter());
+        assert_eq!(RankFootprint::between(&start, &end, 0, 0).private, 40 * KIB);
+    }
+
+    #[test]
+    fn a_peak_that_is_over_still_counts_when_windows_have_been_mapped_since() {
         let start = Sizes::now().unwrap();
         drop(std::hint::black_box(vec![1u8; 100_000_000]));
+        let _window = sheaf_net::SharedMemory::create(100_000_000, 1).unwrap();
         let rank = RankFootprint::between(&start, &Sizes::now().unwrap(), 0, 0);
         assert!(rank.private > 90_000_000, "{rank:?}");
     }

@@ -32,5 +32,5 @@ pub use link::{Link, LinkError, Vigil};
 pub use peer::Peer;
 pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
 pub use service::{Answer, Incoming, Router, Service, serve};
-pub use shared::SharedMemory;
+pub use shared::{SharedMemory, before_sharing};
 pub use watched::Watched;

@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::{io, process, ptr, slice};
 
 use nix::fcntl::{FcntlArg, SealFlag, fcntl};
@@ -26,6 +26,14 @@ const MADV_COLLAPSE: libc::c_int = 25;
 
 /// What this process has made, so that its own rank does not map it a second time.
 static CREATED: Mutex<Vec<Weak<Mapping>>> = Mutex::new(Vec::new());
+
+static BEFORE_SHARING: OnceLock<fn()> = OnceLock::new();
+
+/// Has `hook` called each time before this process takes on shared pages. That is for measuring its
+/// memory: the kernel keeps one peak for private and shared pages together. Only the first hook counts.
+pub fn before_sharing(hook: fn()) {
+    BEFORE_SHARING.get_or_init(|| hook);
+}
 
 /// A handle to shared bytes, which stay mapped until the last handle in this process is dropped.
 #[derive(Clone)]
@@ -62,7 +70,7 @@ impl SharedMemory {
     }
 
     /// New memory. The `token` must be random.
-    pub(crate) fn create(length: u32, token: u64) -> io::Result<Self> {
+    pub fn create(length: u32, token: u64) -> io::Result<Self> {
         let size = (length as usize).next_multiple_of(HUGE_PAGE) as u64;
         // Growing a file past this limit would raise a signal.
         if getrlimit(Resource::RLIMIT_FSIZE)?.0 < size {
@@ -178,6 +186,7 @@ impl Mapping {
     }
 
     fn populate(&self, is_empty: bool) {
+        BEFORE_SHARING.get().inspect(|hook| hook());
         let size = self.size();
         if is_empty {
             // Most systems give shared memory no huge pages unless asked, and the kernel collapses

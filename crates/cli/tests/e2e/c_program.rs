@@ -132,30 +132,46 @@ pub fn other_launchers_variables_are_understood() {
     }
 }
 
-#[test]
-pub fn a_crowded_node_stays_within_its_memory() {
+/// What the library takes on a node of 96 ranks, each of which is given these `arguments`.
+fn crowded_node(arguments: &str) -> NodeFootprint {
     const SOURCE: &str = "crates/cli/tests/e2e/footprint.c";
     const RANKS: u64 = 96;
     const PIECES: u64 = 50;
     let rig = rig_with(SOURCE);
     compile(&rig, SOURCE, &["-DWITHOUT_SHEAF".as_ref()], "bare");
     for program in ["program", "bare"] {
-        succeeds(&mut rig.sheaf(&format!("run -n {RANKS} --nodes 1 -- ./{program}")));
+        succeeds(&mut rig.sheaf(&format!("run -n {RANKS} --nodes 1 -- ./{program} {arguments}")));
     }
     let footprint = |rank| {
-        let [bare, joined, called, left] = ["bare", "joined", "called", "left"].map(|moment| {
+        let sizes = |moment: &str| {
             let path = |file| rig.dir().join(format!("{rank}.{moment}.{file}"));
-            let read = |file| std::fs::read_to_string(path(file)).unwrap();
-            Sizes::parse(&read("status"), &read("maps")).unwrap()
-        });
+            let read = |file| std::fs::read_to_string(path(file)).ok();
+            Some(Sizes::parse(&read("status")?, &read("maps")?).unwrap())
+        };
+        let [bare, joined, called, left] =
+            ["bare", "joined", "called", "left"].map(|moment| sizes(moment).unwrap());
         // Leaving unmaps the shared windows.
-        let end = called.with_peak_of(&left);
+        let before_windows = (0..).map_while(|window| sizes(&window.to_string()));
+        let end = called.with_peak_of(&left).after(before_windows);
         RankFootprint::between(&joined, &end, RankFootprint::of_joining(&bare).private, PIECES)
     };
     let ranks: Vec<_> = (0..RANKS).map(footprint).collect();
     let node = NodeFootprint::of(ranks.iter());
     println!("{RANKS} ranks: {node:?}");
+    node
+}
+
+#[test]
+pub fn a_crowded_node_stays_within_its_memory() {
+    let node = crowded_node("");
     assert!(node.proportional <= node.limit, "{node:?}");
+}
+
+#[test]
+fn a_peak_before_the_windows_are_mapped_is_not_hidden_by_them() {
+    // Less than one window, and more than a rank may take.
+    let node = crowded_node("6000000");
+    assert!(node.proportional > node.limit, "{node:?}");
 }
 
 #[test]

@@ -1,11 +1,19 @@
 /* Saves and restarts 2 MB a rank. After joining and at the end it copies what the kernel says of its
  * memory into the files RANK.MOMENT.status and RANK.MOMENT.maps.
- * With -DWITHOUT_SHEAF it has the same data, and no library. */
+ * It also does so just before the library maps each shared window, as the moments 0, 1 and so on.
+ * With -DWITHOUT_SHEAF it has the same data, and no library. With an argument, it takes that many
+ * bytes for a moment as the first call begins, as a wasteful library might. */
+
+#define _GNU_SOURCE
 
 #include <assert.h>
+#include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "sheaf.h"
 
@@ -29,18 +37,36 @@ static void record(const char *moment) {
     copy(moment, "maps");
 }
 
-int main(void) {
+/* The library calls this in place of the C library's. */
+void *mmap(void *address, size_t length, int access, int flags, int file, off_t offset) {
+    static atomic_int windows;
+    if (flags & MAP_SHARED) {
+        char moment[16];
+        snprintf(moment, sizeof moment, "%d", windows++);
+        record(moment);
+    }
+    return (void *)syscall(SYS_mmap, address, length, access, flags, file, offset);
+}
+
+static void waste(size_t length) {
+    int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE;
+    assert(munmap(mmap(NULL, length, PROT_READ | PROT_WRITE, flags, -1, 0), length) == 0);
+}
+
+int main(int count, char **arguments) {
     uint64_t rank = atoi(getenv("SHEAF_RANK"));
     for (uint64_t index = 0; index < PIECES; index++)
         pieces[index] = (sheaf_piece){(rank * PIECES + index) * LENGTH, LENGTH};
     memset(buffer, 1, sizeof buffer);
 #ifdef WITHOUT_SHEAF
+    (void)count, (void)arguments, (void)waste;
     record("bare");
 #else
     sheaf_job *job;
     uint64_t size = atoi(getenv("SHEAF_SIZE")), newest = 0;
     assert(sheaf_join(&job) == SHEAF_OK);
     record("joined");
+    if (count > 1) waste(atol(arguments[1]));
     assert(sheaf_write_all(job, "f", 1, size * sizeof buffer, pieces, PIECES, buffer) == SHEAF_OK);
     assert(sheaf_read_all(job, "f", &newest, pieces, PIECES, buffer) == SHEAF_OK);
     record("called");
