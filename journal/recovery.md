@@ -27,18 +27,45 @@ The check is now in one place, `Ledger::try_change`, and comes *after* the swap.
 job that joined after the backup finds its outcome once the catalog is recovered. Open attempts are not: their fences and
 holds are lost, so they fail with `SHEAF_UNAVAILABLE`, and the job goes on.
 
-**Forks.** A restored catalog can take a change in the second before a server notices, and servers that lag will follow it.
-That change is never reported, since it finds no quorum. But it may be the longest history, so `sheaf recover` counts
-servers at each index, and does not just take the longest. A quorum is `(n + L) / 2 + 1` of `n` servers, where `L` is the size of
-the failure domains that parity covers, so the side that was reported wins even after that loss.
-
-**Without a quorum.** Three servers with one down must still commit. A save then needs copies in parity + 1 failure domains,
-and the caller reads the catalog again to see that it still has the change and is not marked.
-
 **The price.** Every logged change compares and swaps one key, so changes of different jobs take turns. Each server reads the
 catalog once for each change, and once a second. A save waits for two syncs on a quorum, where 0.2 waited for one.
-A commit that loses nearly all servers just after its swap waits for them, even if a rank has died: promises 7 and 8
-cannot both hold there, and we chose to wait.
+
+## One rule: quorums that intersect
+
+The first design let a commit through on parity + 1 failure domains when no quorum answered, took silence for consent in every
+other answer, and had five special cases for when a server may follow. Three ways to lose a checkpoint or give a wrong answer
+were left. A new scenario, `partition`, cuts off some servers, rolls the catalog back, and cuts off the others. The old code failed
+26 of its first 811 seeds, and with real processes it told a job that a saved file had no checkpoint (`e2e/quorum.rs`).
+
+Now **a change is reported only once a quorum has it, and a catalog is believed only once a quorum has been compared with it**
+(`core/quorum/`). A recovery needs the same answers, and names the servers that it lacks.
+
+- A quorum is `(D + parity) / 2 + 1` of the `D` failure domains, but at most `D - parity`: 2 of 3, 6 of 10, 130 of 256. A domain counts if
+  most of its servers do. Counting servers would let one large rack stop all commits.
+- An empty copy may be a holder that lost its disk, so up to parity of them are not counted. The tests try every set of servers in
+  every layout of up to seven.
+- A healthy commit waits for no more than it did, and on three servers for two syncs in place of three.
+- A save needs its quorum when it opens, and looks at its links again before the swap. So too few servers give
+  `SHEAF_UNAVAILABLE`, and not a wait.
+
+| how a caller knows that the catalog has lost nothing | why not, or why |
+| --- | --- |
+| a quorum confirms every answer | with most servers down, the death of a rank would have no outcome, against promise 7 |
+| nobody objects | the old rule. Those who could object may be cut off |
+| **a quorum confirms the answer, or has confirmed this incarnation of the catalog** | a catalog can go back only by starting anew, so once is enough |
+
+The embedded catalog draws its incarnation when it starts, and etcd's is its Raft term. The first server or keeper to see a new one
+asks the others, and records the result in the catalog's head (`ledger/verification.rs`).
+
+**Two wrong guesses.** We thought that a server which was away with a change that never became durable was too rare to matter. In
+14 of 1,500 seeds it came back and stopped a catalog that was in order, and on three servers a recovery could not tell which history
+was the later. So a verification that does not hear every server begins a new generation, as a new leader does in Raft. And
+we wanted all three servers of a new cluster to be present once. The simulator then refused saves with one server
+down from the start, so a quorum of empty copies now counts as a new cluster.
+
+**Promises 7 and 8 conflict in one case.** If the quorum is lost between a commit's swap and its copying, a rank cannot know whether
+the copies were made, so after a loss of the catalog the servers might contradict either answer. Copying the intent first only moves
+that doubt to the message which confirms or cancels it, so the ranks wait, even if one has died.
 
 ## What the simulator found
 
@@ -77,9 +104,7 @@ so the count now starts again when the catalog gives another reason for being ou
 
 - **We took an emptied server's vote to vanish. It changes sides.** With a server that had been down, it followed a restored
   catalog, and the two outvoted the one that had the commit. A larger quorum would not help on three servers, and a recovery
-  cannot tell afterwards which side was reported. So the fork is now prevented. After a start, a failed read of the catalog or a
-  pause, a server asks its peers for their positions and checks the catalog against those (`may_follow`). After a start it also
-  needs enough answers. The price: in a cluster that is started with most servers missing, nothing can be saved until they come.
+  cannot tell afterwards which side was reported. So a server now follows only a catalog that is verified. The price: in a cluster that is started with most servers missing, nothing can be saved until they come.
 - **We took it that there is one catalog.** If it is copied to a new address and the original runs on, then the original's state
   is in every server's past, so all vouched for it, and its keeper deleted what it did not know. Servers now answer with their own
   position, and a reader checks that its catalog has that too. Objects that were only found on a server are deleted by a position
@@ -88,9 +113,13 @@ so the count now starts again when the catalog gives another reason for being ou
 
 ## What is left
 
-- A rollback goes unnoticed by a caller while every server that has the lost change is cut off from both it and the catalog.
-- Servers that were running, but missed a commit, follow a restored catalog if they reach none that has it. If they are in more
-  failure domains than parity covers, a save on them is reported, and the recovery may then discard it.
-- A recovery trusts the servers that answer. If a commit was made with most servers down, and all those that took it are away
-  during the recovery, it is lost. The command names the servers that did not answer.
+- A commit waits if the quorum is lost just after its swap, as argued above. So does a rank that must ask for an outcome when the
+  catalog has restarted and no quorum has been up since.
+- An outcome that saves nothing is given without copies if no quorum can take one, since promise 7 wants it given. If the catalog then
+  loses it, a rank that asks later may get another status. A job whose joining is lost in that way gets `SHEAF_PEER_LOST`.
+- With at most three failure domains for each parity stripe, a quorum has no slack for a disk that is *old* and not empty, nor for a server
+  that has never had a copy. It takes a lost catalog as well, and every other holder away, to lose a commit by that.
+- A caller counts its quorum in its own cluster file. With one that lacks most servers, its commit is on too few of them until the
+  others have followed, which they do within a second.
+- If two histories of one generation may both have been reported, a recovery refuses and asks the operator. No seed gets there any more.
 - A server reads its whole copy into memory to rewrite it, once the changes add up to its size. With 8,000 files that is a few MB.

@@ -91,6 +91,9 @@ pub enum Unknown {
          until `sheaf recover` has rebuilt it"
     )]
     Outdated(String),
+    /// It answers, but the servers that must confirm the answer do not.
+    #[error("too few servers answer: a quorum of them must confirm what the catalog says")]
+    NoQuorum,
     /// It belongs to another cluster than the cluster file says.
     #[error("{0}")]
     Foreign(String),
@@ -140,6 +143,14 @@ pub trait Catalog: Send + Sync {
     /// Makes every swap that a read has shown durable.
     async fn sync(&self) -> Result<(), Unknown> {
         Ok(())
+    }
+
+    /// A number that changes whenever the catalog starts, and perhaps at other times. A catalog
+    /// that is put back from a backup never has a number that it had before that backup was taken.
+    ///
+    /// The default suits a catalog that lives within its caller's process, or has no replicas.
+    async fn incarnation(&self) -> Result<u64, Unknown> {
+        Ok(0)
     }
 }
 

@@ -5,6 +5,7 @@ use std::num::NonZero;
 use anyhow::Result;
 use serde_json::json;
 use sheaf_coordinator::Recovered;
+use sheaf_core::ServerId;
 use sheaf_local::options::ClusterOption;
 
 use crate::output::Output;
@@ -16,9 +17,13 @@ use crate::show;
 /// the catalog lacks nothing. The catalog must be running, even if it is empty: `sheaf up DIR` sees
 /// to that on one machine, and `sheaf catalog --format` elsewhere. Running jobs wait meanwhile.
 /// A call that was in progress fails with SHEAF_UNAVAILABLE, and can be made again.
+/// The command refuses while servers that are away may be the only ones with a saved checkpoint.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  sheaf up /tmp/cluster && sheaf recover")]
 pub struct Recover {
+    /// Go on without these servers, whose disks are gone for ever. What only they had is lost
+    #[arg(long, value_name = "NUMBERS", value_delimiter = ',')]
+    without: Vec<u16>,
     #[command(flatten)]
     cluster: ClusterOption,
     #[command(flatten)]
@@ -28,7 +33,9 @@ pub struct Recover {
 impl Recover {
     pub fn run(self) -> Result<()> {
         let (client, spinner) = (self.cluster.connect()?, show::spinner("Recovering"));
-        let Recovered { source, missing } = client.runtime.block_on(client.keeper.recover())?;
+        let given_up = self.without.into_iter().map(ServerId).collect();
+        let Recovered { source, missing } =
+            client.runtime.block_on(client.keeper.recover(&given_up))?;
         let files = client.runtime.block_on(client.keeper.files())?;
         let checkpoints: usize = files.values().map(|file| file.kept.len()).sum();
         drop(spinner);

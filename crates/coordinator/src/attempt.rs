@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use sheaf_catalog::Opened;
+use sheaf_catalog::{Opened, Unknown};
 use sheaf_core::arrays::Contents;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::folder::FilePolicy;
@@ -76,9 +76,8 @@ impl<'a> Attempt<'a> {
 
     /// Opens the attempt, and gives the checkpoints that it holds.
     pub async fn open(&mut self, file: &FileName, purpose: Purpose) -> Result<Vec<Kept>, Failure> {
-        let Context { host, cluster, ledger, folder, .. } = self.context;
-        let Opened { holds, policy, file_policy } =
-            ledger.open(self.id, file, purpose, self.lease()).await?;
+        let Context { host, cluster, folder, .. } = self.context;
+        let Opened { holds, policy, file_policy } = self.open_with_quorum(file, purpose).await?;
         self.is_open = true;
         if let Some(folder) = folder {
             self.file_policy = cluster.folder.map(|asked| asked.policy_for(file, file_policy));
@@ -90,6 +89,34 @@ impl<'a> Attempt<'a> {
         }
         host.step(Step::Opened).await;
         Ok(holds)
+    }
+
+    /// Waits for servers as patiently as any later step does.
+    async fn open_with_quorum(&self, file: &FileName, purpose: Purpose) -> Result<Opened, Failure> {
+        let Context { host, ledger, .. } = self.context;
+        let open = async {
+            let mut tries = self.patience.tries(1);
+            loop {
+                match ledger.open(self.id, file, purpose, self.lease()).await {
+                    Err(failure) if failure == Unknown::NoQuorum.into() => {
+                        tries.bear(failure).await?
+                    }
+                    opened => return opened,
+                }
+            }
+        };
+        // The catalog may have the attempt open all this while. If it has not, a renewal does nothing.
+        let keep_renewing = async {
+            loop {
+                host.sleep(self.lease_holder().every).await;
+                self.patience.watch(ledger.renew(self.id, &BTreeSet::new())).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            opened = open => opened,
+            never = keep_renewing => never,
+        }
     }
 
     /// Records the outcome of a call that changes no file, unless it has one, and gives what it has.

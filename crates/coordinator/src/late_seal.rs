@@ -112,8 +112,7 @@ impl Attempt<'_> {
             return false;
         }
         let avoid = self.avoid();
-        let usable =
-            cluster.servers.iter().filter(|s| !(s.retired || is_late(s) || avoid.contains(&s.id)));
+        let usable = cluster.in_service().filter(|s| !(is_late(s) || avoid.contains(&s.id)));
         let others: BTreeSet<_> = usable.map(Server::domain).collect();
         others.len() >= cluster.width_with(self.policy.parity) + parity
     }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use sheaf_catalog::Replicas;
-use sheaf_core::catalog_log::{Copies, LogPosition};
+use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::message::server::Replicate;
+use sheaf_core::quorum::Copies;
 use sheaf_store::Servers;
 
 pub struct ServerReplicas(pub Arc<Servers>);

@@ -6,19 +6,18 @@
 //!   catalogs with the same nonce at one index agree on everything up to that index.
 //! - Servers follow the log, and only along their own history. A server that finds the catalog on
 //!   another history marks it as outdated, which stops all use of it.
-//! - A server that has been away cannot tell by itself whether the catalog went back meanwhile. So it
-//!   first compares the catalog with its peers' copies ([`may_follow`]).
-//! - Nothing that the catalog says is acted on until enough servers have followed it that far.
-//! - Recovery copies one server's records back into the catalog, in a new generation. That is the
-//!   only thing for which a server gives up its own history.
+//! - A change is reported only once a [quorum](crate::quorum) of servers has it.
+//! - A catalog can go back only by starting anew. So each of its incarnations is *verified* once:
+//!   compared with the copies of a quorum. Until then no server follows it, and nobody believes it.
+//! - Recovery copies one server's records back into the catalog, in a new generation. A server gives
+//!   up its own history only for a later generation that is verified.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::Server;
 use crate::codec::{at_most, checked};
-use crate::{AttemptId, Cluster, ServerId};
+use crate::{AttemptId, Cluster};
 
 /// How many of the newest changes the log, and every [`History`], keeps at least.
 pub const KEPT_CHANGES: usize = 256;
@@ -26,7 +25,7 @@ pub const KEPT_CHANGES: usize = 256;
 /// One state of the catalog. The default is that of an empty catalog.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogPosition {
-    /// How many times the catalog has been recovered.
+    /// How many times the catalog has been recovered, or verified without hearing every server.
     pub generation: u64,
     /// How many changes it has had, in all generations.
     pub index: u64,
@@ -66,8 +65,10 @@ pub struct Head {
     pub position: LogPosition,
     /// Entries up to this index have been removed. A quorum of servers had them by then.
     pub trimmed: u64,
-    /// Changes up to this index are known to have redundant copies on the servers.
+    /// Changes up to this index are known to be durable on the servers.
     pub copied: u64,
+    /// The last incarnation of the catalog that was found to have every durable change.
+    pub verified: Option<u64>,
     /// Absent until the first server has started.
     pub policy: Option<Policy>,
     /// Why the catalog must not be used until it is recovered, if that is so.
@@ -88,10 +89,13 @@ impl Head {
     /// Whether a copy at `position` may follow this catalog. `entry` is what the log has at that
     /// position's index.
     pub fn continues(&self, position: LogPosition, entry: Option<&LogEntry>) -> bool {
-        if position.generation != self.position.generation {
-            return position.generation < self.position.generation;
-        }
-        position.index <= self.position.index
+        position.generation < self.position.generation || self.includes(position, entry)
+    }
+
+    /// Whether the catalog has all that a copy at `position` has, as far as its log can tell.
+    pub fn includes(&self, position: LogPosition, entry: Option<&LogEntry>) -> bool {
+        position.generation <= self.position.generation
+            && position.index <= self.position.index
             && entry.map_or(position.index <= self.trimmed, |entry| entry.nonce == position.nonce)
     }
 }
@@ -158,6 +162,11 @@ impl History {
             && (position.index == 0 || self.nonce_at(position.index) == Some(position.nonce))
     }
 
+    /// Whether the copy has the change with this index and nonce, or has gone too far to tell.
+    pub fn may_include(&self, (index, nonce): (u64, u64)) -> bool {
+        index <= self.index && self.nonce_at(index).is_none_or(|own| own == nonce)
+    }
+
     /// Adds the changes that come straight after it.
     pub fn extend(&mut self, later: &Self) {
         (self.generation, self.index) = (later.generation, later.index);
@@ -193,155 +202,9 @@ impl Changes {
     }
 }
 
-/// How many servers have followed the catalog to some position.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Copies {
-    /// So few that the losses which parity covers could take them all.
-    Few,
-    /// They are in more failure domains than parity covers.
-    Redundant,
-    /// So many that no other history can have as many, even after those losses.
-    Quorum,
-}
-
-/// Counts the servers in service that have a copy.
-pub struct CopyCount<'a> {
-    /// The failure domain of each server that has yet to be counted.
-    waiting: BTreeMap<ServerId, Result<&'a str, ServerId>>,
-    domains: BTreeSet<Result<&'a str, ServerId>>,
-    parity: usize,
-    /// How many may still be waiting when there is a quorum.
-    may_wait: usize,
-}
-
-impl<'a> CopyCount<'a> {
-    /// Starts with none, in a cluster of this `parity`.
-    pub fn new(cluster: &'a Cluster, parity: u8) -> Self {
-        let in_service = cluster.servers.iter().filter(|server| !server.retired);
-        let waiting: BTreeMap<_, _> = in_service.map(|one| (one.id, one.domain())).collect();
-        let mut sizes = BTreeMap::<_, usize>::new();
-        waiting.values().for_each(|domain| *sizes.entry(domain).or_default() += 1);
-        let mut sizes: Vec<_> = sizes.into_values().collect();
-        sizes.sort_unstable();
-        let may_be_lost: usize = sizes.iter().rev().take(parity.into()).sum();
-        let may_wait = waiting.len().saturating_sub((waiting.len() + may_be_lost) / 2 + 1);
-        Self { waiting, domains: BTreeSet::new(), parity: parity.into(), may_wait }
-    }
-
-    /// The servers in service that have not been counted.
-    pub fn waiting(&self) -> impl Iterator<Item = ServerId> {
-        self.waiting.keys().copied()
-    }
-
-    /// Counts one more, and says what they come to.
-    pub fn add(&mut self, server: ServerId) -> Copies {
-        self.domains.extend(self.waiting.remove(&server));
-        match (self.domains.len() > self.parity, self.waiting.len() <= self.may_wait) {
-            (false, _) => Copies::Few,
-            (true, false) => Copies::Redundant,
-            (true, true) => Copies::Quorum,
-        }
-    }
-}
-
-/// Another server's copy, or its own, as seen by a server that has been away.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct PeerCopy {
-    /// How far it has come.
-    pub position: LogPosition,
-    /// Whether the catalog continues it.
-    pub agrees: bool,
-    /// Whether its server has followed the catalog since it started.
-    pub has_followed: bool,
-}
-
-/// Why a server that has been away must not follow the catalog yet.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Doubt {
-    /// The catalog lacks what this server has.
-    Objection(ServerId, LogPosition),
-    /// The servers that are silent may have changes that the catalog has lost.
-    TooFewAnswers,
-}
-
-/// Whether a server that has been away may follow the catalog, given the `copies` of those that
-/// answer. An empty copy says nothing, since its disk may have been lost.
-pub fn may_follow(
-    cluster: &Cluster,
-    parity: u8,
-    copies: &BTreeMap<ServerId, PeerCopy>,
-) -> Result<(), Doubt> {
-    let is_witness =
-        |id| copies.get(&id).is_some_and(|copy| copy.agrees && copy.position.index > 0);
-    let in_service: Vec<_> = cluster.servers.iter().filter(|server| !server.retired).collect();
-    let (witnesses, others): (Vec<&Server>, Vec<_>) =
-        in_service.iter().partition(|server| is_witness(server.id));
-    let mut count = CopyCount::new(cluster, parity);
-    if witnesses.iter().any(|server| count.add(server.id) == Copies::Quorum) {
-        return Ok(());
-    }
-    if let Some((server, copy)) = copies.iter().find(|(_, copy)| !copy.agrees) {
-        return Err(Doubt::Objection(*server, copy.position));
-    }
-    let unknown_domains: BTreeSet<_> = others.iter().map(|server| server.domain()).collect();
-    let empty = others.iter().filter(|server| copies.contains_key(&server.id)).count();
-    let is_enough = unknown_domains.len() <= parity.into()
-        || copies.values().any(|copy| copy.has_followed)
-        // Most copies are empty only in a new cluster.
-        || witnesses.len().max(empty) > in_service.len() / 2
-        || empty == others.len();
-    is_enough.then_some(()).ok_or(Doubt::TooFewAnswers)
-}
-
-/// The server whose copy a recovery should use.
-///
-/// Histories fork if a catalog that was put back takes a change before any server has noticed.
-/// Only one side of a fork can have been acted on, and that side has most of the servers.
-pub fn best_copy(histories: &BTreeMap<ServerId, History>) -> Option<ServerId> {
-    let mut votes = BTreeMap::<u64, BTreeMap<u64, usize>>::new();
-    for (index, nonce) in histories.values().flat_map(History::changes) {
-        *votes.entry(index).or_default().entry(nonce).or_default() += 1;
-    }
-    let is_outvoted = |(index, nonce): (u64, u64)| {
-        votes[&index].values().any(|count| *count > votes[&index][&nonce])
-    };
-    let rank = |history: &History| {
-        (!history.changes().any(is_outvoted), history.generation, history.index)
-    };
-    histories.iter().max_by_key(|(_, history)| rank(history)).map(|(server, _)| *server)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::cluster;
-
-    fn history(generation: u64, nonces: &[u64]) -> History {
-        History { generation, index: nonces.len() as u64, nonces: nonces.iter().copied().collect() }
-    }
-
-    fn best(histories: &[History]) -> History {
-        let numbered: BTreeMap<_, _> = (0..).map(ServerId).zip(histories.to_vec()).collect();
-        numbered[&best_copy(&numbered).unwrap()].clone()
-    }
-
-    #[test]
-    fn recovery_takes_the_longest_history_if_none_has_forked() {
-        let (short, long) = (history(0, &[7]), history(0, &[7, 8, 9]));
-        assert_eq!(best(&[short.clone(), History::default(), long.clone(), short]), long);
-    }
-
-    #[test]
-    fn recovery_takes_the_side_of_a_fork_that_most_servers_have_even_if_it_is_shorter() {
-        let (acted_on, stray) = (history(0, &[7, 8]), history(0, &[7, 1, 2]));
-        assert_eq!(best(&[stray, acted_on.clone(), acted_on.clone(), history(0, &[7])]), acted_on);
-    }
-
-    #[test]
-    fn a_recovery_that_reached_few_servers_does_not_outrank_what_the_rest_went_on_to() {
-        let (acted_on, abandoned) = (history(0, &[7, 8]), history(1, &[7, 3]));
-        assert_eq!(best(&[acted_on.clone(), abandoned, acted_on.clone()]), acted_on);
-    }
 
     #[test]
     fn a_copy_follows_only_its_own_history_or_a_later_generation() {
@@ -354,42 +217,5 @@ mod tests {
         assert!(!head.continues(at(1, 15, 3), Some(&entry)));
         assert!(!head.continues(at(1, 21, 9), None));
         assert!(!head.continues(at(2, 15, 4), Some(&entry)));
-    }
-
-    #[test]
-    fn a_server_that_has_been_away_follows_only_once_enough_peers_agree() {
-        let copy = |index, agrees| PeerCopy {
-            position: LogPosition { index, ..LogPosition::default() },
-            agrees,
-            has_followed: false,
-        };
-        let (empty, old, ahead) = (copy(0, true), copy(5, true), copy(9, false));
-        let verdict = |servers, copies: &[PeerCopy]| {
-            may_follow(&cluster(servers, 0), 1, &(0..).map(ServerId).zip(copies.to_vec()).collect())
-        };
-        let objection = Err(Doubt::Objection(ServerId(2), ahead.position));
-        assert_eq!(verdict(3, &[empty, old]), Err(Doubt::TooFewAnswers));
-        assert_eq!(verdict(3, &[empty, old, ahead]), objection);
-        assert_eq!(verdict(3, &[old, old]), Ok(()));
-        assert_eq!(verdict(10, &[old; 5]), Err(Doubt::TooFewAnswers));
-        assert_eq!(verdict(10, &[empty; 6]), Ok(()));
-        assert_eq!(verdict(10, &[empty, PeerCopy { has_followed: true, ..old }]), Ok(()));
-        assert_eq!(verdict(10, &[old, old, ahead, old, old, old]), objection);
-        assert_eq!(verdict(10, &[old, old, ahead, old, old, old, old]), Ok(()));
-    }
-
-    #[test]
-    fn two_quorums_share_more_servers_than_parity_covers() {
-        let mut cluster = cluster(10, 0);
-        let grades = |cluster: &Cluster, parity, counts: [u16; 4]| {
-            let mut count = CopyCount::new(cluster, parity);
-            let so_far: Vec<_> = (0..10).map(|id| count.add(ServerId(id))).collect();
-            counts.map(|count| so_far[usize::from(count) - 1])
-        };
-        let expected = [Copies::Few, Copies::Redundant, Copies::Redundant, Copies::Quorum];
-        assert_eq!(grades(&cluster, 1, [1, 2, 5, 6]), expected);
-        assert_eq!(grades(&cluster, 2, [2, 3, 6, 7]), expected);
-        cluster.servers[..4].iter_mut().for_each(|one| one.failure_domain = Some("rack".into()));
-        assert_eq!(grades(&cluster, 1, [4, 5, 7, 8]), expected);
     }
 }

@@ -242,6 +242,11 @@ impl Cluster {
         self.servers.iter().find(|server| server.id == id)
     }
 
+    /// The servers that are not retired.
+    pub fn in_service(&self) -> impl Iterator<Item = &Server> {
+        self.servers.iter().filter(|server| !server.retired)
+    }
+
     /// The aggregator with this number.
     pub fn aggregator(&self, id: AggregatorId) -> Option<&Aggregator> {
         self.aggregators.iter().find(|aggregator| aggregator.id == id)
@@ -262,8 +267,7 @@ impl Cluster {
         let in_server = |server: &Server| {
             Aggregator::hosted(server.id.0, &server.address, &format!("server {}", server.id))
         };
-        let in_service = self.servers.iter().filter(|server| !server.retired);
-        Self { aggregators: in_service.map(in_server).collect(), ..self.clone() }
+        Self { aggregators: self.in_service().map(in_server).collect(), ..self.clone() }
     }
 
     /// Data stripes in a full group: sixteen with two parity stripes, or else eight, or fewer. Each
@@ -277,8 +281,7 @@ impl Cluster {
         if self.folder.is_some() {
             return Self::NARROW_WIDTH;
         }
-        let in_service = self.servers.iter().filter(|server| !server.retired);
-        let domains: BTreeSet<_> = in_service.map(Server::domain).collect();
+        let domains: BTreeSet<_> = self.in_service().map(Server::domain).collect();
         Self::width_among(domains.len(), parity)
     }
 

@@ -17,6 +17,7 @@ pub mod listing;
 pub mod message;
 pub mod placement;
 pub mod plan;
+pub mod quorum;
 mod range;
 pub mod records;
 mod report;

@@ -88,7 +88,8 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         job::Survey, job::Mourn, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
         job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::Echo,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
-        server::Replicate, server::Hello, server::DescribeCopy, server::FetchCopy, server::Inventory, server::Delete, server::Probe, Swap,
+        server::Replicate, server::Hello, server::DescribeCopy, server::FetchCopy,
+        server::LocateCopy, server::Inventory, server::Delete, server::Probe, Swap,
         watch::ProbeAggregator, watch::ProbeCatalog;
     values: Extents, Manifest, Vec<Entry>, Items, Selector,
         records::Rendezvous, records::Run, records::OpenAttempt, records::Duty, records::File

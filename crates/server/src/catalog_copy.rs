@@ -3,9 +3,10 @@
 //! - The server reads changes from the catalog itself. So a coordinator that was paused cannot hand
 //!   it a commit that the catalog has since lost.
 //! - One update runs at a time, from its read of the catalog to its sync.
-//! - A recovery that asks for the copy never waits for an update's read of the catalog. The update
-//!   starts again instead, so no earlier read can change the copy later.
-//! - After a start, a failed update or a pause, the server asks its peers before it follows again.
+//! - A recovery or a verification that asks about the copy never waits for an update's read of the
+//!   catalog. The update starts again instead, so no earlier read can change the copy later.
+//! - After a start, a failed update or a pause, the catalog may be another incarnation. The server
+//!   then follows it only if it is verified, and verifies it if need be.
 
 use std::convert::Infallible;
 use std::io;
@@ -16,11 +17,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_catalog::{Ledger, Unknown};
-use sheaf_core::catalog_log::{Changes, Doubt, History, LogPosition, PeerCopy, Policy, may_follow};
+use sheaf_core::Cluster;
+use sheaf_core::catalog_log::{Changes, History, LogPosition, Policy};
 use sheaf_core::message::server::{
-    CopyDescription, CopyPage, Health, MAX_BATCH, Refusal, Replicate,
+    CopyDescription, CopyPage, CopyPosition, MAX_BATCH, Refusal, Replicate,
 };
-use sheaf_core::{Cluster, ServerId};
 use sheaf_net::DiskAccess;
 use sheaf_store::Servers;
 use tokio::sync::OwnedMutexGuard;
@@ -42,23 +43,15 @@ pub struct CatalogCopy {
     /// The number of the last update that ran to its end, and how it went. Held during an update.
     last_update: Arc<tokio::sync::Mutex<(u64, Result<(), Refusal>)>>,
     updates_begun: AtomicU64,
-    contact: Mutex<Contact>,
-}
-
-/// How closely the server has followed the catalog.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Contact {
-    Never,
-    Broken,
-    /// Without a break up to this time.
-    Until(Duration),
+    /// The time up to which the server has followed the catalog without a break, if it has.
+    contact: Mutex<Option<Duration>>,
 }
 
 struct Files {
     files: CopyFiles,
     /// Whether the copy on the disk is damaged, so that the next update must store a whole one.
     is_damaged: bool,
-    /// How often a recovery has read the copy.
+    /// How often a recovery or a verification has asked about the copy.
     reads: u64,
 }
 
@@ -73,22 +66,12 @@ impl CatalogCopy {
             files: Arc::new(files.into()),
             last_update: Arc::new((0, Ok(())).into()),
             updates_begun: AtomicU64::new(0),
-            contact: Mutex::new(Contact::Never),
+            contact: Mutex::new(None),
         })
     }
 
     pub fn position(&self) -> LogPosition {
         self.history.lock().position()
-    }
-
-    pub fn has_followed(&self) -> bool {
-        *self.contact.lock() != Contact::Never
-    }
-
-    fn break_contact(&self) {
-        if self.has_followed() {
-            *self.contact.lock() = Contact::Broken;
-        }
     }
 }
 
@@ -139,7 +122,7 @@ impl Server {
             let number = server.copy.updates_begun.fetch_add(1, SeqCst) + 1;
             let result = server.fetch_and_store(keys).await;
             if result.is_err() {
-                server.copy.break_contact();
+                *server.copy.contact.lock() = None;
             }
             *last_update = (number, result.clone());
             sender.send(result)
@@ -154,6 +137,7 @@ impl Server {
             let changes = self.fetch_changes(is_damaged, keys.clone()).await?;
             let files = self.copy.files.clone().lock_owned().await;
             if files.reads == reads {
+                *self.copy.contact.lock() = Some(self.host.now());
                 return self.store_changes(files, changes).await;
             }
         }
@@ -162,57 +146,56 @@ impl Server {
     /// What the copy lacks or, if it `is_damaged`, the whole catalog.
     async fn fetch_changes(&self, is_damaged: bool, keys: Vec<String>) -> Result<Changes, Refusal> {
         let (ledger, position) = (&self.copy.ledger, self.copy.position());
-        let read = || match is_damaged {
-            true => futures::future::Either::Left(ledger.whole_copy(position)),
-            false => futures::future::Either::Right(ledger.changes_since(position, keys.clone())),
+        let read = async || {
+            let found = match is_damaged {
+                true => ledger.whole_copy(position).await,
+                false => ledger.changes_since(position, keys.clone()).await,
+            };
+            match found {
+                Err(Unknown::Outdated(_)) => Err(self.report_outdated(position).await),
+                found => found.map_err(|_| Refusal::OutOfTouch),
+            }
         };
-        let mut found = read().await;
-        if found.as_ref().is_ok_and(|(changes, _)| changes.policy.is_none()) {
+        let (mut changes, mut ended) = read().await?;
+        if changes.policy.is_none() {
             let ours = Policy::of(&self.cluster);
             ledger.change_policy(|policy| policy.or(Some(ours.clone()))).await.ok();
-            found = read().await;
+            (changes, ended) = read().await?;
         }
-        if let Some((changes, _)) = found.as_ref().ok().filter(|_| !self.has_kept_contact()) {
-            self.ask_peers(changes.policy.as_ref()).await?;
-            found = read().await;
-        }
-        let (changes, ended) = match found {
-            Ok(found) => found,
-            Err(Unknown::Outdated(_)) => return Err(self.report_outdated(self.id, position).await),
-            Err(_) => return Err(Refusal::OutOfTouch),
-        };
         if let Some(policy) = changes.policy.as_ref().filter(|p| p.cluster != self.cluster.id) {
             return Err(Refusal::Failed(format!("the catalog is cluster {}'s", policy.cluster)));
         }
+        if !self.has_kept_contact() || changes.history.generation != position.generation {
+            self.verify_catalog().await?;
+        }
         ended.into_iter().for_each(|attempt| self.fences.close(attempt));
-        *self.copy.contact.lock() = Contact::Until(self.host.now());
         Ok(changes)
     }
 
     fn has_kept_contact(&self) -> bool {
         let is_recent = |time| self.host.now() < time + self.cluster.suspicion();
-        matches!(*self.copy.contact.lock(), Contact::Until(time) if is_recent(time))
+        self.copy.contact.lock().is_some_and(is_recent)
     }
 
-    /// Fails unless the other servers' copies show that the catalog, which has this `policy`, has
-    /// lost nothing.
-    async fn ask_peers(&self, policy: Option<&Policy>) -> Result<(), Refusal> {
+    async fn verify_catalog(&self) -> Result<(), Refusal> {
         let cluster = self.latest_cluster().await;
-        let peers = Servers::new(&self.host, &cluster, 0, 1);
-        let mut healths = peers.health_within(cluster.suspicion() / 4).await;
-        healths.insert(self.id, self.health());
-        let positions: Vec<_> = healths.values().map(|health| health.position).collect();
-        let diverging =
-            self.copy.ledger.diverging(&positions).await.map_err(|_| Refusal::OutOfTouch)?;
-        let copy = |(id, Health { position, has_followed, .. })| {
-            (id, PeerCopy { position, agrees: !diverging.contains(&position), has_followed })
+        let ask_servers = async || {
+            let peers = Servers::new(&self.host, &cluster, 0, 1);
+            let mut answers = peers.copy_positions(cluster.suspicion() / 4).await;
+            answers.insert(self.id, self.locate_copy().await);
+            answers
         };
-        let parity = policy.map_or(cluster.parity, |policy| policy.parity);
-        match may_follow(&cluster, parity, &healths.into_iter().map(copy).collect()) {
-            Ok(()) => Ok(()),
-            Err(Doubt::Objection(id, position)) => Err(self.report_outdated(id, position).await),
-            Err(Doubt::TooFewAnswers) => Err(Refusal::OutOfTouch),
+        let verdict = self.copy.ledger.verify(&cluster, ask_servers).await;
+        if let Err(reason @ Unknown::Outdated(_)) = &verdict {
+            tracing::error!(event = "catalog_outdated", server = self.id.0, "{reason}");
         }
+        verdict.map_err(|_| Refusal::OutOfTouch)
+    }
+
+    pub(crate) async fn locate_copy(&self) -> CopyPosition {
+        let in_service = self.latest_cluster().await.in_service().map(|one| one.id).collect();
+        self.copy.files.lock().await.reads += 1;
+        CopyPosition { position: self.copy.position(), in_service }
     }
 
     async fn latest_cluster(&self) -> Arc<Cluster> {
@@ -220,8 +203,8 @@ impl Server {
     }
 
     /// Stops all use of a catalog that has lost changes, unless it is another cluster's.
-    async fn report_outdated(&self, holder: ServerId, position: LogPosition) -> Refusal {
-        let why = format!("it lacks change {}, which server {holder} has", position.index);
+    async fn report_outdated(&self, position: LogPosition) -> Refusal {
+        let why = format!("it lacks change {}, which server {} has", position.index, self.id);
         if self.copy.ledger.mark_outdated(&self.cluster.id, position, &why).await == Ok(true) {
             let reason = Unknown::Outdated(why);
             tracing::error!(event = "catalog_outdated", server = self.id.0, "{reason}");
@@ -264,7 +247,7 @@ impl Server {
         let outdated = self.host.timeout(limit, ledger.ask_for(limit, || ledger.why_outdated()));
         let outdated = outdated.await.and_then(Result::ok).flatten();
         let cluster = self.latest_cluster().await;
-        let in_service = cluster.servers.iter().filter(|one| !one.retired).map(|one| one.id);
+        let in_service = cluster.in_service().map(|one| one.id);
         let history = self.read_copy().await?.history;
         Ok(CopyDescription { history, outdated, in_service: in_service.collect() })
     }

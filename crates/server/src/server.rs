@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
 use sheaf_core::message::Renew;
 use sheaf_core::message::server::{
-    Confirm, Counters, Delete, DescribeCopy, Fence, FetchCopy, Health, Hello, Inventory, Probe,
-    Read, Refusal, Replicate, Scrub, Seal, Write,
+    Confirm, Counters, Delete, DescribeCopy, Fence, FetchCopy, Health, Hello, Inventory,
+    LocateCopy, Probe, Read, Refusal, Replicate, Scrub, Seal, Write,
 };
 use sheaf_core::{Boot, Cluster, Failure, ObjectId, ServerId, Status};
 use sheaf_net::{
@@ -165,6 +165,7 @@ impl Server {
             .on(|server, asked: Incoming<Delete>| server.delete(asked.request))
             .on(|server, asked: Incoming<Hello>| server.hello(asked.request))
             .on(|server, asked: Incoming<Replicate>| server.replicate(asked.request))
+            .on(|server, _: Incoming<LocateCopy>| async move { server.locate_copy().await })
             .on(|server, _: Incoming<DescribeCopy>| server.describe_copy())
             .on(|server, asked: Incoming<FetchCopy>| server.fetch_copy(asked.request.after))
             .on(|server, asked: Incoming<Fence>| {
@@ -185,7 +186,6 @@ impl Server {
         Health {
             boot: self.boot,
             position: self.copy.position(),
-            has_followed: self.copy.has_followed(),
             damage_found: self.damage_found.load(SeqCst),
             disk_stall: self.stall_timer.stall(),
             degraded_bytes: *self.degraded_bytes.lock(),

@@ -58,6 +58,8 @@ pub enum Scenario {
     Straggler,
     /// The catalog is rolled back or lost under running jobs, and then recovered.
     Recovery,
+    /// The same, while first some servers are cut off, and then all the others.
+    Partition,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
     Wide,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.

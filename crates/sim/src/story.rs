@@ -50,7 +50,9 @@ async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::Bystander => return bystander::tell(world, host, &files[0]).await,
         Scenario::Stampede => return stampede::tell(world, host).await,
         Scenario::Straggler => return straggler::tell(world, host).await,
-        Scenario::Recovery => return recovery::tell(world, host).await,
+        Scenario::Recovery | Scenario::Partition => {
+            return recovery::tell(world, host, scenario).await;
+        }
         Scenario::LostServer => return lost_server::tell(world, host).await,
         Scenario::SilentNode => return silent_node::tell(world, host).await,
         Scenario::Outages => return outages::tell(world).await,

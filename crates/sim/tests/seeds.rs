@@ -2,8 +2,8 @@
 
 use sheaf_net::{Flaw, Step};
 use sheaf_sim::Scenario::{
-    self, Bystander, Drafts, Jobs, LostServer, NoCatalog, Outages, Recovery, Relapse, Relay,
-    Retiring, SilentNode, Stampede, Straggler, Wide,
+    self, Bystander, Drafts, Jobs, LostServer, NoCatalog, Outages, Partition, Recovery, Relapse,
+    Relay, Retiring, SilentNode, Stampede, Straggler, Wide,
 };
 use sheaf_sim::{Promise, simulate, sweep};
 
@@ -117,6 +117,12 @@ fn every_promise_holds_while_the_catalog_is_lost_and_recovered() {
         lost catalogs, restored catalogs, recoveries, recoveries without a server, \
         fault Disk(Wiped), removed files, status Ok, status PeerLost, status Unavailable";
     holds(Recovery, SEEDS / 4, listed);
+}
+
+#[test]
+fn servers_that_missed_a_commit_do_not_vouch_for_a_catalog_that_has_lost_it() {
+    let listed = "lost catalogs, restored catalogs, recoveries, status Ok, status Unavailable";
+    holds(Partition, SEEDS / 8, listed);
 }
 
 #[test]

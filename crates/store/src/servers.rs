@@ -8,14 +8,16 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
-use sheaf_core::catalog_log::{Copies, CopyCount, LogPosition};
+use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::cluster::Server;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
-    Confirm, Fence, Health, Hello, MAX_BATCH, Probe, Refusal, Refused, Replicate, Scrub, Seal,
+    Confirm, CopyPosition, Fence, Health, Hello, LocateCopy, MAX_BATCH, Probe, Refusal, Refused,
+    Replicate, Scrub, Seal,
 };
 use sheaf_core::placement::Placement;
+use sheaf_core::quorum::{Copies, Quorums};
 use sheaf_core::{AttemptId, Cluster, Epoch, Failure, ObjectId, ServerId, Status};
 use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
@@ -138,15 +140,15 @@ impl Servers {
         healths
     }
 
-    /// How each server is, of those that answer within `limit`.
-    pub async fn health_within(&self, limit: Duration) -> BTreeMap<ServerId, Health> {
-        let mut healths = BTreeMap::new();
-        let note = |id, health| healths.insert(id, health).is_some();
-        self.host.timeout(limit, self.ask_all(Probe, note)).await;
-        healths
+    /// How far the copies of the catalog have come, on the servers that answer within `limit`.
+    pub async fn copy_positions(&self, limit: Duration) -> BTreeMap<ServerId, CopyPosition> {
+        let mut positions = BTreeMap::new();
+        let note = |id, position| positions.insert(id, position).is_some();
+        self.host.timeout(limit, self.ask_all(LocateCopy, note)).await;
+        positions
     }
 
-    /// Has the servers copy the catalog, until a quorum has or all that can have. Once `limit` has
+    /// Has the servers copy the catalog, until it is durable or all that can have. Once `limit` has
     /// passed, the `needed` copies will do. `parity` is the catalog's, if it has one yet.
     ///
     /// Also gives the positions of the servers that have gone further and, without a quorum, of
@@ -159,15 +161,16 @@ impl Servers {
         limit: Duration,
     ) -> (Copies, Vec<LogPosition>) {
         let parity = parity.unwrap_or(self.cluster.parity);
-        let mut count = CopyCount::new(&self.cluster, parity);
+        let (quorums, mut holders) = (Quorums::new(&self.cluster, parity), BTreeSet::new());
         let copies = Watched::new(Copies::Few);
         let (asked, mut further) = (request.position, Vec::new());
         let note = |server, reply: Result<LogPosition, Refusal>| {
             if let Ok(reached) = reply {
                 further.extend((reached != asked).then_some(reached));
-                copies.update(|copies| *copies = count.add(server));
+                holders.insert(server);
+                copies.update(|copies| *copies = quorums.copies(&holders));
             }
-            copies.read(|copies| *copies == Copies::Quorum)
+            copies.read(|copies| *copies == Copies::Durable)
         };
         let enough = self.host.sleep(limit).then(|()| copies.wait_until(|now| *now >= needed));
         tokio::select! {
@@ -176,11 +179,27 @@ impl Servers {
             () = enough => {}
         }
         let copies = copies.read(|copies| *copies);
-        let doubters = count.waiting().filter(|id| copies < Copies::Quorum && !self.is_down(*id));
+        let doubters = quorums
+            .servers()
+            .filter(|id| copies < Copies::Quorum && !holders.contains(id) && !self.is_down(*id));
         let position =
             async |id| Some(self.host.timeout(limit / 2, self.ask(id, Probe)).await??.position);
         let positions: Vec<_> = doubters.map(position).collect();
         (copies, join_all(positions).await.into_iter().flatten().chain(further).collect())
+    }
+
+    /// Whether enough servers are up to make a change of the catalog durable. They are asked only
+    /// if too many seem to be down.
+    pub async fn can_replicate(&self, parity: u8) -> bool {
+        let quorums = Quorums::new(&self.cluster, parity);
+        let are_enough = || {
+            let up = quorums.servers().filter(|id| !self.is_down(*id));
+            quorums.copies(&up.collect()) == Copies::Durable
+        };
+        if !are_enough() {
+            self.health().await;
+        }
+        are_enough()
     }
 
     /// Tells the servers of a fence that the catalog already has. When this returns, each has

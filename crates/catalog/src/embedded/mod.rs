@@ -51,6 +51,10 @@ impl Read {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Ticket(u64);
 
+/// Asks for the random number that the process drew when it started.
+#[derive(Serialize, Deserialize)]
+struct Incarnation;
+
 /// The answer to a read, before it is cut into pages.
 #[derive(Serialize, Deserialize)]
 pub struct Items(#[serde(deserialize_with = "at_most::<MAX_ITEMS, _, _>")] Vec<Item>);
@@ -62,6 +66,7 @@ requests! {
     96: Read => Paged;
     97: Ticket => Paged;
     98: Swap => Result<bool, Unknown>;
+    100: Incarnation => u64;
 }
 
 /// Serves `catalog` at `host:port` for ever, or fails to listen there.
@@ -72,15 +77,21 @@ pub async fn serve(
 ) -> io::Result<Infallible> {
     let listener = host.listen(&Address::Network(address.to_owned()))?;
     let (unsent, usage) = Default::default();
-    let server = Arc::new(Server { host: host.clone(), catalog, unsent, usage });
-    let router =
-        Router::new(server).on(Server::read).on(Server::redeem).on(Server::swap).on(Server::probe);
+    let incarnation = host.random();
+    let server = Arc::new(Server { host: host.clone(), catalog, incarnation, unsent, usage });
+    let router = Router::new(server)
+        .on(Server::read)
+        .on(Server::redeem)
+        .on(Server::swap)
+        .on(Server::incarnation)
+        .on(Server::probe);
     Ok(sheaf_net::serve(host, listener, router.identifying(host).build(), SILENCE).await)
 }
 
 struct Server {
     host: Host,
     catalog: Arc<dyn Catalog>,
+    incarnation: u64,
     /// The rest of each answer that is being fetched.
     unsent: Mutex<BTreeMap<Ticket, Bytes>>,
     usage: Mutex<Usage>,
@@ -118,6 +129,10 @@ impl Server {
             Err(_) => usage.failed += 1,
         }
         swapped
+    }
+
+    async fn incarnation(self: Arc<Self>, _: Incoming<Incarnation>) -> u64 {
+        self.incarnation
     }
 
     async fn probe(self: Arc<Self>, _: Incoming<ProbeCatalog>) -> Usage {
@@ -177,5 +192,9 @@ impl Catalog for Client {
 
     async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
         in_time(&self.host, async { self.peer.call(swap).await? }).await
+    }
+
+    async fn incarnation(&self) -> Result<u64, Unknown> {
+        in_time(&self.host, async { Ok(self.peer.call(&Incarnation).await?) }).await
     }
 }

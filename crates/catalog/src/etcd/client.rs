@@ -194,6 +194,12 @@ impl Catalog for Client {
     async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
         self.limit(self.call().swap(swap)).await
     }
+
+    /// Members that start from their disks hold an election, in a term above any on those disks.
+    async fn incarnation(&self) -> Result<u64, Unknown> {
+        let nothing = Transaction::through_the_log(Vec::new());
+        Ok(self.limit(self.call().insist(&nothing)).await?.term())
+    }
 }
 
 fn stored(key: &str) -> String {

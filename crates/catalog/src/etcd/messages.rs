@@ -124,6 +124,8 @@ struct Put {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Outcome<E: Message + Default + Debug = Entry> {
+    #[prost(message, optional, tag = "1")]
+    header: Option<Header>,
     #[prost(bool, tag = "2")]
     pub conditions_held: bool,
     #[prost(message, optional, tag = "3")]
@@ -131,10 +133,21 @@ pub struct Outcome<E: Message + Default + Debug = Entry> {
 }
 
 impl<E: Message + Default + Debug> Outcome<E> {
+    /// Raft's term when the transaction was applied.
+    pub fn term(&self) -> u64 {
+        self.header.as_ref().map_or(0, |header| header.term)
+    }
+
     /// All that was read, in order.
     pub fn into_entries(self) -> Vec<E> {
         self.results.and_then(|results| results.reads).unwrap_or_default().entries
     }
+}
+
+#[derive(Clone, PartialEq, Message)]
+struct Header {
+    #[prost(uint64, tag = "4")]
+    term: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -214,7 +227,8 @@ mod tests {
     /// The result of one operation, that found `count` empty entries.
     fn result(count: usize) -> Vec<u8> {
         let reads = Some(Reads { entries: vec![(); count] });
-        Outcome { conditions_held: true, results: Some(Results { reads }) }.encode_to_vec()
+        Outcome { header: None, conditions_held: true, results: Some(Results { reads }) }
+            .encode_to_vec()
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //! A draft's record is made only while that attempt is open. So a draft whose owner has no open
 //! attempt is abandoned for good, and anyone may remove it.
 
-use sheaf_core::catalog_log::Copies;
+use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{AttemptId, Failure, FileName, RunId, Status};
 
@@ -26,7 +26,7 @@ impl Ledger {
         let name = FileName::of_draft(owner.run);
         let keys = [Self::keys_of(owner.run, Some(&name)), vec![Key::file(real).into()]].concat();
         self.change(&keys, |transaction| {
-            transaction.needs = Some(Copies::Few);
+            transaction.needs = Some(Copies::Quorum);
             if transaction.attempt(owner)?.is_none() {
                 return Ok(Err(given_up(owner)));
             }
@@ -49,7 +49,7 @@ impl Ledger {
         let name = FileName::of_draft(owner);
         let keys = [Key::file(&name).into()];
         let file = self.change(&keys, |transaction| {
-            transaction.needs = Some(Copies::Few);
+            transaction.needs = Some(Copies::Quorum);
             transaction.get(&Key::file(&name))
         });
         Ok(file.await.unwrap_or_default().begin(&name, Purpose::Load(None))?.remove(0))
@@ -59,7 +59,7 @@ impl Ledger {
     pub async fn hold_draft(&self, owner: AttemptId) -> Result<Kept, Failure> {
         let name = FileName::of_draft(owner.run);
         self.change(&Self::keys_of(owner.run, Some(&name)), |transaction| {
-            transaction.needs = Some(Copies::Few);
+            transaction.needs = Some(Copies::Quorum);
             let newest = transaction.get(&Key::file(&name))?.and_then(|mut file| file.kept.pop());
             let open = transaction.attempt(owner)?;
             let Some((newest, mut open)) = newest.zip(open) else {

@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use sheaf_core::catalog_log::{
-    Changes, Copies, Head, History, KEPT_CHANGES, LogEntry, LogPosition,
-};
+use sheaf_core::catalog_log::{Changes, Head, History, KEPT_CHANGES, LogEntry, LogPosition};
+use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, OpenAttempt};
 use sheaf_core::{AttemptId, FileName};
 
@@ -103,8 +102,8 @@ impl Ledger {
         Ok(self.read_whole(since, &[Key::all_files(), Key::all_runs()]).await?.into_changes(since))
     }
 
-    /// Every file and every open attempt, checked against the servers that answer. In a folder it
-    /// is as new as the start of this call, and durable.
+    /// Every file and every open attempt, checked against the servers. In a folder it is as new as
+    /// the start of this call, and durable.
     pub async fn snapshot(&self) -> Result<Snapshot, Unknown> {
         if self.catalog.is_in_folder() {
             self.catalog.swap(&Swap::default()).await?;
@@ -112,11 +111,11 @@ impl Ledger {
         let found = self.look(&[Key::all_open(), Key::all_files()]).await?;
         self.catalog.sync().await?;
         let snapshot = Snapshot { head: found.head()?, files: found.files()?, open: found.open()? };
-        self.replicate(&snapshot.head, Vec::new(), Copies::Few).await.map(|_| snapshot)
+        self.replicate(&snapshot.head, Vec::new(), Copies::Quorum).await.map(|_| snapshot)
     }
 
     /// Brings `snapshot` up to date, at a cost that depends only on what has changed. The servers
-    /// are not asked: see [`Self::make_redundant`].
+    /// are not asked: see [`Self::make_durable`].
     pub async fn update(&self, snapshot: &mut Snapshot) -> Result<Update, Unknown> {
         let (since, selectors) = (snapshot.head.position, [[Key::all_open()], [Key::all_files()]]);
         let is_file = |key: &str| file_of(key).is_some();
@@ -145,8 +144,8 @@ impl Ledger {
     }
 
     /// Makes sure that no recovery can go back to a state before `snapshot`.
-    pub async fn make_redundant(&self, snapshot: &Snapshot) -> Result<(), Unknown> {
-        self.replicate(&snapshot.head, Vec::new(), Copies::Redundant).await.map(drop)
+    pub async fn make_durable(&self, snapshot: &Snapshot) -> Result<(), Unknown> {
+        self.replicate(&snapshot.head, Vec::new(), Copies::Durable).await.map(drop)
     }
 
     /// Reads the records that `always` selects, and those that `is_wanted` and changed after

@@ -18,13 +18,15 @@ mod feed;
 mod recovery;
 mod replication;
 mod transaction;
+mod verification;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_core::catalog_log::{Copies, Head, Policy};
+use sheaf_core::catalog_log::{Head, Policy};
 use sheaf_core::folder::FilePolicy;
+use sheaf_core::quorum::Copies;
 use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
 use sheaf_core::{AttemptId, Call, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status};
 use sheaf_net::Host;
@@ -56,11 +58,12 @@ pub struct Opened {
 }
 
 /// The copies that must exist before anyone is told of `outcome`. A saved checkpoint must survive
-/// the catalog. Any other outcome only has to be checked against the servers that answer.
+/// the catalog. Any other outcome must come from a catalog that has lost none, unless it is a join's.
 fn copies_for(id: AttemptId, outcome: Option<&Outcome>) -> Copies {
     match outcome {
-        Some(Ok(report)) if report.saved_by == Some(id) => Copies::Redundant,
-        _ => Copies::Few,
+        Some(Ok(report)) if report.saved_by == Some(id) => Copies::Durable,
+        _ if id.call == Call(0) => Copies::Few,
+        _ => Copies::Quorum,
     }
 }
 
@@ -127,7 +130,11 @@ impl Ledger {
         .await
     }
 
-    /// Opens an attempt.
+    /// Opens an attempt. One that is going to commit is opened only once it is durable, so that it
+    /// is refused now, and does not wait at its commit, if too few servers can take copies.
+    ///
+    /// # Errors
+    /// Among others, [`Unknown::NoQuorum`] as a failure. The caller may then try again.
     pub async fn open(
         &self,
         id: AttemptId,
@@ -135,8 +142,10 @@ impl Ledger {
         purpose: Purpose,
         lease: Duration,
     ) -> Result<Opened, Failure> {
-        self.change(&Self::keys_of(id.run, Some(file)), |transaction| {
-            transaction.needs = Some(Copies::Few);
+        let needs =
+            if matches!(purpose, Purpose::Load(_)) { Copies::Quorum } else { Copies::Durable };
+        let rule = |transaction: &mut Transaction| {
+            transaction.needs = Some(Copies::Quorum);
             if let Some(outcome) = transaction.run(id.run)?.fate.outcome(id.call) {
                 let over = Status::Invalid.because(format!("attempt {id} is already over"));
                 return Ok(outcome.and(Err(over)));
@@ -144,6 +153,7 @@ impl Ledger {
             let record = transaction.get(&Key::file(file))?.unwrap_or_default();
             let (policy, file_policy) = (transaction.head()?.policy, record.policy);
             if let Some(open) = transaction.attempt(id)? {
+                transaction.needs = Some(needs);
                 return Ok(Ok(Opened { holds: open.holds, policy, file_policy }));
             }
             let holds = record.begin(file, purpose);
@@ -151,12 +161,20 @@ impl Ledger {
                 let (file, fenced) = (file.clone(), BTreeSet::new());
                 let open = OpenAttempt { id, purpose, file, holds, fenced, lease, renewals: 0 };
                 transaction.put(&Key::open(id.run), &open);
+                transaction.needs = Some(needs);
                 // A catalog from before this moment would take the attempt's objects for garbage.
                 if !matches!(purpose, Purpose::Load(_)) {
                     transaction.log();
                 }
             }
             Ok(holds.map(|holds| Opened { holds, policy, file_policy }))
+        };
+        let keys = Self::keys_of(id.run, Some(file));
+        self.insist(|| async {
+            match self.try_change(&keys, &rule).await {
+                Err(Unknown::NoQuorum) => Ok(Err(Unknown::NoQuorum.into())),
+                answer => answer,
+            }
         })
         .await
     }
@@ -213,7 +231,7 @@ impl Ledger {
                 let record = Run { job: format!("run-{}", id.run), fate: Fate::default() };
                 transaction.put(&Key::run(id.run), &record);
             }
-            Self::settle(transaction, id, || outcome.clone())
+            Self::settle_as(transaction, id, &outcome, || outcome.clone())
         })
         .await
     }
@@ -222,11 +240,8 @@ impl Ledger {
     pub async fn close(&self, id: AttemptId, outcome: Outcome) -> Outcome {
         self.change(&Self::keys_of(id.run, None), |transaction| {
             let is_open = transaction.attempt(id)?.is_some();
-            Self::settle(
-                transaction,
-                id,
-                || if is_open { outcome.clone() } else { interrupted(id) },
-            )
+            let given = || if is_open { outcome.clone() } else { interrupted(id) };
+            Self::settle_as(transaction, id, &outcome, given)
         })
         .await
     }
@@ -247,7 +262,7 @@ impl Ledger {
                 if is_open { apply(&mut after, keep) } else { interrupted(id) }
             })?;
             if outcome.is_ok() {
-                transaction.needs = Some(Copies::Redundant);
+                transaction.needs = Some(Copies::Durable);
                 if after != before {
                     transaction.put_file(file, &after);
                 }
@@ -255,6 +270,22 @@ impl Ledger {
             Ok(outcome)
         })
         .await
+    }
+
+    /// As [`Self::settle`], for a coordinator that has come to the outcome `proposed` and has never
+    /// tried to commit. If that is a failure, no catalog can have had a success, so no quorum is
+    /// needed. This is what lets a call be refused for want of servers.
+    fn settle_as(
+        transaction: &mut Transaction,
+        id: AttemptId,
+        proposed: &Outcome,
+        outcome: impl FnOnce() -> Outcome,
+    ) -> Result<Outcome, Unknown> {
+        let outcome = Self::settle(transaction, id, outcome)?;
+        if proposed.is_err() && outcome.is_err() {
+            transaction.needs = Some(Copies::Few);
+        }
+        Ok(outcome)
     }
 
     fn settle(
@@ -309,7 +340,7 @@ impl Ledger {
     /// A file's record, which is empty if there is no such file.
     pub async fn file(&self, name: &FileName) -> Result<File, Unknown> {
         self.try_change(&[Key::file(name).into()], |transaction| {
-            transaction.needs = Some(Copies::Few);
+            transaction.needs = Some(Copies::Quorum);
             Ok(transaction.get(&Key::file(name))?.unwrap_or_default())
         })
         .await
@@ -329,7 +360,7 @@ impl Ledger {
     pub async fn remove(&self, file: &FileName) -> Result<(), Unknown> {
         self.try_change(&[Key::file(file).into()], |transaction| {
             transaction.remove(&Key::file(file));
-            transaction.needs = Some(Copies::Redundant);
+            transaction.needs = Some(Copies::Durable);
             Ok(())
         })
         .await
@@ -342,7 +373,7 @@ impl Ledger {
         newest: AttemptId,
     ) -> Result<File, Unknown> {
         self.try_change(&[Key::file(file).into()], |transaction| {
-            transaction.needs = Some(Copies::Redundant);
+            transaction.needs = Some(Copies::Durable);
             let found = transaction.get(&Key::file(file))?.unwrap_or_default();
             if found.kept.last().is_some_and(|kept| kept.attempt != newest) {
                 return Ok(found);
@@ -366,11 +397,11 @@ impl Ledger {
         self.try_change(&[], |transaction| {
             let head = transaction.head()?;
             let policy = change(head.policy.clone());
-            transaction.needs = Some(Copies::Few);
+            transaction.needs = Some(Copies::Quorum);
             if policy != head.policy {
                 transaction.put(&Key::head(), &Head { policy: policy.clone(), ..head });
                 transaction.log();
-                transaction.needs = Some(Copies::Redundant);
+                transaction.needs = Some(Copies::Durable);
             }
             Ok(policy)
         })

@@ -20,16 +20,20 @@ pub struct Recovery<'a> {
 }
 
 impl Ledger {
-    /// Whether the catalog of `cluster` is in use, and every copy at these `positions` can follow it.
+    /// Whether the catalog of `cluster` is in use, and lacks nothing that the copies at these
+    /// `positions` have. Only a verified `incarnation` can rule out what earlier generations had.
     pub async fn is_current(
         &self,
         cluster: &str,
+        incarnation: u64,
         positions: &[LogPosition],
     ) -> Result<bool, Unknown> {
-        let found = self.read(&[Key::all_log()]).await?;
-        found.head()?.require_cluster(cluster).map_err(Unknown::Foreign)?;
-        let is_in_use = found.head()?.outdated.is_none();
-        positions.iter().try_fold(is_in_use, |so_far, at| Ok(so_far && found.continues(*at)?))
+        let found = self.read(&Key::log_at(positions)).await?;
+        let head = found.head()?;
+        head.require_cluster(cluster).map_err(Unknown::Foreign)?;
+        let is_verified = head.verified == Some(incarnation);
+        let agrees = |at| if is_verified { found.continues(at) } else { found.includes(at) };
+        positions.iter().try_fold(head.outdated.is_none(), |so_far, at| Ok(so_far && agrees(*at)?))
     }
 
     /// Why the catalog must not be used, if that is so.
@@ -98,12 +102,13 @@ impl Recovery<'_> {
     }
 
     /// Continues the copy's `history` in a generation after `newest`, and puts the catalog back in
-    /// use.
+    /// use. `incarnation` is the one in which the recovery began.
     pub async fn finish(
         &self,
         history: &History,
         policy: Option<Policy>,
         newest: u64,
+        incarnation: u64,
     ) -> Result<(), Unknown> {
         let position = LogPosition { generation: newest + 1, ..history.position() };
         let trimmed = history.index - history.nonces.len() as u64;
@@ -111,7 +116,8 @@ impl Recovery<'_> {
             for (index, nonce) in history.changes() {
                 transaction.put(&Key::log(index), &LogEntry { nonce, ..LogEntry::default() });
             }
-            let mut head = Head { position, trimmed, policy: policy.clone(), ..Head::default() };
+            let (policy, verified) = (policy.clone(), Some(incarnation));
+            let mut head = Head { position, trimmed, verified, policy, ..Head::default() };
             self.ledger.append(transaction, &mut head, LogEntry::default());
         })
         .await

@@ -2,14 +2,17 @@
 //!
 //! This is the only check for a catalog that was lost or rolled back. It comes after the read or
 //! the swap that it vouches for, so a pause in between cannot make it stale.
+//!
+//! A caller that cannot reach a quorum may go by what others have recorded in the catalog's head:
+//! that this incarnation has been verified, and how far the log is durable.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use sheaf_core::catalog_log::{Copies, Head, KEPT_CHANGES, LogEntry, LogPosition};
+use sheaf_core::catalog_log::{Head, KEPT_CHANGES, LogEntry, LogPosition};
 use sheaf_core::message::server::Replicate;
+use sheaf_core::quorum::Copies;
 use sheaf_net::Flaw;
 
 use super::Ledger;
@@ -25,7 +28,7 @@ pub trait Replicas: Send + Sync {
     /// The id of their cluster.
     fn cluster(&self) -> &str;
 
-    /// Sends `request` to all of them, and waits for a quorum or for all that can answer. Once
+    /// Sends `request` to all of them, and waits until it is durable or all that can have answered. Once
     /// `limit` has passed, the `needed` copies will do. Also says where the copies are that have
     /// gone further and, if there is no quorum, those whose servers answer but did not vouch.
     async fn replicate(
@@ -53,12 +56,14 @@ impl Ledger {
         needed: Copies,
     ) -> Result<Copies, Unknown> {
         let replicas = self.replicas.as_ref().filter(|_| !self.host.flawed(Flaw::NoReplication));
-        let Some((replicas, limit)) = replicas else { return Ok(Copies::Quorum) };
+        let Some((replicas, limit)) = replicas else { return Ok(Copies::Durable) };
         head.require_cluster(replicas.cluster()).map_err(Unknown::Foreign)?;
         let (position, parity) = (head.position, head.policy.as_ref().map(|policy| policy.parity));
         let (is_own_change, request) = (!keys.is_empty(), Replicate { position, keys });
-        let (copies, others) = replicas.replicate(request, parity, needed, *limit).await;
-        if copies == Copies::Quorum {
+        // A verified catalog is as good as a quorum, so only durability is worth a long wait.
+        let awaited = if needed == Copies::Durable { needed } else { Copies::Few };
+        let (copies, others) = replicas.replicate(request, parity, awaited, *limit).await;
+        if copies >= needed.max(Copies::Quorum) {
             // A catalog that was left running when a copy took its place is in the servers' past.
             if !is_own_change && !others.is_empty() {
                 self.check_against(position, &others).await?;
@@ -68,12 +73,18 @@ impl Ledger {
         // This process may be cut off from servers that have their copies all the same.
         for _ in 0..LOOKS {
             let now = self.check_against(position, &others).await?;
-            if copies >= needed || (needed == Copies::Redundant && now.copied >= position.index) {
-                return Ok(copies.max(needed));
+            let is_enough = match needed {
+                Copies::Few => true,
+                _ if now.verified != Some(self.incarnation().await?) => false,
+                Copies::Quorum => true,
+                Copies::Durable => now.copied >= position.index,
+            };
+            if is_enough {
+                return Ok(copies);
             }
             self.host.sleep(*limit / LOOKS).await;
         }
-        Err(Unknown::Unreachable("too few servers can take a copy of it".into()))
+        Err(Unknown::NoQuorum)
     }
 
     /// Checks that the catalog still includes `ours`, and all that the `others` have. A server that
@@ -84,9 +95,7 @@ impl Ledger {
         ours: LogPosition,
         others: &[LogPosition],
     ) -> Result<Head, Unknown> {
-        let indexes: BTreeSet<_> = others.iter().chain([&ours]).map(|at| at.index).collect();
-        let entries: Vec<_> = indexes.into_iter().map(|index| Key::log(index).into()).collect();
-        let found = self.look(&entries).await?;
+        let found = self.look(&Key::log_at(&[&[ours], others].concat())).await?;
         if found.head()?.position.generation != ours.generation || !found.continues(ours)? {
             return Err(Unknown::Unreachable("it was restored or recovered just now".into()));
         }
@@ -99,23 +108,12 @@ impl Ledger {
         found.head()
     }
 
-    /// Which of these `positions` the catalog does not continue.
-    pub async fn diverging(&self, positions: &[LogPosition]) -> Result<Vec<LogPosition>, Unknown> {
-        let indexes: BTreeSet<_> = positions.iter().map(|at| at.index).collect();
-        let entries: Vec<_> = indexes.into_iter().map(|index| Key::log(index).into()).collect();
-        let (found, mut diverging) = (self.look(&entries).await?, Vec::new());
-        for &position in positions {
-            diverging.extend((!found.continues(position)?).then_some(position));
-        }
-        Ok(diverging)
-    }
-
     /// Logs a change that changes nothing, and gives a position that includes it. Only a server
     /// that follows this very catalog can reach that position.
     pub async fn fresh_position(&self) -> Result<LogPosition, Unknown> {
         self.try_change(&[], |transaction| {
             (transaction.entry, transaction.needs) =
-                (Some(LogEntry::default()), Some(Copies::Redundant));
+                (Some(LogEntry::default()), Some(Copies::Durable));
             Ok(())
         })
         .await?;
@@ -143,8 +141,8 @@ impl Ledger {
         .await
     }
 
-    /// Records how far the servers have copied the log, for callers that cannot reach them. Also
-    /// removes old entries, if there are many.
+    /// Records how far the log is durable, for callers that cannot reach the servers. Also removes
+    /// old entries, if there are many.
     ///
     /// A server whose position has been trimmed away accepts the catalog unchecked. So trimming
     /// needs a quorum: a catalog that was rolled back must never get that far.
@@ -156,8 +154,8 @@ impl Ledger {
         if seen.copied == position.index {
             return Ok(());
         }
-        let copies = self.replicate(&seen, Vec::new(), Copies::Redundant).await?;
-        if copies == Copies::Quorum && position.index >= seen.trimmed + 2 * kept {
+        self.replicate(&seen, Vec::new(), Copies::Durable).await?;
+        if position.index >= seen.trimmed + 2 * kept {
             trim_to = (position.index - kept).min(seen.trimmed + BATCH);
         }
         let keys = [Key::head().into(), Key::log(position.index).into()];

@@ -1,10 +1,11 @@
 //! Typed keys, and the read-change-swap loop that every rule goes through.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use sheaf_core::catalog_log::{Copies, Head, LogEntry, LogPosition};
+use sheaf_core::catalog_log::{Head, LogEntry, LogPosition};
+use sheaf_core::quorum::Copies;
 use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
 use sheaf_core::{AttemptId, Failure, FileName, RunId};
 use sheaf_format::Stored;
@@ -80,6 +81,12 @@ impl Key<LogEntry> {
         Self(format!("{LOG}{index}"), PhantomData)
     }
 
+    /// The entries that are needed in order to judge these `positions`.
+    pub fn log_at(positions: &[LogPosition]) -> Vec<Selector> {
+        let indexes: BTreeSet<_> = positions.iter().map(|at| at.index).collect();
+        indexes.into_iter().map(|index| Self::log(index).into()).collect()
+    }
+
     pub fn all_log() -> Selector {
         Selector::Prefix(LOG.into())
     }
@@ -108,7 +115,7 @@ pub(super) struct Transaction {
     pub needs: Option<Copies>,
     /// Whether no later change could alter the rule's result, so that a stale read will do.
     pub is_final: bool,
-    /// Whether the result rests on the absence of a run's record, which needs redundant copies.
+    /// Whether the result rests on the absence of a run's record, which needs a quorum.
     misses_run: bool,
 }
 
@@ -166,6 +173,11 @@ impl Transaction {
     /// See [`Head::continues`]. The log's entry at `position` must have been read.
     pub fn continues(&self, position: LogPosition) -> Result<bool, Unknown> {
         Ok(self.head()?.continues(position, self.get(&Key::log(position.index))?.as_ref()))
+    }
+
+    /// See [`Head::includes`]. The log's entry at `position` must have been read.
+    pub fn includes(&self, position: LogPosition) -> Result<bool, Unknown> {
+        Ok(self.head()?.includes(position, self.get(&Key::log(position.index))?.as_ref()))
     }
 
     /// Ends the attempt that `run` has open, if it has one.
@@ -275,7 +287,7 @@ impl Ledger {
         loop {
             let mut transaction = self.look(keys).await?;
             let result = rule(&mut transaction)?;
-            let needs = transaction.needs.max(transaction.misses_run.then_some(Copies::Redundant));
+            let needs = transaction.needs.max(transaction.misses_run.then_some(Copies::Quorum));
             if self.catalog.is_in_folder() {
                 if self.swap_in_folder(transaction, keys, needs.is_some()).await? {
                     return Ok(result);
@@ -341,7 +353,12 @@ impl Ledger {
         patience: Duration,
         ask: impl Fn() -> F,
     ) -> Result<T, Failure> {
-        self.ask_while(patience, |unknown| matches!(unknown, Unknown::Unreachable(_)), ask).await
+        self.ask_while(
+            patience,
+            |unknown| matches!(unknown, Unknown::Unreachable(_) | Unknown::NoQuorum),
+            ask,
+        )
+        .await
     }
 
     /// As [`Self::ask_for`], and an outdated catalog gets the same time to be recovered.
@@ -353,7 +370,7 @@ impl Ledger {
         ask: impl Fn() -> F,
     ) -> Result<T, Failure> {
         let may_pass =
-            |unknown: &Unknown| matches!(unknown, Unknown::Unreachable(_) | Unknown::Outdated(_));
+            |unknown: &Unknown| !matches!(unknown, Unknown::Denied | Unknown::Foreign(_));
         match ask().await {
             Err(unknown) if may_pass(&unknown) => self.ask_while(patience, may_pass, ask).await,
             result => Ok(result?),

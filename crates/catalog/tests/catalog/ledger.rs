@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_catalog::{Catalog, Item, Ledger, Memory, Replicas, Selector, Swap, Unknown};
-use sheaf_core::catalog_log::{Copies, LogPosition};
+use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::message::server::Replicate;
+use sheaf_core::quorum::Copies;
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::{AttemptId, Call, Checkpoint, Failure, FileName, Report, RunId, Status};
 use sheaf_net::Watched;
@@ -23,6 +24,7 @@ async fn open(ledger: &Ledger, call: u64, purpose: Purpose) -> Result<Vec<Kept>,
 
 async fn with_the_first_call_open(rig: &Rig) -> Ledger {
     let ledger = Ledger::new(&rig.host, Arc::new(Memory::default()));
+    ledger.mark_verified(0).await.unwrap();
     ledger.start_run("job", RUN, None).await.unwrap();
     open(&ledger, 1, Purpose::Save(Checkpoint(1))).await.unwrap();
     ledger
@@ -164,6 +166,6 @@ pub async fn a_missing_run_is_lost_only_once_the_servers_vouch_for_the_catalog(r
     for _ in 0..2 {
         cut_off.give_up(id, "a rank died").await.unwrap_err();
     }
-    ledger.tend_log().await.unwrap();
+    ledger.mark_verified(0).await.unwrap();
     assert!(cut_off.give_up(id, "a rank died").await.unwrap().lost.is_some());
 }

@@ -26,6 +26,7 @@ mod launcher;
 mod old_files;
 mod operating;
 mod patterns;
+mod quorum;
 mod reconnecting;
 mod rig;
 mod rollback;

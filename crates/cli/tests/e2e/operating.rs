@@ -129,11 +129,11 @@ fn another_protocol_is_named_to_the_user_whichever_role_speaks_it() {
     const NAMED: &str = "does not speak Sheaf's protocol";
     let rig = Rig::shaped(Shape { servers: 2, aggregators: 1, ..Shape::default() });
     let refusal = || refused(rig.save("f", 1, MIB, &whole(MIB, 1)), Status::Unavailable);
+    upgrade(&rig, Role::Aggregator.number(0));
+    mentions(&refusal(), &["aggregator 0", NAMED]);
     upgrade(&rig, server(1));
     mentions(&succeeds(&mut rig.sheaf("status")), &["server-1: ", NAMED]);
     mentions(&refusal(), &["server 1", NAMED]);
-    upgrade(&rig, Role::Aggregator.number(0));
-    mentions(&refusal(), &["aggregator 0", NAMED]);
     upgrade(&rig, Role::Catalog.number(0));
     mentions(&fails(&mut rig.sheaf("ls")), &["catalog", NAMED]);
 }

@@ -21,12 +21,18 @@ pub fn with_role(rig: &Rig, role: Role) -> Vec<Process> {
     rig.processes().into_iter().filter(|process| process.role == role).collect()
 }
 
-/// Copies the embedded catalog's folder to `name`.
+/// Copies the embedded catalog's folder to `name`, and starts whatever is down.
 pub fn back_up(rig: &Rig, name: &str) -> PathBuf {
+    let backup = back_up_catalog(rig, name);
+    rig.up().unwrap();
+    backup
+}
+
+/// The same, but leaves the catalog down, and everything else as it is.
+pub fn back_up_catalog(rig: &Rig, name: &str) -> PathBuf {
     let (catalog, backup) = (Role::Catalog.number(0), rig.dir().join(name));
     rig.kill(catalog).unwrap();
     succeeds(Command::new("cp").arg("-a").args([&rig.folder(catalog), &backup]));
-    rig.up().unwrap();
     backup
 }
 
@@ -66,10 +72,10 @@ fn a_rolled_back_catalog_is_refused_loudly_and_nothing_is_reclaimed() {
     rig.save_whole("f", 1, 9 * MIB);
     let old = back_up(&rig, "old");
     let second = rig.save_whole("f", 2, 9 * MIB);
-    let newest = back_up(&rig, "newest");
 
     // The servers must remember on their disks.
     servers.iter().for_each(|server| rig.kill(*server).unwrap());
+    let newest = back_up_catalog(&rig, "newest");
     restore(&rig, &old);
     let before = stored();
     for joined in rig.share(2).in_threads(|settings| Job::join_with(&settings).map(drop)) {

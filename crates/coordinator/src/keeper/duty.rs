@@ -127,9 +127,12 @@ impl Keeper {
     }
 
     async fn tend_log(&self) -> Infallible {
+        let Context { host, cluster, ledger, servers, .. } = &self.context;
         loop {
-            self.context.host.sleep(self.tick()).await;
-            self.context.ledger.tend_log().await.ok();
+            host.sleep(self.tick()).await;
+            // No server need notice an election in etcd, which also makes a new incarnation.
+            ledger.verify(cluster, || servers.copy_positions(self.tick())).await.ok();
+            ledger.tend_log().await.ok();
         }
     }
 

@@ -165,7 +165,7 @@ impl Keeper {
             let mut garbage = self.objects_of(batch, &mut reclaimer.swept).await;
             let unjudged = self.spare_needed(&reclaimer.snapshot, batch, &mut garbage).await;
             if !garbage.is_empty() {
-                self.context.ledger.make_redundant(&reclaimer.snapshot).await?;
+                self.context.ledger.make_durable(&reclaimer.snapshot).await?;
                 let position = match reclaimer.has_finds {
                     true => self.context.ledger.fresh_position().await?,
                     false => reclaimer.snapshot.head.position,

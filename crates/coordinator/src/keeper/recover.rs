@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use sheaf_catalog::Recovery;
-use sheaf_core::catalog_log::{History, Policy, best_copy};
+use sheaf_core::catalog_log::{History, LogPosition, Policy};
 use sheaf_core::message::server::{DescribeCopy, FetchCopy};
+use sheaf_core::quorum::{Fork, Quorums};
 use sheaf_core::{Failure, ServerId, Status};
 
 use super::Keeper;
@@ -16,78 +17,109 @@ use crate::Context;
 pub struct Recovered {
     /// The server whose copy the catalog now has, or none if the catalog lacked nothing.
     pub source: Option<ServerId>,
-    /// The servers in service that did not answer.
+    /// The servers in service that did not answer, and were not given up.
     pub missing: BTreeSet<ServerId>,
+}
+
+/// The servers' copies of the catalog, as far as a recovery can see them.
+struct Survey {
+    quorums: Quorums,
+    /// Those of the servers that answer, but for the ones that the operator has given up.
+    histories: BTreeMap<ServerId, History>,
+    /// The servers in service that do not answer, and have not been given up.
+    absent: BTreeSet<ServerId>,
+    /// The latest generation that any server is in.
+    generation: u64,
+}
+
+impl Survey {
+    fn positions(&self) -> BTreeMap<ServerId, LogPosition> {
+        self.histories.iter().map(|(id, history)| (*id, history.position())).collect()
+    }
+
+    /// Whether some copy is sure to have every reported commit, leaving aside servers `given_up`.
+    fn is_complete(&self, given_up: &BTreeSet<ServerId>) -> bool {
+        let mut positions = self.positions();
+        let behind = LogPosition { index: 1, ..LogPosition::default() };
+        positions.extend(given_up.iter().map(|id| (*id, behind)));
+        !self.histories.is_empty() && self.quorums.have_heard_enough(&positions)
+    }
+
+    fn best_copy(&self) -> Result<ServerId, Failure> {
+        self.quorums.best_copy(&self.histories, &self.absent).map_err(|Fork(one, other)| {
+            Status::Unavailable.because(format!(
+                "servers {one} and {other} have different histories, and either may have been \
+                 reported. Start the servers that are away, or give one of the two up with \
+                 `--without NUMBER`"
+            ))
+        })
+    }
 }
 
 impl Keeper {
     /// Rebuilds the catalog, unless it has all that the servers have. Calls in progress then fail,
-    /// and may be made again.
+    /// and may be made again. Whatever only the servers that are `given_up` have is lost.
     ///
     /// # Errors
-    /// If the catalog or too many servers do not answer. It is always safe to try again.
-    pub async fn recover(&self) -> Result<Recovered, Failure> {
-        let ledger = &self.context.ledger;
-        let (histories, missing) = self.describe_copies(None).await?;
-        let positions: Vec<_> = histories.values().map(History::position).collect();
-        if self.persistently(|| ledger.is_current(&self.context.cluster.id, &positions)).await? {
-            return Ok(Recovered { source: None, missing });
+    /// If the catalog does not answer, or servers that do not answer may be the only ones with a
+    /// reported commit. It is always safe to try again.
+    pub async fn recover(&self, given_up: &BTreeSet<ServerId>) -> Result<Recovered, Failure> {
+        let Context { cluster, ledger, .. } = &self.context;
+        let incarnation = self.persistently(|| ledger.incarnation()).await?;
+        let survey = self.survey(given_up, None).await?;
+        let positions = Vec::from_iter(survey.positions().into_values());
+        if self.persistently(|| ledger.is_current(&cluster.id, incarnation, &positions)).await? {
+            if !survey.absent.is_empty() || !given_up.is_empty() {
+                self.persistently(|| ledger.mark_verified(incarnation)).await?;
+            }
+            return Ok(Recovered { source: None, missing: survey.absent });
         }
         let recovery = self.persistently(|| ledger.begin_recovery()).await?;
         // No copy can move any more, so these are final.
-        let (histories, missing) = self.describe_copies(Some(recovery.mark())).await?;
-        let source = best_copy(&histories).expect("most servers have answered");
+        let survey = self.survey(given_up, Some(recovery.mark())).await?;
+        let source = survey.best_copy()?;
+        let history = &survey.histories[&source];
         self.persistently(|| recovery.clear()).await?;
-        let policy = self.restore(&recovery, source, &histories[&source]).await?;
-        let newest = histories.values().fold(0, |newest, history| history.generation.max(newest));
-        let finish = || recovery.finish(&histories[&source], policy.clone(), newest);
+        let policy = self.restore(&recovery, source, history).await?;
+        let finish = || recovery.finish(history, policy.clone(), survey.generation, incarnation);
         self.persistently(finish).await?;
         tracing::warn!(event = "recovery", server = source.0, "rebuilt the catalog from a copy");
         // Reading it has the servers take in the new generation.
-        self.snapshot().await.map(|_| Recovered { source: Some(source), missing })
+        self.snapshot().await.map(|_| Recovered { source: Some(source), missing: survey.absent })
     }
 
-    /// The history of each server that answers, and the servers in service that do not. Most of the
-    /// former must find `mark` in their own catalog.
-    async fn describe_copies(
+    /// Asks every server for its copy's history, and fails unless enough answer. Most of those must
+    /// find `mark` in their own catalog.
+    async fn survey(
         &self,
+        given_up: &BTreeSet<ServerId>,
         mark: Option<&str>,
-    ) -> Result<(BTreeMap<ServerId, History>, BTreeSet<ServerId>), Failure> {
+    ) -> Result<Survey, Failure> {
         let Context { cluster, servers, .. } = &self.context;
         let describe = async |id| Some((id, servers.ask(id, DescribeCopy).await?.ok()?));
         let answers = join_all(cluster.servers.iter().map(|server| describe(server.id))).await;
-        let answers: BTreeMap<_, _> = answers.into_iter().flatten().collect();
-        let in_service = cluster.servers.iter().filter(|server| !server.retired);
-        let (present, absent): (Vec<_>, Vec<_>) =
-            in_service.partition(|server| answers.contains_key(&server.id));
+        let mut answers: BTreeMap<_, _> = answers.into_iter().flatten().collect();
+        let generation = answers.values().fold(0, |last, one| one.history.generation.max(last));
+        answers.retain(|id, _| !given_up.contains(id));
         let named = answers.values().flat_map(|answer| answer.in_service.iter().copied());
         let unlisted: BTreeSet<_> = named.filter(|id| cluster.server(*id).is_none()).collect();
-        let lost_domains: BTreeSet<_> = absent.iter().map(|server| server.domain()).collect();
-        let missing: BTreeSet<_> =
-            absent.iter().map(|one| one.id).chain(unlisted.clone()).collect();
-        // A commit is on a quorum if that could be reached, and in any case on more failure domains
-        // than parity covers.
-        let is_beyond_parity = lost_domains.len() + unlisted.len() > cluster.parity.into();
-        if present.is_empty() || (missing.len() >= present.len() && is_beyond_parity) {
-            let remedy = match unlisted.first() {
-                Some(id) => format!("This cluster file is out of date: it lacks server {id}"),
-                None => "Start them, with an empty folder where the disk is lost".into(),
-            };
-            return Err(servers.explain(Status::Unavailable.because(format!(
-                "only {} of {} servers answer, and the others may have newer checkpoints. {remedy}",
-                present.len(),
-                present.len() + missing.len()
-            ))));
-        }
         let marked = answers.values().filter(|answer| answer.outdated.as_deref() == mark).count();
-        if mark.is_some() && marked <= answers.len() / 2 {
+        let quorums = Quorums::new(cluster, cluster.parity).with_unlisted(&unlisted);
+        let is_absent = |id: &ServerId| !answers.contains_key(id) && !given_up.contains(id);
+        let absent = quorums.servers().filter(is_absent).collect();
+        let histories = answers.into_iter().map(|(id, answer)| (id, answer.history)).collect();
+        let survey = Survey { quorums, histories, absent, generation };
+        if !survey.is_complete(given_up) {
+            return Err(servers.explain(too_few(&survey, unlisted.first())));
+        }
+        if mark.is_some() && marked <= survey.histories.len() / 2 {
             return Err(Status::Unavailable.because(format!(
                 "only {marked} of {} servers reach the catalog that this cluster file names, so the \
                  file may be out of date",
-                answers.len()
+                survey.histories.len()
             )));
         }
-        Ok((answers.into_iter().map(|(id, answer)| (id, answer.history)).collect(), missing))
+        Ok(survey)
     }
 
     /// Copies the records of `source` into the catalog, and gives the policy that goes with them.
@@ -109,4 +141,21 @@ impl Keeper {
             after = Some(last.clone());
         }
     }
+}
+
+/// Says which servers a recovery needs. `unlisted` is one that the cluster file lacks.
+fn too_few(survey: &Survey, unlisted: Option<&ServerId>) -> Failure {
+    let absent: Vec<_> = survey.absent.iter().map(ServerId::to_string).collect();
+    let remedy = match unlisted {
+        Some(id) => format!("This cluster file is out of date: it lacks server {id}"),
+        None => format!(
+            "Start server {}. Name any whose disk is gone for ever in `--without NUMBERS`",
+            absent.join(", ")
+        ),
+    };
+    Status::Unavailable.because(format!(
+        "only {} of {} servers answer, and the others may have newer checkpoints. {remedy}",
+        survey.histories.len(),
+        survey.histories.len() + absent.len()
+    ))
 }

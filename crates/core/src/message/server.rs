@@ -101,6 +101,20 @@ pub struct Replicate {
     pub keys: Vec<String>,
 }
 
+/// Asks how far the server's copy of the catalog has come. Nothing that the server has read from
+/// the catalog before it answers is stored afterwards.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LocateCopy;
+
+/// What is needed of a server in order to verify a catalog.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CopyPosition {
+    /// How far its copy has come.
+    pub position: LogPosition,
+    /// The servers in service, by its own cluster file.
+    pub in_service: BTreeSet<ServerId>,
+}
+
 /// Asks for the history of the server's copy of the catalog, once any update of it has ended.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DescribeCopy;
@@ -166,8 +180,6 @@ pub struct Health {
     pub boot: Boot,
     /// How far its copy of the catalog has come.
     pub position: LogPosition,
-    /// Whether it has followed the catalog in this life.
-    pub has_followed: bool,
     /// How many times it has found an object damaged or gone since it started.
     pub damage_found: u64,
     /// How long its disk has failed to finish the oldest job in progress.
@@ -247,4 +259,5 @@ requests! {
     26: Hello => Result<(), String>;
     27: DescribeCopy => Result<CopyDescription, Refusal>;
     28: FetchCopy => Result<CopyPage, Refusal>;
+    29: LocateCopy => CopyPosition;
 }

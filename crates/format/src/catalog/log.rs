@@ -73,6 +73,8 @@ pub struct HeadSchema {
     outdated_because: Option<String>,
     #[prost(uint64, tag = 5)]
     copied: u64,
+    #[prost(fixed64, optional, tag = 6)]
+    verified: Option<u64>,
 }
 
 impl Stored for Head {
@@ -85,6 +87,7 @@ impl Stored for Head {
             position: Some(self.position.into()),
             trimmed: self.trimmed,
             copied: self.copied,
+            verified: self.verified,
             policy: self.policy.as_ref().map(Into::into),
             outdated_because: self.outdated.clone(),
         }
@@ -96,7 +99,14 @@ impl Stored for Head {
             return Err(Malformed("start of the log"));
         }
         let (policy, outdated) = (optional(head.policy, "policy")?, head.outdated_because);
-        Ok(Self { position, trimmed: head.trimmed, copied: head.copied, policy, outdated })
+        Ok(Self {
+            position,
+            trimmed: head.trimmed,
+            copied: head.copied,
+            verified: head.verified,
+            policy,
+            outdated,
+        })
     }
 }
 

@@ -92,7 +92,14 @@ impl Golden {
         let outdated = Some("why".into());
         self.check(
             "head",
-            Head { position, trimmed: 69_000, copied: 69_999, policy: policy.clone(), outdated },
+            Head {
+                position,
+                trimmed: 69_000,
+                copied: 69_999,
+                verified: None,
+                policy: policy.clone(),
+                outdated,
+            },
         );
         let (keys, ended) =
             (vec!["files/f".into(), "runs/7".into()], samples::file().kept[0].attempt);

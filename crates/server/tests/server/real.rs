@@ -15,7 +15,7 @@ use sheaf_server::OsDisk;
 use sheaf_server::format::Kind;
 use tempfile::TempDir;
 
-use crate::rig::{Faraway, Life, content, object};
+use crate::rig::{Faraway, Life, cluster_of_one, content, object};
 
 const STRIPE: u64 = 1 << 20;
 
@@ -35,8 +35,7 @@ impl Machine {
         let members =
             vec![CatalogMember { id: 0, address, peer_address: None, dir: "catalog".into() }];
         let catalog = Catalog { members, ..Catalog::default() };
-        let cluster =
-            Cluster { id: "test".into(), catalog, suspect_after: 20.0, ..Cluster::default() };
+        let cluster = Cluster { catalog, suspect_after: 20.0, ..cluster_of_one() };
         let (path, keys) = (root.path().join("cluster.toml"), Keys::load(&secret).unwrap());
         let site = Site { path, cluster: Arc::new(cluster), keys };
         Self { site, dir: root.path().join("servers/0"), catalog: Default::default(), _root: root }

@@ -37,6 +37,14 @@ pub fn content(serial: u32, slot: u64, length: u64) -> Bytes {
     (0..length).map(|at| scramble((u64::from(serial) << 48) ^ (slot << 24) ^ at) as u8).collect()
 }
 
+/// A cluster of one server, which is a quorum by itself. Nobody listens at the listed address.
+pub fn cluster_of_one() -> Cluster {
+    let (id, address, dir) = (ServerId(0), "127.0.0.1:1".into(), Default::default());
+    let only =
+        sheaf_core::cluster::Server { id, address, dir, failure_domain: None, retired: false };
+    Cluster { id: "test".into(), servers: vec![only], ..Cluster::default() }
+}
+
 pub fn seconds(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds)
 }
@@ -201,7 +209,7 @@ impl Site {
     pub async fn new(seed: u64) -> Self {
         let bench = Bench::new(seed);
         let host = Host::new(bench.clone());
-        let cluster = Cluster { id: "test".into(), stripe: STRIPE, ..Cluster::default() };
+        let cluster = Cluster { stripe: STRIPE, ..cluster_of_one() };
         Self {
             catalog: Faraway::open(&host).await,
             bench,

@@ -5,6 +5,7 @@
 //! | `PEER_LOST` | a rank that died, came too late, or whose own node was silent for 20 s without a break |
 //! | `UNAVAILABLE` | too few servers or aggregators at one moment; in a join, 20 s without a catalog |
 //! | `UNAVAILABLE`, for an attempt that the catalog lost | a catalog that was outdated during the call |
+//! | `PEER_LOST`, for a job that the catalog lost | the same during the job, and too few servers |
 //! | `NO_SPACE` | too few servers, of which one is full |
 //! | `CORRUPT` | more lost than parity covers |
 //!
@@ -48,10 +49,19 @@ impl Harms {
     }
 
     /// Whether `failure` says that a rollback lost its attempt, and there was one during the call.
+    /// It can lose a whole job only if too few servers were there to copy that job's record.
     pub fn excuse_by_rollback(&self, failure: &Failure, span: Span) -> bool {
-        failure.status == Status::Unavailable
-            && failure.message.contains("restored or recovered")
-            && self.any(|harm| harm.effect == Effect::Outdated && harm.until >= span.call_began)
+        let is_rolled_back =
+            |since| self.any(|harm| harm.effect == Effect::Outdated && harm.until >= since);
+        let whole_job = Span { call_began: span.job_began, ..span };
+        failure.message.contains("restored or recovered")
+            && match failure.status {
+                Status::Unavailable => is_rolled_back(span.call_began),
+                Status::PeerLost => {
+                    is_rolled_back(span.job_began) && self.is_ever_short(whole_job, false)
+                }
+                _ => false,
+            }
     }
 
     /// How long a call in `span` may take, unless it may fail. It may wait for its own nodes and

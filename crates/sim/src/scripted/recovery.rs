@@ -4,28 +4,30 @@
 //! The model cannot follow such a catalog, so it goes by what ranks are told. That is exact here,
 //! because each file has one job at a time, and some rank of each job survives.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use sheaf_catalog::Swap;
 use sheaf_coordinator::Keeper;
 use sheaf_core::Status;
 use sheaf_net::{Host, Step, Watched};
 
-use crate::Promise;
 use crate::check::check_aftermath;
 use crate::faults::{Nemesis, Phase};
 use crate::harm::Effect;
 use crate::job::{Job, Script};
 use crate::pattern::File;
 use crate::world::{Condition, Cue, Process, Site, World};
+use crate::{Promise, Scenario};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// How long an operator keeps trying to recover the catalog.
 const PATIENCE: Duration = Duration::from_secs(1000);
 
-pub async fn tell(world: &Arc<World>, host: &Host) {
+pub async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
     let names = &["climate", "ocean", "ice"][..=world.dice.below(3)];
     let files: Vec<_> =
         names.iter().map(|name| File::draw(&world.dice, name, world.cluster.stripe)).collect();
@@ -39,7 +41,10 @@ pub async fn tell(world: &Arc<World>, host: &Host) {
     };
     let disasters = async {
         for _ in 0..world.dice.within(1..=3) {
-            disaster(world, host, &jobs_are_over).await;
+            match scenario {
+                Scenario::Partition => rollback_in_partition(world, host, &jobs_are_over).await,
+                _ => disaster(world, host, &jobs_are_over).await,
+            }
         }
     };
     tokio::join!(biased; nemesis.run(), jobs, disasters);
@@ -80,14 +85,45 @@ async fn disaster(world: &Arc<World>, host: &Host, jobs_are_over: &Watched<bool>
     let witness = some_moment(world, jobs_are_over).await;
     let restore = async {
         host.sleep(dice.time(dice.pick(&[SECOND / 1000, SECOND / 10, 3 * SECOND]))).await;
-        tracing::info!("FAULT: the catalog goes back to its swap {}", backup.len());
-        world.count(if backup.is_empty() { "lost catalogs" } else { "restored catalogs" });
-        world.switch_off(Site::Catalog);
-        world.records.restore(&backup);
-        let unnoticed = host.sleep(dice.time(dice.pick(&[SECOND, 10 * SECOND, 60 * SECOND])));
-        while_outdated(world, unnoticed.then(|()| recover(world, host))).await;
+        roll_back(world, host, &backup).await;
     };
     tokio::join!(biased; hinder(world, witness), restore);
+}
+
+/// Some servers miss all changes for a while. Then the catalog loses those changes, and at that
+/// moment the servers that have them are cut off instead.
+async fn rollback_in_partition(world: &Arc<World>, host: &Host, jobs_are_over: &Watched<bool>) {
+    let (dice, mut servers) = (&world.dice, world.servers());
+    dice.shuffle(&mut servers);
+    let (lagging, current) = servers.split_at(dice.below(servers.len()));
+    let some_time = || dice.time(dice.pick(&[SECOND, 15 * SECOND, 60 * SECOND]));
+    some_moment(world, jobs_are_over).await;
+    let backup = if dice.one_in(4) { Vec::new() } else { world.records.back_up() };
+    isolate(world, lagging, some_time()).await;
+    tokio::join!(biased; isolate(world, current, some_time()), roll_back(world, host, &backup));
+}
+
+/// Cuts each of `servers` off from everything else.
+async fn isolate(world: &World, servers: &[Site], length: Duration) {
+    tracing::info!("FAULT: {servers:?} are cut off for {length:?}");
+    let cut = |&server: &Site| {
+        world.harms.add(server, Effect::Impaired, world.now(), length);
+        [Condition::Cut(Some(server), None), Condition::Cut(None, Some(server))]
+            .map(|condition| world.conditions.impose(condition))
+    };
+    let _cuts: Vec<_> = servers.iter().map(cut).collect();
+    world.sleep(length).await;
+}
+
+/// Puts `backup` in the catalog's place. A while later the operator recovers it.
+async fn roll_back(world: &World, host: &Host, backup: &[Swap]) {
+    let dice = &world.dice;
+    tracing::info!("FAULT: the catalog goes back to its swap {}", backup.len());
+    world.count(if backup.is_empty() { "lost catalogs" } else { "restored catalogs" });
+    world.switch_off(Site::Catalog);
+    world.records.restore(backup);
+    let unnoticed = host.sleep(dice.time(dice.pick(&[SECOND, 10 * SECOND, 60 * SECOND])));
+    while_outdated(world, unnoticed.then(|()| recover(world, host))).await;
 }
 
 /// Records the catalog as outdated until `remedy` ends. The record grows as time passes, so a call
@@ -153,7 +189,8 @@ async fn hinder(world: &World, process: Option<Arc<Process>>) {
 pub async fn recover(world: &World, host: &Host) {
     let deadline = world.now() + PATIENCE;
     while world.now() < deadline {
-        match Keeper::new(host, world.cluster.clone(), world.ledger(host)).recover().await {
+        let keeper = Keeper::new(host, world.cluster.clone(), world.ledger(host));
+        match keeper.recover(&BTreeSet::new()).await {
             Ok(recovered) => {
                 tracing::info!("{recovered:?}");
                 return world.count(match recovered.source {

@@ -1,0 +1,83 @@
+//! Too few servers neither commit, nor vouch for a catalog, nor recover one.
+
+use std::fs;
+use std::path::PathBuf;
+
+use sheaf_core::Status;
+use sheaf_local::{Process, Role, Shape};
+
+use crate::image::whole;
+use crate::rig::*;
+use crate::rollback::{back_up_catalog, with_role};
+
+fn kill_all(rig: &Rig, processes: &[Process]) {
+    processes.iter().for_each(|process| rig.kill(*process).unwrap());
+}
+
+/// Copies the catalog's folder, and leaves the servers that are down as they are.
+fn back_up(rig: &Rig) -> PathBuf {
+    let backup = back_up_catalog(rig, "backup");
+    rig.revive(&[Role::Catalog.number(0)]).unwrap();
+    backup
+}
+
+fn put_back(rig: &Rig, backup: PathBuf) {
+    let catalog = Role::Catalog.number(0);
+    rig.destroy(catalog);
+    fs::rename(backup, rig.folder(catalog)).unwrap();
+    rig.revive(&[catalog]).unwrap();
+}
+
+#[test]
+fn a_save_is_refused_while_most_servers_are_down_and_never_becomes_visible() {
+    let rig = Rig::new();
+    let first = rig.save_whole("f", 1, MIB);
+    kill_all(&rig, &with_role(&rig, Role::Server)[4..]);
+    mentions(&refused(rig.save("f", 2, MIB, &whole(MIB, 2)), Status::Unavailable), &["quorum"]);
+    mentions(&succeeds(&mut rig.sheaf("ls")), &["f"]);
+    rig.up().unwrap();
+    rig.expect("f", &first);
+}
+
+#[test]
+fn a_restored_catalog_answers_nothing_while_the_servers_that_know_better_are_down() {
+    let rig = Rig::new();
+    let (servers, backup) = (with_role(&rig, Role::Server), back_up(&rig));
+    let image = rig.save_whole("f", 1, MIB);
+    kill_all(&rig, &servers);
+    put_back(&rig, backup);
+
+    refused(rig.load("f", None, &whole(MIB, 2), &image), Status::Unavailable);
+    mentions(&fails(&mut rig.sheaf("ls")), &["quorum"]);
+    rig.up().unwrap();
+    succeeds(&mut rig.sheaf("recover"));
+    rig.expect("f", &image);
+}
+
+#[test]
+fn a_recovery_waits_for_the_one_server_that_may_have_a_commit_unless_it_is_given_up() {
+    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let [emptied, faithful, lagging] = [0, 1, 2].map(|id| Role::Server.number(id));
+    rig.save_whole("f", 1, MIB);
+    rig.kill(lagging).unwrap();
+    let backup = back_up(&rig);
+    let image = rig.save_whole("f", 2, MIB);
+    rig.kill(faithful).unwrap();
+    rig.destroy(emptied);
+    put_back(&rig, backup);
+    rig.revive(&[emptied, lagging]).unwrap();
+
+    mentions(&fails(&mut rig.sheaf("recover")), &["server 1", "--without"]);
+    rig.up().unwrap();
+    succeeds(&mut rig.sheaf("recover"));
+    rig.expect("f", &image);
+
+    let backup = back_up(&rig);
+    rig.kill(emptied).unwrap();
+    let image = rig.save_whole("f", 3, MIB);
+    rig.kill(faithful).unwrap();
+    put_back(&rig, backup);
+    mentions(&fails(&mut rig.sheaf("recover")), &["--without"]);
+    mentions(&succeeds(&mut rig.sheaf("recover --without 0,1")), &["copy on server 2"]);
+    rig.expect("f", &image);
+}

@@ -1,0 +1,174 @@
+use super::*;
+use crate::testing::cluster;
+
+type Set = BTreeSet<ServerId>;
+
+/// Every way to put up to seven servers in failure domains, with each parity.
+fn small_clusters() -> Vec<Quorums> {
+    let mut all = Vec::new();
+    for (count, parity) in (1..=7_u16).flat_map(|count| [(count, 1), (count, 2)]) {
+        // Each bit says whether a server begins a new domain.
+        for starts in 0..1_u32 << (count - 1) {
+            let mut cluster = cluster(count, 0);
+            for server in &mut cluster.servers {
+                let rack = (starts & ((1 << server.id.0) - 1)).count_ones();
+                server.failure_domain = Some(rack.to_string());
+            }
+            let quorums = Quorums::new(&cluster, parity);
+            all.extend(quorums.domains.is_sorted_by_key(Vec::len).then_some(quorums));
+        }
+    }
+    all
+}
+
+fn subsets(quorums: &Quorums) -> Vec<Set> {
+    let subset = |bits: u32| quorums.servers().filter(|id| bits >> id.0 & 1 == 1).collect();
+    (0..1 << quorums.servers().count()).map(subset).collect()
+}
+
+fn with_copies(quorums: &Quorums, least: Copies) -> Vec<Set> {
+    subsets(quorums).into_iter().filter(|set| quorums.copies(set) >= least).collect()
+}
+
+/// Every set of servers that the cluster must be able to lose.
+fn tolerable_losses(quorums: &Quorums) -> Vec<Set> {
+    let domains_of = |set: &Set| {
+        quorums.domains.iter().filter(|domain| domain.iter().any(|id| set.contains(id))).count()
+    };
+    subsets(quorums).into_iter().filter(|set| domains_of(set) <= quorums.losses()).collect()
+}
+
+fn positions(answering: &Set, emptied: &Set) -> BTreeMap<ServerId, LogPosition> {
+    let at = |id| LogPosition { index: (!emptied.contains(id)).into(), ..LogPosition::default() };
+    answering.iter().map(|id| (*id, at(id))).collect()
+}
+
+#[test]
+fn every_quorum_includes_a_holder_of_every_durable_change() {
+    for quorums in small_clusters() {
+        let has_slack = quorums.domains.len() > 3 * quorums.losses();
+        let old_disks = if has_slack { tolerable_losses(&quorums) } else { vec![Set::new()] };
+        let vouchers = with_copies(&quorums, Copies::Quorum);
+        for holders in with_copies(&quorums, Copies::Durable) {
+            for remaining in old_disks.iter().map(|lost| &holders - lost) {
+                assert!(vouchers.iter().all(|set| !set.is_disjoint(&remaining)), "{holders:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn enough_answers_include_a_holder_that_has_not_lost_its_disk() {
+    for quorums in small_clusters() {
+        let durable = with_copies(&quorums, Copies::Durable);
+        for emptied in tolerable_losses(&quorums) {
+            let is_enough = |set: &Set| {
+                let positions = positions(set, &emptied);
+                quorums.have_heard_enough(&positions) || quorums.is_new_cluster(&positions)
+            };
+            for witnesses in subsets(&quorums).into_iter().filter(is_enough).map(|s| &s - &emptied)
+            {
+                assert!(durable.iter().all(|set| !set.is_disjoint(&witnesses)), "{witnesses:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn work_goes_on_after_any_loss_that_parity_covers() {
+    for quorums in small_clusters() {
+        let all: Set = quorums.servers().collect();
+        let has_spare = quorums.domains.len() > 2 * quorums.losses();
+        assert!(quorums.have_heard_enough(&positions(&all, &all)), "a new cluster");
+        for lost in tolerable_losses(&quorums) {
+            let rest = &all - &lost;
+            let least = if has_spare { Copies::Durable } else { Copies::Quorum };
+            assert!(quorums.copies(&rest) >= least, "{lost:?} of {:?}", quorums.domains);
+            assert!(quorums.have_heard_enough(&positions(&rest, &Set::new())));
+            assert!(quorums.have_heard_enough(&positions(&all, &lost)));
+        }
+    }
+}
+
+#[test]
+fn the_sizes_of_some_quorums() {
+    let size = |(servers, parity)| Quorums::new(&cluster(servers, 0), parity).durable();
+    assert_eq!([(3, 1), (4, 1), (10, 1), (11, 2), (256, 2)].map(size), [2, 3, 6, 7, 130]);
+}
+
+fn history(generation: u64, nonces: &[u64]) -> History {
+    History { generation, index: nonces.len() as u64, nonces: nonces.iter().copied().collect() }
+}
+
+/// The best of `histories`, in a cluster of `servers` whose others are absent.
+fn best(servers: u16, histories: &[&History]) -> Result<History, Fork> {
+    let numbered: BTreeMap<_, _> =
+        (0..).map(ServerId).zip(histories.iter().copied().cloned()).collect();
+    let absent = (histories.len() as u16..servers).map(ServerId).collect();
+    let best = Quorums::new(&cluster(servers, 0), 1).best_copy(&numbered, &absent)?;
+    Ok(numbered[&best].clone())
+}
+
+#[test]
+fn recovery_takes_the_longest_history_if_none_has_forked() {
+    let (short, long) = (history(0, &[7]), history(0, &[7, 8, 9]));
+    assert_eq!(best(4, &[&short, &History::default(), &long, &short]), Ok(long));
+}
+
+#[test]
+fn recovery_takes_the_side_of_a_fork_that_most_servers_have_even_if_it_is_shorter() {
+    let (acted_on, stray) = (history(0, &[7, 8]), history(0, &[7, 1, 2]));
+    assert_eq!(best(5, &[&stray, &acted_on, &acted_on, &acted_on]), Ok(acted_on));
+}
+
+#[test]
+fn a_recovery_that_reached_few_servers_does_not_outrank_what_the_rest_went_on_to() {
+    let (acted_on, abandoned) = (history(0, &[7, 8]), history(1, &[7, 3]));
+    assert_eq!(best(3, &[&acted_on, &abandoned, &acted_on]), Ok(acted_on));
+}
+
+#[test]
+fn recovery_does_not_guess_between_two_histories_that_may_both_have_been_acted_on() {
+    let (one, other) = (history(0, &[7, 8]), history(0, &[7, 1, 2]));
+    assert_eq!(best(3, &[&one, &other]), Err(Fork(ServerId(1), ServerId(0))));
+    let recovered = history(1, &[7, 3]);
+    assert_eq!(best(3, &[&recovered, &other]), Ok(recovered));
+}
+
+/// Every way for six servers to be absent, empty, behind, or on either side of a fork.
+#[test]
+fn recovery_never_drops_a_durable_change() {
+    let (durable, stray) = (history(0, &[7, 8]), history(0, &[7, 1, 2]));
+    let others = [history(0, &[7]), stray];
+    for count in 3..=6_u16 {
+        let quorums = Quorums::new(&cluster(count, 0), 1);
+        for holders in with_copies(&quorums, Copies::Durable) {
+            for (answering, emptied, other) in situations(&quorums, &others) {
+                let copy = |id: &ServerId| match (emptied.contains(id), holders.contains(id)) {
+                    (true, _) => (*id, History::default()),
+                    (false, true) => (*id, durable.clone()),
+                    (false, false) => (*id, other.clone()),
+                };
+                let histories: BTreeMap<_, _> = answering.iter().map(copy).collect();
+                let absent = &quorums.servers().collect() - &answering;
+                match quorums.best_copy(&histories, &absent) {
+                    Ok(best) => assert_eq!(histories[&best], durable),
+                    Err(_) => assert!(count == 3 || absent.len() + emptied.len() > 1),
+                }
+            }
+        }
+    }
+}
+
+/// Who answers a recovery that goes on, who is empty, and what those have that are no holders.
+fn situations<'a>(quorums: &Quorums, others: &'a [History]) -> Vec<(Set, Set, &'a History)> {
+    let mut all = Vec::new();
+    for emptied in tolerable_losses(quorums) {
+        for answering in subsets(quorums) {
+            if quorums.have_heard_enough(&positions(&answering, &emptied)) {
+                all.extend(others.iter().map(|other| (answering.clone(), emptied.clone(), other)));
+            }
+        }
+    }
+    all
+}
