@@ -69,4 +69,5 @@ than need be when the job has other nodes, so `no-catalog` demands success in ju
 - A firewall that answers *new* connections with a reset looks exactly like a process that has ended.
 - A job is still lost if a pause of under 7 s covers the whole break between two outages of its neighbour, and in that
   break the connection is stuck, or reset at the far end only.
-- On a kernel before 6.15 nothing was run. The simulator's case `Stuck` has connections that never move again, which is worse.
+- On a kernel before 6.15 nothing was run. The simulator's case `Stuck` and `e2e/reconnecting.rs` have connections that never move
+  again, which is worse.

@@ -47,6 +47,20 @@ impl Rank {
         assert!(!is_left, "`ss -K` needs a kernel with CONFIG_INET_DIAG_DESTROY");
     }
 
+    /// Drops the packets of every connection with `other` from now on, but not those of new ones.
+    fn block_connections_to(&self, other: &Self) {
+        let connections = self.connections_to(other);
+        assert!(!connections.is_empty());
+        let port = |end: &String| end.rsplit(':').next().unwrap().to_owned();
+        let rules = connections.iter().map(|ends| {
+            let ports = ends.each_ref().map(port).join(",");
+            format!("tcp sport {{ {ports} }} tcp dport {{ {ports} }} drop; ")
+        });
+        let chain = format!("type filter hook input priority 0; {}", rules.collect::<String>());
+        let script = format!("PATH=$PATH:/usr/sbin nft 'table ip t {{ chain c {{ {chain} }}; }}'");
+        succeeds(Command::new("sh").args(["-c", &script]));
+    }
+
     fn status(&mut self) -> Option<i32> {
         eventually("the rank ends", || self.0.try_wait().unwrap().is_some());
         self.0.wait().unwrap().code()
@@ -59,25 +73,34 @@ impl Drop for Rank {
     }
 }
 
+/// Does `harm` to a job of three nodes while the last is paused in a save. The job must succeed.
+fn survives(harm: impl FnOnce(&[Rank; 3])) {
+    in_own_namespaces("--net", || {
+        succeeds(Command::new("ip").args(["link", "set", "lo", "up"]));
+        let (rig, job) = (rig_with("examples/checkpoint.c"), fresh_job_name());
+        let mut ranks = [(0, ":"), (1, ":"), (2, "echo stop > $$.RankCopying")]
+            .map(|(rank, prelude)| Rank::start(&rig, &job, rank, prelude));
+        eventually("rank 2 is paused in a save", || is_paused(&ranks[2].0));
+        harm(&ranks);
+        kill(Pid::from_raw(ranks[2].0.id().cast_signed()), Signal::SIGCONT).unwrap();
+        assert_eq!(ranks.each_mut().map(Rank::status), [Some(0); 3]);
+    });
+}
+
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
 fn connections_between_nodes_that_are_reset_in_a_call_lose_no_rank() {
-    in_own_namespaces("--net", reset_in_a_call);
+    survives(|[root, running, paused]| {
+        root.reset_connections_to(paused);
+        for [one, other] in [[root, running], [running, root], [root, running]] {
+            one.reset_connections_to(other);
+            eventually("they have connected again", || !one.connections_to(other).is_empty());
+        }
+    });
 }
 
-fn reset_in_a_call() {
-    succeeds(Command::new("ip").args(["link", "set", "lo", "up"]));
-    let (rig, job) = (rig_with("examples/checkpoint.c"), fresh_job_name());
-    let [mut root, mut running, mut stopped] =
-        [(0, ":"), (1, ":"), (2, "echo stop > $$.RankCopying")]
-            .map(|(rank, prelude)| Rank::start(&rig, &job, rank, prelude));
-    eventually("rank 2 is paused in a save", || is_paused(&stopped.0));
-
-    root.reset_connections_to(&stopped);
-    for [one, other] in [[&root, &running], [&running, &root], [&root, &running]] {
-        one.reset_connections_to(other);
-        eventually("they have connected again", || !one.connections_to(other).is_empty());
-    }
-    kill(Pid::from_raw(stopped.0.id().cast_signed()), Signal::SIGCONT).unwrap();
-    assert_eq!([&mut root, &mut running, &mut stopped].map(Rank::status), [Some(0); 3]);
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
+fn a_connection_between_nodes_that_never_moves_again_loses_no_rank() {
+    survives(|[root, running, _]| root.block_connections_to(running));
 }
