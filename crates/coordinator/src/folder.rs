@@ -13,7 +13,7 @@ use sheaf_core::folder::{Format, flat_path};
 use sheaf_core::image::{Entry, Manifest, Root, Slice};
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::{AttemptId, ByteRange, Failure, FileName, ObjectId, Outcome, Status};
-use sheaf_net::{Backoff, Budget, Buffer, Step};
+use sheaf_net::{Backoff, Budget, Buffer, Flaw, Step};
 use sheaf_store::{Folder, Image};
 
 use crate::attempt::Attempt;
@@ -48,6 +48,7 @@ impl Attempt<'_> {
         // The job that committed the newest may have died before it could publish it.
         if let (Format::Flat, Some(newest)) = (self.format(), holds.last()) {
             match is_writing {
+                _ if self.context.host.flawed(Flaw::LateRename) => {}
                 true => self.retrying(|| folder.publish(newest.attempt, file)).await?,
                 false => _ = folder.publish(newest.attempt, file).await,
             }
@@ -179,6 +180,7 @@ impl Context {
     /// Waits until the flat checkpoint that `id` has committed has the name of `file`. No rank may
     /// see success before that, and none can be told of failure any more.
     pub(crate) async fn publish(&self, folder: &Folder, id: AttemptId, file: &FileName) {
+        self.host.step(Step::Publishing).await;
         let mut backoff = Backoff::up_to(Duration::from_secs(10));
         while let Err(why) = folder.publish(id, file).await {
             tracing::warn!("a checkpoint is committed, and waits to be given its name: {why}");

@@ -69,6 +69,7 @@ fn every_flaw_of_the_real_code_is_caught() {
             Flaw::NoReplication => continue,
             // The model has no windows. The simulator catches this too.
             Flaw::EarlySlotReuse => continue,
+            _ => unreachable!("only a folder shows {flaw:?}"),
         };
         breaks(Bug::Flaw(flaw), scenario, promise);
     }

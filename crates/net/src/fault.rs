@@ -29,10 +29,32 @@ pub enum Step {
     ServerSealing,
     /// The keeper has chosen objects to delete, and has deleted none.
     Reclaiming,
+    /// An entry of a folder's log is synced under its private name, and has no number yet.
+    EntryStaged,
+    /// It has won its number, which is not yet durable.
+    EntryLinked,
+    /// A generation of the log has begun, and the old entries have not been removed.
+    Compacting,
+    /// A flat checkpoint is committed, and is about to be given the file's name.
+    Publishing,
+    /// It has that name, which is not yet durable.
+    Published,
+    /// A flat file has been removed, and its record has not.
+    Unpublished,
 }
 
 impl Step {
-    /// Every step.
+    /// The steps that only a folder has.
+    pub const IN_FOLDER: [Self; 6] = [
+        Self::EntryStaged,
+        Self::EntryLinked,
+        Self::Compacting,
+        Self::Publishing,
+        Self::Published,
+        Self::Unpublished,
+    ];
+
+    /// Every step on a cluster of servers.
     pub const ALL: [Self; 13] = [
         Self::RankEntering,
         Self::RankCopying,
@@ -80,10 +102,35 @@ pub enum Flaw {
     NoReplication,
     /// A leader reuses a window's shared memory although a rank has yet to answer for it.
     EarlySlotReuse,
+    /// Writers in a folder do not sync their files.
+    UnsyncedFiles,
+    /// The coordinator commits without syncing the directories that its files are in.
+    UnsyncedNames,
+    /// An entry of a folder's log counts before its name is synced.
+    UnsyncedEntry,
+    /// A flat file's new name is not synced.
+    UnsyncedRename,
+    /// What a folder's log is read to say is taken for an outcome, although it may be stale.
+    StaleOutcome,
+    /// A save does not publish its base first, so an earlier rename can come late.
+    LateRename,
+    /// Entries are staged in a directory that stays, so a paused writer can win a removed number.
+    ReusedLogNumber,
 }
 
 impl Flaw {
-    /// Every flaw.
+    /// The flaws that only a folder shows.
+    pub const IN_FOLDER: [Self; 7] = [
+        Self::UnsyncedFiles,
+        Self::UnsyncedNames,
+        Self::UnsyncedEntry,
+        Self::UnsyncedRename,
+        Self::StaleOutcome,
+        Self::LateRename,
+        Self::ReusedLogNumber,
+    ];
+
+    /// Every flaw that a cluster of servers shows.
     pub const ALL: [Self; 8] = [
         Self::NoFence,
         Self::NoDataSync,

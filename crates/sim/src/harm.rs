@@ -3,6 +3,7 @@
 //! No harm excuses a wrong byte, or ranks that disagree. Harm can only excuse a status.
 
 mod excuses;
+mod folder;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,6 +32,12 @@ pub enum Effect {
     /// Each of its frames and disk calls takes up to this much longer.
     Slowed(Duration),
     Full,
+    /// Its client of the shared folder hangs, or delays calls.
+    Waiting,
+    /// Its client's calls fail.
+    Failing,
+    /// Clients answer from caches.
+    Stale,
     /// The catalog has lost changes, and has not been recovered yet.
     Outdated,
     /// A rank has died.

@@ -135,6 +135,11 @@ impl Job {
         self.calls.lock().iter().map(|call| call.status()).collect()
     }
 
+    /// In a folder it is the contract's, since a join may have to wait for a client or its cache.
+    fn lateness(&self) -> Duration {
+        if self.world.cluster.folder.is_some() { 10 * LATENESS } else { LATENESS }
+    }
+
     fn site(&self, rank: usize) -> Site {
         Site::Node { lane: self.lane, node: self.nodes[rank] }
     }
@@ -154,7 +159,7 @@ impl Job {
             size: self.nodes.len() as u32,
             node: format!("n{}", self.nodes[rank]),
             silence: SILENCE,
-            lateness: LATENESS,
+            lateness: self.lateness(),
             domains: self.domains,
             shared_windows: true,
         };
@@ -178,8 +183,8 @@ impl Job {
         let time = match (&self.script, dice.below(2000)) {
             (Script::Fixed(_), _) => Duration::ZERO,
             (_, 0) => {
-                harms.add(self.site(rank), Effect::Severed, self.world.now(), 2 * LATENESS);
-                LATENESS + SILENCE / 2
+                harms.add(self.site(rank), Effect::Severed, self.world.now(), 2 * self.lateness());
+                self.lateness() + SILENCE / 2
             }
             (_, 1..8) => SILENCE * 5 / 4,
             (_, 8..100) => dice.time(SILENCE / 8),

@@ -7,11 +7,13 @@
 //! - `world`: processes, virtual time, the network, the disks and the catalog.
 //! - `story`, `job`, `owner` and `pattern`: what the applications do.
 //! - `faults` and `scripted`: what is done to them, and `harm`: which failures that excuses.
+//! - `folder`: the same for jobs that save to a shared folder.
 //! - `check`: the promises.
 
 mod check;
 mod dice;
 mod faults;
+mod folder;
 mod harm;
 mod job;
 mod owner;
@@ -28,6 +30,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
+use sheaf_core::folder::Format;
 use sheaf_net::Flaw;
 use tracing::Level;
 use tracing_subscriber::fmt::format::Writer;
@@ -70,6 +73,10 @@ pub enum Scenario {
     Outages,
     /// A coordinator is cut off from the catalog for longer than its lease.
     NoCatalog,
+    /// Jobs, drafts and commands on a shared folder, with segments, under all manner of faults.
+    Segments,
+    /// The same with flat files.
+    Flat,
 }
 
 /// What users may rely on.
@@ -142,6 +149,8 @@ pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<L
         Scenario::Stampede => world::add_aggregators(&mut cluster, scripted::stampede::AGGREGATORS),
         Scenario::Bystander => scripted::bystander::shrink(&mut cluster),
         Scenario::Straggler if dice.one_in(3) => cluster.aggregators.clear(),
+        Scenario::Segments => cluster = folder::draw_cluster(&dice, Format::Segments),
+        Scenario::Flat => cluster = folder::draw_cluster(&dice, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &dice),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&dice),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&dice),

@@ -36,8 +36,9 @@ struct Options {
 }
 
 fn parse_flaw(name: &str) -> Result<Flaw, String> {
-    let found = Flaw::ALL.into_iter().find(|flaw| format!("{flaw:?}") == name);
-    found.ok_or_else(|| format!("expected one of {:?}", Flaw::ALL))
+    let all = [&Flaw::ALL[..], &Flaw::IN_FOLDER].concat();
+    let found = all.iter().copied().find(|flaw| format!("{flaw:?}") == name);
+    found.ok_or_else(|| format!("expected one of {all:?}"))
 }
 
 fn main() -> ExitCode {

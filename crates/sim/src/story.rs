@@ -21,11 +21,14 @@ use crate::world::{Cue, Site, World};
 use crate::{Promise, Scenario};
 
 /// Far longer than all the faults of a simulation, and all that is waited for after them, can last.
-const FOR_EVER: Duration = Duration::from_secs(4000);
+pub const FOR_EVER: Duration = Duration::from_secs(4000);
 /// The most lanes that an act has. Each may have a second beside it, for a draft's second writer.
-const LANES: usize = 3;
+pub const LANES: usize = 3;
 
 pub async fn direct(world: Arc<World>, host: Host, scenario: Scenario) {
+    if world.cluster.folder.is_some() {
+        return crate::folder::direct(world, host).await;
+    }
     let Cluster { servers, aggregators, parity, stripe, keep, .. } = &*world.cluster;
     let (servers, aggregators, width) = (servers.len(), aggregators.len(), world.cluster.width());
     tracing::info!(servers, aggregators, width, parity, stripe, keep, "the cluster");
@@ -91,7 +94,7 @@ async fn act(world: &Arc<World>, host: &Host, files: &[File], scenario: Scenario
 }
 
 /// One job after another, all with one name. Lanes run side by side, on the same files.
-async fn run_lane(world: &Arc<World>, lane: usize, files: &[File]) {
+pub async fn run_lane(world: &Arc<World>, lane: usize, files: &[File]) {
     let (dice, mut jobs) = (&world.dice, Vec::new());
     let saves = if lane == 0 { 6 } else { dice.pick(&[0, 4, 7]) };
     for _ in 0..dice.pick(&[1, 1, 2]) {
@@ -104,7 +107,7 @@ async fn run_lane(world: &Arc<World>, lane: usize, files: &[File]) {
 }
 
 /// One draft after another. Jobs work on each, in turn or side by side, and may outlive its owner.
-async fn run_drafts(world: &Arc<World>, lane: usize, files: &[File]) {
+pub async fn run_drafts(world: &Arc<World>, lane: usize, files: &[File]) {
     let dice = &world.dice;
     for _ in 0..dice.pick(&[1, 2, 2, 3]) {
         let (create, exclusive, truncate) = (!dice.one_in(8), dice.one_in(12), dice.one_in(5));

@@ -141,6 +141,7 @@ fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
             Flaw::NoDataSync | Flaw::NoFolderSync | Flaw::CommitBeforeSync | Flaw::NoRewrite => {
                 Promise::Durable
             }
+            _ => unreachable!("only a folder shows {flaw:?}"),
         };
         let caught = sweep(scenario, 0..SEEDS, Some(flaw), 8).violations;
         let found = caught.iter().find(|(_, violation)| violation.promise == promise);

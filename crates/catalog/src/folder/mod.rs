@@ -25,7 +25,7 @@ use futures::future::{join, join_all};
 use sheaf_core::Status;
 use sheaf_core::folder::{CATALOG_DIR, DATA_DIR};
 use sheaf_format::folder::{FolderLogEntry, KeyWrite};
-use sheaf_net::{Backoff, FileSystem, Host, file_failure, if_present, is_full};
+use sheaf_net::{Backoff, FileSystem, Flaw, Host, Step, file_failure, if_present, is_full};
 use tokio::sync::Mutex;
 
 use self::reserve::Reserve;
@@ -185,6 +185,7 @@ impl FolderCatalog {
             self.prepare_generation(replica, fresh).await?;
         }
         let staged_in = match replica.staging.first() {
+            Some(_) if self.host.flawed(Flaw::ReusedLogNumber) => CATALOG_DIR.to_owned(),
             Some(&nonce) => staging_dir(number - 1, nonce),
             None => staging_dir(0, entry.staging[0]),
         };
@@ -193,6 +194,7 @@ impl FolderCatalog {
         }
         replica.apply(entry);
         if number.is_multiple_of(GENERATION) {
+            self.host.step(Step::Compacting).await;
             self.compact(number).await.ok();
         }
         self.reserve.refill(number.is_multiple_of(GENERATION)).await;
@@ -204,6 +206,7 @@ impl FolderCatalog {
         let private = format!("{dir}/{:016x}", self.host.random());
         let link = async {
             self.files.write_new(&private, file).await?;
+            self.host.step(Step::EntryStaged).await;
             self.files.link(&private, path).await
         };
         let linked = match if_present(link.await) {
@@ -211,7 +214,14 @@ impl FolderCatalog {
             linked => linked.map(|linked| linked.is_some()),
         };
         let sync = async {
-            if linked? { self.files.sync_dir(CATALOG_DIR).await.map(|()| true) } else { Ok(false) }
+            if !linked? {
+                return Ok(false);
+            }
+            self.host.step(Step::EntryLinked).await;
+            if !self.host.flawed(Flaw::UnsyncedEntry) {
+                self.files.sync_dir(CATALOG_DIR).await?;
+            }
+            Ok(true)
         };
         join(sync, self.files.remove(&private)).await.0
     }

@@ -9,7 +9,7 @@ use sheaf_core::quorum::Copies;
 use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
 use sheaf_core::{AttemptId, Failure, FileName, RunId};
 use sheaf_format::Stored;
-use sheaf_net::Backoff;
+use sheaf_net::{Backoff, Flaw};
 
 use super::Ledger;
 use crate::kv::PATIENCE;
@@ -322,6 +322,7 @@ impl Ledger {
     ) -> Result<bool, Unknown> {
         match (transaction.changed.is_empty(), is_told, transaction.is_final) {
             (true, false, _) => Ok(true),
+            (true, ..) if self.host.flawed(Flaw::StaleOutcome) => Ok(true),
             // Thousands of ranks may ask for the same final outcome at once.
             (true, true, true) => self.catalog.sync().await.map(|()| true),
             _ => self.catalog.swap(&transaction.into_swap(keys)).await,

@@ -185,6 +185,7 @@ impl Keeper {
         while let Some(newest) = file.kept.last().map(|kept| kept.attempt) {
             if file.format() == Format::Flat {
                 folder.unpublish(newest, name).await?;
+                self.context.host.step(Step::Unpublished).await;
             }
             file = self.persistently(|| self.context.ledger.remove_if_newest(name, newest)).await?;
         }

@@ -14,7 +14,7 @@ use crate::{Flaw, Step};
 static FLAWS: LazyLock<Vec<Flaw>> = LazyLock::new(|| {
     let names = env::var("SHEAF_FLAW").unwrap_or_default();
     let is_named = |flaw: &Flaw| names.split(',').any(|name| name.trim() == format!("{flaw:?}"));
-    Flaw::ALL.into_iter().filter(is_named).collect()
+    Flaw::ALL.into_iter().chain(Flaw::IN_FOLDER).filter(is_named).collect()
 });
 
 pub fn has_flaw(flaw: Flaw) -> bool {

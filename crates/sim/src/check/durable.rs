@@ -28,6 +28,9 @@ pub fn check_durability(
     attempt: AttemptId,
     sealed: Duration,
 ) {
+    if world.cluster.folder.is_some() {
+        return super::folder::check_durability(world, file, attempt);
+    }
     let record = world.snapshot(host).files.remove(&file.key()).unwrap_or_default();
     let kept = record.kept.into_iter().find(|kept| kept.attempt == attempt);
     let image = world.history.kept(&file.name).into_iter().find(|image| image.attempt == attempt);

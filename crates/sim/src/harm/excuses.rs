@@ -37,6 +37,9 @@ const CEILING: Duration = Duration::from_secs(240);
 impl Harms {
     /// Whether the contract lets a call in `span` fail with `status`, whatever it asked for.
     pub fn excuse(&self, status: Status, span: Span) -> bool {
+        if self.cluster.folder.is_some() {
+            return self.excuse_in_folder(status, span);
+        }
         let is_full = |harm: &Harm| harm.effect == Effect::Full && harm.is_felt(span.call_began);
         match status {
             // A rank that gives up on the catalog never arrives.
@@ -67,6 +70,9 @@ impl Harms {
     /// How long a call in `span` may take, unless it may fail. It may wait for its own nodes and
     /// for the catalog, but for no server or aggregator that it can do without.
     pub fn time_allowed(&self, span: Span) -> Option<Duration> {
+        if self.cluster.folder.is_some() {
+            return self.time_allowed_in_folder(span);
+        }
         let since = span.call_began;
         let is_slow = |harm: &Harm| !harm.delay().is_zero() && harm.is_felt(since);
         let working = if self.domains(is_slow).is_empty() { LONGEST_CALL } else { CEILING };
@@ -153,7 +159,11 @@ impl Harms {
 
     /// The longest time, `since` then, that the pauses and cuts which `pick` picks have lasted
     /// without a break. Where a site is slowed, a round trip is added to each outage, and to each break.
-    fn longest_silence(&self, since: Duration, pick: impl Fn(&Harm) -> bool) -> Duration {
+    pub(super) fn longest_silence(
+        &self,
+        since: Duration,
+        pick: impl Fn(&Harm) -> bool,
+    ) -> Duration {
         let mut harms = self.all.lock().clone();
         harms.retain(|harm| pick(harm) && harm.until > since);
         harms.sort_by_key(|harm| harm.from);
@@ -171,7 +181,7 @@ impl Harms {
     }
 
     /// How long, in all, those harms last that `pick` picks and that are felt `since`.
-    fn total(&self, since: Duration, pick: impl Fn(&Harm) -> bool) -> Duration {
+    pub(super) fn total(&self, since: Duration, pick: impl Fn(&Harm) -> bool) -> Duration {
         let all = self.all.lock();
         let harms = all.iter().filter(|harm| pick(harm) && harm.is_felt(since));
         harms.map(|harm| harm.until - harm.from).sum()

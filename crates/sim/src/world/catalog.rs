@@ -32,7 +32,11 @@ impl Records {
         self.memory.lock().clone()
     }
 
-    fn apply(&self, swap: &Swap) -> bool {
+    pub fn keys(&self, selector: Selector) -> Vec<String> {
+        at_once(self.memory().read(&[selector])).into_iter().map(|item| item.key).collect()
+    }
+
+    pub(super) fn apply(&self, swap: &Swap) -> bool {
         let is_applied = at_once(self.memory().swap(swap));
         self.applied.lock().extend(is_applied.then(|| swap.clone()));
         is_applied

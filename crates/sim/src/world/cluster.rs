@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use sheaf_catalog::{Ledger, embedded};
+use sheaf_catalog::{FolderCatalog, Ledger, embedded};
 use sheaf_coordinator::Keeper;
 use sheaf_core::cluster::{Aggregator, Model, Server};
 use sheaf_core::{AggregatorId, Cluster, Failure, ServerId, Status};
@@ -91,6 +91,9 @@ impl World {
 
     /// The catalog, as the process of `host` reaches it.
     pub fn ledger(&self, host: &Host) -> Ledger {
+        if let Some(files) = host.file_system() {
+            return Ledger::new(host, Arc::new(FolderCatalog::new(host, files)));
+        }
         Ledger::new(host, Arc::new(embedded::Client::new(host, &Site::Catalog.address(0))))
     }
 
@@ -105,6 +108,7 @@ impl World {
     pub fn switch_off(&self, site: Site) {
         let residents = self.executor.living(|other| other == site);
         residents.iter().for_each(|process| process.kill(Death::PowerLost));
+        self.folder.switch_off(site);
         if let Site::Server(id) = site {
             self.disk(id).crash(self.dice.any());
         }

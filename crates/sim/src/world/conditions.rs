@@ -7,7 +7,7 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use sheaf_net::{DiskAccess, Step, Watched};
 
-use super::{Process, Site};
+use super::{Process, Site, Trouble};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Condition {
@@ -21,6 +21,8 @@ pub enum Condition {
     Down(Site),
     /// The catalog loses replies, and applies swaps late or twice.
     Dithering,
+    /// Something is wrong with its client of the shared folder. `None` is every client.
+    FileSystem(Option<Site>, Trouble),
 }
 
 #[derive(Default)]
@@ -86,6 +88,8 @@ pub enum Cue {
     Step(Step),
     /// It sends any frame.
     Frame,
+    /// It makes any call on the shared folder.
+    FileCall,
     /// It is the first rank to see a save succeed.
     Success,
 }

@@ -9,8 +9,11 @@ use futures::future::BoxFuture;
 use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
-use sheaf_net::{Address, DiskAccess, Flaw, Listener, Machine, Pipe, SharedMemory, Step};
+use sheaf_net::{
+    Address, DiskAccess, FileSystem, Flaw, Listener, Machine, Pipe, SharedMemory, Step,
+};
 
+use super::folder::Client;
 use super::{Cue, Process, World};
 
 /// The shortest wait: enough for all that is due now to happen first.
@@ -27,7 +30,8 @@ impl Machine for Simulated {
     }
 
     fn date(&self) -> u64 {
-        1_800_000_000 + self.now().as_secs()
+        let skew = self.world.folder.skew(self.process.site);
+        (1_800_000_000 + self.now().as_secs()).saturating_add_signed(skew)
     }
 
     fn random(&self) -> u64 {
@@ -76,6 +80,10 @@ impl Machine for Simulated {
 
     fn latest_cluster(&self) -> BoxFuture<'static, Option<Arc<Cluster>>> {
         std::future::ready(Some(self.world.copy_at(self.process.site))).boxed()
+    }
+
+    fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
+        self.world.cluster.folder.map(|_| Arc::new(Client::new(&self.world, &self.process)) as _)
     }
 
     /// Now and then it fails, at a leader's first slot or at a later one.

@@ -5,6 +5,7 @@ mod cluster;
 mod conditions;
 mod copies;
 mod executor;
+mod folder;
 mod machine;
 mod network;
 mod throttle;
@@ -22,6 +23,7 @@ use sheaf_server::MemoryDisk;
 pub use self::cluster::{add_aggregators, add_retired_server, draw_cluster, plain_cluster, widen};
 pub use self::conditions::{Condition, Cue};
 pub use self::executor::{Death, Process};
+pub use self::folder::{Caching, Inode, LONGEST_DELAY, Node, ROOT, Room, Tree, Trouble};
 use crate::check::{Fences, History};
 use crate::dice::Dice;
 use crate::harm::Harms;
@@ -80,6 +82,7 @@ pub struct World {
     pub conditions: conditions::Conditions,
     pub cues: conditions::Cues,
     pub records: catalog::Records,
+    pub folder: folder::Folder,
     pub harms: Harms,
     pub fences: Fences,
     pub history: History,
@@ -106,6 +109,7 @@ impl World {
             conditions: Default::default(),
             cues: Default::default(),
             records: Default::default(),
+            folder: Default::default(),
             fences: Default::default(),
             history: Default::default(),
             copies: Default::default(),

@@ -11,7 +11,7 @@ use sheaf_core::folder::{
     DESCRIPTION_SUFFIX, flat_image, flat_path, object_path, staged_descriptions, staged_path,
 };
 use sheaf_core::{AttemptId, Failure, FileName, Status};
-use sheaf_net::{FileKind, OpenMode, if_present, parent_dir};
+use sheaf_net::{FileKind, Flaw, OpenMode, Step, if_present, parent_dir};
 
 use super::Folder;
 
@@ -79,6 +79,10 @@ impl Folder {
             self.rename_once(&before, &description).await?;
             self.rename_once(&staged_path(attempt), target).await?;
             self.rename_once(&after, &description).await?;
+            self.host.step(Step::Published).await;
+            if self.host.flawed(Flaw::UnsyncedRename) {
+                return Ok(());
+            }
             if_present(files.sync_dir(parent_dir(target)).await).map(drop)
         };
         publish.await.map_err(files.failure("replace", target))

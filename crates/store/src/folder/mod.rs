@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use sheaf_core::folder::{DATA_DIR, Format, attempt_dir, object_path, parse_attempt, parse_object};
 use sheaf_core::{AttemptId, Failure, ObjectId};
-use sheaf_net::{FileSystem, Host, if_present};
+use sheaf_net::{FileSystem, Flaw, Host, if_present};
 
 use self::reader::FolderReader;
 use self::writer::FolderWriter;
@@ -27,6 +27,7 @@ use crate::{SegmentReader, SegmentWriter};
 /// The data in a folder. It keeps no state, and clones are cheap.
 #[derive(Clone)]
 pub struct Folder {
+    host: Host,
     files: Arc<dyn FileSystem>,
     stripe: u64,
 }
@@ -34,7 +35,7 @@ pub struct Folder {
 impl Folder {
     /// The folder that `host` saves to, if it saves to one.
     pub fn of(host: &Host, stripe: u64) -> Option<Self> {
-        host.file_system().map(|files| Self { files, stripe })
+        host.file_system().map(|files| Self { host: host.clone(), files, stripe })
     }
 
     /// A reader of either format.
@@ -55,6 +56,9 @@ impl Folder {
 
     /// Makes the names of all that `attempt` has written durable.
     pub async fn sync_names(&self, attempt: AttemptId) -> Result<(), Failure> {
+        if self.host.flawed(Flaw::UnsyncedNames) {
+            return Ok(());
+        }
         let sync = async |dir: &str| {
             self.files.sync_dir(dir).await.map_err(self.files.failure("sync", dir))
         };

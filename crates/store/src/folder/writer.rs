@@ -11,7 +11,7 @@ use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Format, flat_image, object_path};
 use sheaf_core::image::{Blob, FileSpan, Part};
 use sheaf_core::{ByteRange, Failure, ObjectId, Status};
-use sheaf_net::{OpenFile, OpenMode};
+use sheaf_net::{Flaw, OpenFile, OpenMode};
 use tokio::sync::OnceCell;
 
 use super::Folder;
@@ -89,8 +89,10 @@ impl FolderWriter {
             return Ok(None);
         };
         let path = object_path(target.object);
-        let synced = file.sync().await.map_err(self.folder.files.failure("sync", &path));
-        synced.map_err(as_write_failure)?;
+        if !self.folder.host.flawed(Flaw::UnsyncedFiles) {
+            let synced = file.sync().await.map_err(self.folder.files.failure("sync", &path));
+            synced.map_err(as_write_failure)?;
+        }
         Ok(Some(Part::in_folder(target.object, target.written.load(Relaxed))))
     }
 }

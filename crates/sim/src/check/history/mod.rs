@@ -4,6 +4,7 @@
 //! out by itself, from what the ranks declared. A call's result must fit some state that its file
 //! was in between the first rank's entry and this rank's return.
 
+mod commits;
 mod drafts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -262,7 +263,10 @@ impl Model {
             Some(_) if next.is_gone => return Err((Promise::NoMixing, format!("{name} is back"))),
             Some(newest) => {
                 let image = self.commit(name, &next, *newest)?;
-                next.push(image, world.cluster.keep);
+                // In a folder, a draft keeps only its newest.
+                let keeps_one =
+                    world.cluster.folder.is_some() && image.file.key().draft_owner().is_some();
+                next.push(image, if keeps_one { 1 } else { world.cluster.keep });
             }
             None => {
                 let is_gone = next.kept[0].file.key().draft_owner().is_some();

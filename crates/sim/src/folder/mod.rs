@@ -1,0 +1,169 @@
+//! Jobs, drafts and commands on a shared folder, under faults. No other process runs.
+
+mod faults;
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::join_all;
+use sheaf_coordinator::Keeper;
+use sheaf_core::folder::{FolderOptions, Format};
+use sheaf_core::{Cluster, Failure, Status};
+use sheaf_net::{Host, Step};
+
+use self::faults::Nemesis;
+use crate::Promise;
+use crate::check::check_folder_aftermath;
+use crate::dice::Dice;
+use crate::faults::Phase;
+use crate::harm::{Effect, Span};
+use crate::pattern::File;
+use crate::story::{FOR_EVER, LANES, run_drafts, run_lane};
+use crate::world::{Caching, Cue, Death, LONGEST_DELAY, Process, Site, World};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The lanes of `sheaf rm` and of `sheaf ls`.
+const REMOVER: usize = 7;
+const LISTER: usize = 8;
+
+/// The settings of jobs that save to a folder in `format`.
+pub fn draw_cluster(dice: &Dice, format: Format) -> Cluster {
+    let keep = dice.within(1..=3) as u32;
+    let folder = Some(FolderOptions { format, keep: NonZero::new(keep) });
+    Cluster { keep, folder, stripe: 64 << dice.below(5), ..Cluster::default() }
+}
+
+pub async fn direct(world: Arc<World>, host: Host) {
+    let (dice, options) = (&world.dice, world.cluster.folder);
+    start_folder(&world);
+    let names = dice.pick(&[&["climate"][..], &["sea/ice"], &["climate", "sea/ice"]]);
+    let files: Vec<_> = names.iter().map(|it| File::draw(dice, it, world.cluster.stripe)).collect();
+    if options.is_some_and(|options| options.format == Format::Flat) {
+        names.iter().for_each(|name| world.folder.flat_files.watch(name));
+    }
+    if host.timeout(FOR_EVER, act(&world, &host, &files)).await.is_none() {
+        let waiting = world.executor.living(|site| site != Site::Director);
+        let names: Vec<_> = waiting.iter().map(|process| &process.name).collect();
+        return world.violate(Promise::Progress, format!("it hangs, with these alive: {names:?}"));
+    }
+    // Until the last late call has landed, and the last stale answer has expired.
+    world.sleep(3 * LONGEST_DELAY + world.folder.caching().lifetime).await;
+    check_folder_aftermath(&world, &host, &files).await;
+}
+
+/// Draws how clients cache, and whose clock is wrong.
+fn start_folder(world: &Arc<World>) {
+    let dice = &world.dice;
+    let lifetime = SECOND * dice.pick(&[0, 0, 1, 3, 30, 60]);
+    let caching = Caching { lifetime, ignores_refusals: lifetime <= 3 * SECOND && dice.one_in(2) };
+    let skew = dice.pick(&[0, 0, 700, 86_400, 1_000_000_000]) * dice.pick(&[-1, 1]);
+    let lane = dice.pick(&[0, 1, REMOVER]);
+    tracing::info!(
+        "{:?} with {caching:?}; lane {lane}'s clock is off by {skew} s",
+        world.cluster.folder
+    );
+    world.folder.skews.lock().insert(lane, skew);
+    world.start_folder(caching);
+    if !lifetime.is_zero() {
+        // A client that ignores refusals waits for its cache after each race that it loses.
+        world.harms.add_queue(lifetime * if caching.ignores_refusals { 40 } else { 2 });
+        world.harms.add(Site::Catalog, Effect::Stale, Duration::ZERO, FOR_EVER);
+    }
+}
+
+async fn act(world: &Arc<World>, host: &Host, files: &[File]) {
+    let (dice, nemesis) = (&world.dice, Nemesis::new(world));
+    let run = async |lane| {
+        for _ in 0..dice.pick(&[1, 1, 2]) {
+            match dice.one_in(4) {
+                true => run_drafts(world, lane, files).await,
+                false => run_lane(world, lane, files).await,
+            }
+        }
+    };
+    let work = async {
+        let lanes = join_all((0..dice.pick(&[1, 2, 2, LANES])).map(run));
+        tokio::join!(biased; lanes, remove_files(world, host, files), list_files(world));
+        nemesis.enter(Phase::Healing);
+    };
+    tokio::join!(biased; nemesis.run(), work);
+}
+
+/// Runs a command on a node of its own. Gives nothing if it dies.
+async fn command<F: Future<Output = Result<(), Failure>> + Send + 'static>(
+    world: &Arc<World>,
+    lane: usize,
+    work: impl FnOnce(Keeper) -> F,
+) -> Option<Result<(), Status>> {
+    let (site, began, (sender, result)) =
+        (Site::Node { lane, node: 0 }, world.now(), oneshot::channel());
+    world.launch(format!("command@{site}"), site, |host| {
+        let work = work(Keeper::new(&host, world.cluster.clone(), world.ledger(&host)));
+        async move { _ = sender.send(work.await) }
+    });
+    let result = result.await.ok()?;
+    tracing::info!("the command of lane {lane} gives {result:?}");
+    let span = Span { lane, job_began: began, call_began: began, is_join: false };
+    if let Err(failure) = &result
+        && failure.status != Status::NotCommitted
+        && !world.harms.excuse_command(failure.status, span)
+    {
+        world.violate(Promise::Progress, format!("a command failed: {failure:?}"));
+    }
+    Some(result.map_err(|failure| failure.status))
+}
+
+/// Now and then, in the midst of the jobs.
+async fn remove_files(world: &Arc<World>, host: &Host, files: &[File]) {
+    let World { dice, cues, folder, history, .. } = &**world;
+    for _ in 0..dice.pick(&[0, 0, 0, 0, 1, 1, 3]) {
+        let cue = dice.pick(&[Cue::Success, Cue::Step(Step::Publishing)]);
+        let saver = host.timeout(5 * SECOND, cues.wait_for(cue, dice.skewed(2))).await.flatten();
+        let file = dice.pick(files);
+        let removal = async {
+            let name = file.key();
+            host.sleep(dice.time(SECOND)).await;
+            folder.flat_files.removal_begins(&file.name);
+            let remove = |keeper: Keeper| async move { keeper.remove(&name).await };
+            let result = command(world, REMOVER, remove).await;
+            if matches!(result, Some(Ok(()) | Err(Status::NotCommitted))) {
+                folder.flat_files.removal_is_over(&file.name, history.last_removal(&file.name));
+            }
+        };
+        tokio::join!(biased; removal, interrupt_removal(world, host, saver));
+    }
+}
+
+/// Perhaps holds up a `saver` while a removal runs, and kills that part of the way through.
+async fn interrupt_removal(world: &World, host: &Host, saver: Option<Arc<Process>>) {
+    let Some(saver) = saver.filter(|_| world.dice.one_in(2)) else { return };
+    world.harms.add(saver.site, Effect::Paused, world.now(), 3 * SECOND);
+    saver.pause();
+    let kill = async {
+        world.cues.wait_for(Cue::Step(Step::EntryLinked), 0).await;
+        world.cues.wait_for(Cue::FileCall, world.dice.within(0..=8)).await;
+        let removers = world.executor.living(|site| site == Site::Node { lane: REMOVER, node: 0 });
+        removers.iter().for_each(|process| process.kill(Death::Killed));
+    };
+    host.timeout(3 * SECOND, kill).await;
+    saver.resume();
+}
+
+/// Each listing adds an entry to the log, so that it is compacted while others are held up.
+async fn list_files(world: &Arc<World>) {
+    let dice = &world.dice;
+    for _ in 0..dice.pick(&[0, 0, 1, 2, 3]) {
+        world.sleep(dice.time(10 * SECOND)).await;
+        let (times, inside) = (dice.within(20..=100), world.clone());
+        let list = |keeper: Keeper| async move {
+            for _ in 0..times {
+                keeper.files().await?;
+                inside.sleep(inside.dice.time(SECOND / 10)).await;
+            }
+            Ok(())
+        };
+        command(world, LISTER, list).await;
+    }
+}
