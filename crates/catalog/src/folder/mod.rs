@@ -9,6 +9,8 @@
 //!   the whole catalog, and names the *staging directory* in which the next entries get their
 //!   private names. That directory is removed before any entry that came through it. So a writer
 //!   that was paused for long finds that it has nothing left to link.
+//! - **A loss of power leaves no hole.** Names in one directory need not become durable in order. So
+//!   an entry is linked only once all earlier entries, and the directory that it names, are durable.
 //! - **Entry zero is never removed**, because it has no staging directory to guard it.
 
 mod reserve;
@@ -53,6 +55,8 @@ struct Replica {
     items: BTreeMap<String, Item>,
     /// The number of the next entry. Zero if the log is empty, or has yet to be read.
     next: u64,
+    /// The value of `next` when all that had been read was last known to be durable.
+    durable: u64,
     /// The staging directory of the current generation, and that of the one before.
     staging: Vec<u64>,
 }
@@ -189,16 +193,25 @@ impl FolderCatalog {
             Some(&nonce) => staging_dir(number - 1, nonce),
             None => staging_dir(0, entry.staging[0]),
         };
+        if replica.durable < number || !entry.staging.is_empty() {
+            self.sync_entries().await?;
+            replica.durable = number;
+        }
         if !self.link_new(&staged_in, file, &entry_path(number)).await? {
             return Ok(false);
         }
         replica.apply(entry);
+        replica.durable = replica.next;
         if number.is_multiple_of(GENERATION) {
             self.host.step(Step::Compacting).await;
             self.compact(number).await.ok();
         }
         self.reserve.refill(number.is_multiple_of(GENERATION)).await;
         Ok(true)
+    }
+
+    async fn sync_entries(&self) -> io::Result<()> {
+        self.files.sync_dir(CATALOG_DIR).await
     }
 
     /// Writes a file under a private name in `dir`, and links it to `path` if that is free.
@@ -219,7 +232,7 @@ impl FolderCatalog {
             }
             self.host.step(Step::EntryLinked).await;
             if !self.host.flawed(Flaw::UnsyncedEntry) {
-                self.files.sync_dir(CATALOG_DIR).await?;
+                self.sync_entries().await?;
             }
             Ok(true)
         };
@@ -290,6 +303,6 @@ impl Catalog for FolderCatalog {
     }
 
     async fn sync(&self) -> Result<(), Unknown> {
-        self.files.sync_dir(CATALOG_DIR).await.map_err(|error| self.unknown("sync", &error))
+        self.sync_entries().await.map_err(|error| self.unknown("sync", &error))
     }
 }
