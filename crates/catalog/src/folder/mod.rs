@@ -113,6 +113,12 @@ fn generation_of(name: &str) -> Option<u64> {
     name.strip_prefix("staging-")?.split_once('-')?.0.parse().ok()
 }
 
+/// Whether a stale lookup or a stale listing would explain `error`.
+fn may_be_stale(error: &io::Error) -> bool {
+    use io::ErrorKind::{DirectoryNotEmpty, NotFound, StaleNetworkFileHandle};
+    matches!(error.kind(), NotFound | StaleNetworkFileHandle | DirectoryNotEmpty)
+}
+
 impl FolderCatalog {
     /// Nothing is read until it is needed.
     pub fn new(host: &Host, files: Arc<dyn FileSystem>) -> Self {
@@ -162,10 +168,9 @@ impl FolderCatalog {
         loop {
             let names = if_present(self.files.list(CATALOG_DIR).await);
             let names = names.map_err(|error| self.unknown("list", &error))?.unwrap_or_default();
-            let Some(last) = names.iter().filter_map(|name| name.parse::<u64>().ok()).max() else {
-                *replica = Replica::default();
-                return Ok(());
-            };
+            let last = names.iter().filter_map(|name| name.parse::<u64>().ok()).max();
+            // A stale listing must not take the replica back.
+            let Some(last) = last.max(replica.next.checked_sub(1)) else { return Ok(()) };
             let mut fresh = Replica { next: last - last % GENERATION, ..Replica::default() };
             if self.follow(&mut fresh).await? && fresh.next > last {
                 *replica = fresh;
@@ -286,11 +291,15 @@ impl Catalog for FolderCatalog {
         if replica.next == 0 || !replica.meets(swap) {
             self.catch_up(&mut replica).await?;
         }
+        let fresh_by = self.host.now() + STALE_AT_MOST;
         while replica.meets(swap) {
             match self.append(&mut replica, swap).await {
                 Ok(true) => return Ok(true),
                 Ok(false) => backoff.wait(&self.host).await,
                 Err(error) if is_full(&error) && self.reserve.release().await => {}
+                Err(error) if may_be_stale(&error) && self.host.now() < fresh_by => {
+                    backoff.wait(&self.host).await
+                }
                 Err(error) => return Err(self.unknown("write to", &error)),
             }
             self.catch_up(&mut replica).await?;
