@@ -66,8 +66,12 @@ impl Attempt<'_> {
     ) -> Result<(), Failure> {
         let Some(folder) = self.flat_folder() else { return Ok(()) };
         let old = base.map(|base| base.arrays.clone()).unwrap_or_default();
-        self.retrying(|| folder.create_image(self.id, file, size)).await?;
-        self.retrying(|| folder.describe(self.id, &old, arrays)).await
+        let image = self.retrying(|| folder.create_image(self.id, file, size)).await?;
+        let descriptions = self.retrying(|| folder.describe(self.id, &old, arrays)).await?;
+        for unstaged in descriptions.iter().chain([&image]) {
+            self.retrying(|| folder.stage(unstaged)).await?;
+        }
+        Ok(())
     }
 
     /// Does `step`, and again for as long as its failure may pass.

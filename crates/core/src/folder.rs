@@ -31,6 +31,9 @@ pub const KEYS_DIR: &str = ".sheaf/keys";
 /// Added to the name of a flat file, this gives the name of the description of its arrays.
 pub const DESCRIPTION_SUFFIX: &str = ".sheaf.json";
 
+/// The name of a link that a save makes for a moment beside a flat file, to see that it can.
+pub const PROBE: &str = ".sheaf-probe";
+
 /// How many checkpoints of a new file are kept, unless `SHEAF_KEEP` is set.
 const DEFAULT_KEEP: NonZero<u32> = NonZero::new(2).unwrap();
 
@@ -140,7 +143,7 @@ pub fn staged_descriptions(attempt: AttemptId) -> [String; 2] {
 /// The path of a flat file. It is the file's name, which must lead to a place of its own.
 pub fn flat_path(file: &FileName) -> Result<&str, Failure> {
     let is_plain = |part: &str| {
-        !matches!(part, "" | "." | "..")
+        !matches!(part, "" | "." | ".." | PROBE)
             && !part.ends_with(DESCRIPTION_SUFFIX)
             && part.len() + DESCRIPTION_SUFFIX.len() <= 255
     };

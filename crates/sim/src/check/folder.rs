@@ -8,7 +8,7 @@ use std::time::Duration;
 use sheaf_catalog::Selector;
 use sheaf_core::AttemptId;
 use sheaf_core::folder::{
-    CATALOG_DIR, DATA_DIR, attempt_dir, flat_image, object_path, staged_path,
+    CATALOG_DIR, DATA_DIR, PROBE, attempt_dir, flat_image, object_path, staged_path,
 };
 use sheaf_net::{Budget, Host, parent_dir};
 use sheaf_store::Folder;
@@ -110,7 +110,11 @@ async fn examine_data(world: &World, host: &Host, files: &[File]) -> Result<(), 
     let reader = Folder::of(host, world.cluster.stripe).ok_or("there is no folder")?.reader();
     let mut needed = BTreeSet::from([parent_dir(DATA_DIR).to_owned(), DATA_DIR.to_owned()]);
     for name in files.iter().map(|file| &file.name) {
-        needed.extend([name.clone(), parent_dir(name).to_owned()]);
+        needed.extend([
+            name.clone(),
+            parent_dir(name).to_owned(),
+            format!("{}/{PROBE}", parent_dir(name)),
+        ]);
     }
     for kept in snapshot.files.values().flat_map(|file| &file.kept) {
         let parts = reader.manifest(&kept.root).await?.parts();
@@ -122,7 +126,11 @@ async fn examine_data(world: &World, host: &Host, files: &[File]) -> Result<(), 
         needed.insert(staged_path(kept.attempt));
     }
     let paths = world.folder.tree.lock().walk(ROOT).into_iter().map(|(path, _)| path);
-    match { paths }.find(|path| !needed.contains(path) && !path.starts_with(CATALOG_DIR)) {
+    let is_needed = |path: &str| {
+        let is_link_to_image = path.contains("/private.") && needed.contains(parent_dir(path));
+        needed.contains(path) || is_link_to_image || path.starts_with(CATALOG_DIR)
+    };
+    match { paths }.find(|path| !is_needed(path)) {
         Some(leftover) => Err(format!("DIR/{leftover} is left over").into()),
         None => Ok(()),
     }

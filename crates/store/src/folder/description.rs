@@ -3,15 +3,13 @@
 //! Two files cannot be replaced at one stroke. So if the arrays change, the description is first
 //! replaced by one that has none. A crash may leave that one, but never one that is wrong.
 
-use std::io;
-
 use serde_json::json;
 use sheaf_core::arrays::{Array, Contents, Order};
 use sheaf_core::folder::staged_descriptions;
 use sheaf_core::{AttemptId, Failure};
-use sheaf_net::if_present;
 
 use super::Folder;
+use super::flat::Unstaged;
 
 fn description(arrays: &Contents) -> Vec<u8> {
     let describe = |(Array { name, element, order, shape }, offset): (&Array, u64)| {
@@ -25,30 +23,23 @@ fn description(arrays: &Contents) -> Vec<u8> {
 }
 
 impl Folder {
-    /// Stages the descriptions that publishing `attempt` needs, if its arrays or the `old` are any.
+    /// Writes the descriptions that publishing `attempt` needs, if its arrays or the `old` are any.
     pub async fn describe(
         &self,
         attempt: AttemptId,
         old: &Contents,
         new: &Contents,
-    ) -> Result<(), Failure> {
-        let [before, after] = staged_descriptions(attempt);
-        if !old.is_empty() && old != new {
-            self.stage(&before, &Contents::default()).await?;
+    ) -> Result<Vec<Unstaged>, Failure> {
+        let ([before, after], none) = (staged_descriptions(attempt), Contents::default());
+        let before = (!old.is_empty() && old != new).then_some((before, &none));
+        let after = (!new.is_empty()).then_some((after, new));
+        let mut written = Vec::new();
+        for (staged, arrays) in before.into_iter().chain(after) {
+            let file = self.unstaged(attempt, staged);
+            let write = self.files.write_new(&file.private, description(arrays));
+            write.await.map_err(self.files.failure("write", &file.staged))?;
+            written.push(file);
         }
-        if new.is_empty() { Ok(()) } else { self.stage(&after, new).await }
-    }
-
-    async fn stage(&self, path: &str, arrays: &Contents) -> Result<(), Failure> {
-        let write = || self.files.write_new(path, description(arrays));
-        let written = match write().await {
-            // An earlier try failed part of the way through.
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                if_present(self.files.remove(path).await).ok();
-                write().await
-            }
-            written => written,
-        };
-        written.map_err(self.files.failure("write", path))
+        Ok(written)
     }
 }

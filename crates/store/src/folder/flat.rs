@@ -4,11 +4,16 @@
 //! renames the staged name to the file's own. That can happen only once, and a save does it for its
 //! base before it begins. So a rename that was delayed finds nothing to move, and an older
 //! checkpoint never replaces a newer.
+//!
+//! For the same reason a staged name must never come back, as it would if a call that made it had
+//! failed, was made again, and then landed after all. So it too is given by a rename, from a private
+//! name that each try draws afresh.
 
 use std::io;
 
 use sheaf_core::folder::{
-    DESCRIPTION_SUFFIX, flat_image, flat_path, object_path, staged_descriptions, staged_path,
+    DESCRIPTION_SUFFIX, PROBE, attempt_dir, flat_image, flat_path, object_path,
+    staged_descriptions, staged_path,
 };
 use sheaf_core::{AttemptId, Failure, FileName, Status};
 use sheaf_net::{FileKind, Flaw, OpenMode, Step, if_present, parent_dir};
@@ -19,17 +24,40 @@ fn description_of(target: &str) -> String {
     format!("{target}{DESCRIPTION_SUFFIX}")
 }
 
+/// A file that has a private name, and is to have a staged one.
+pub struct Unstaged {
+    pub(super) private: String,
+    pub(super) staged: String,
+}
+
 impl Folder {
-    /// Creates the image that `attempt` writes, as one hole of `size` bytes, and its staged name.
+    pub(super) fn unstaged(&self, attempt: AttemptId, staged: String) -> Unstaged {
+        let private = format!("{}/private.{:016x}", attempt_dir(attempt), self.host.random());
+        Unstaged { private, staged }
+    }
+
+    /// Gives a file its staged name. This may be repeated.
+    pub async fn stage(&self, Unstaged { private, staged }: &Unstaged) -> Result<(), Failure> {
+        let stage = async {
+            if if_present(self.files.rename(private, staged).await)?.is_none() {
+                self.files.kind(staged).await?;
+            }
+            Ok(())
+        };
+        stage.await.map_err(self.files.failure("create", staged))
+    }
+
+    /// Creates the image that `attempt` writes, as one hole of `size` bytes, ready to be staged.
     /// Also finds what would stop the rename, which cannot be allowed to fail after the commit.
     pub async fn create_image(
         &self,
         attempt: AttemptId,
         file: &FileName,
         size: u64,
-    ) -> Result<(), Failure> {
+    ) -> Result<Unstaged, Failure> {
         let (files, target) = (&self.files, flat_path(file)?);
         let image = object_path(flat_image(attempt));
+        let link = self.unstaged(attempt, staged_path(attempt));
         let create = async {
             let opened = match files.open(&image, OpenMode::CreateShared).await {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
@@ -39,13 +67,14 @@ impl Folder {
             };
             opened.set_length(size).await?;
             opened.sync().await?;
-            self.link_once(&image, &staged_path(attempt)).await
+            self.link_once(&image, &link.private).await
         };
         create.await.map_err(files.failure("create", &image))?;
-        self.check_target(attempt, target).await.map_err(files.failure("replace", target))
+        self.check_target(&image, target).await.map_err(files.failure("replace", target))?;
+        Ok(link)
     }
 
-    /// For a name that only this attempt uses, so that if it exists the link has been made.
+    /// A name that exists counts as linked, since the request may have been sent twice.
     async fn link_once(&self, from: &str, to: &str) -> io::Result<()> {
         match self.files.link(from, to).await {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
@@ -53,7 +82,7 @@ impl Folder {
         }
     }
 
-    async fn check_target(&self, attempt: AttemptId, target: &str) -> io::Result<()> {
+    async fn check_target(&self, image: &str, target: &str) -> io::Result<()> {
         let (files, parent) = (&self.files, parent_dir(target));
         for path in [target, &description_of(target)] {
             if if_present(files.kind(path).await)? == Some(FileKind::Directory) {
@@ -64,9 +93,10 @@ impl Folder {
             return Ok(());
         }
         // A subdirectory may have other permissions, or be on another file system.
-        let probe = format!("{parent}/.sheaf-{attempt}");
+        // All saves use one name for this, so that each removes what a dead one has left.
+        let probe = format!("{parent}/{PROBE}");
         files.make_dirs(parent).await?;
-        self.link_once(&staged_path(attempt), &probe).await?;
+        self.link_once(image, &probe).await?;
         if_present(files.remove(&probe).await).map(drop)
     }
 
