@@ -133,7 +133,10 @@ impl Folder {
     /// Removes the ordinary file of `file`, whose newest checkpoint `attempt` saved.
     pub async fn unpublish(&self, attempt: AttemptId, file: &FileName) -> Result<(), Failure> {
         let (target, [before, after]) = (flat_path(file)?, staged_descriptions(attempt));
-        for path in [&after, &staged_path(attempt), &before, &description_of(target), target] {
+        let (staged, description) = (staged_path(attempt), description_of(target));
+        // The file goes first too. If this stopped after taking only the staged name, the save's
+        // ranks would see success while the file was still the checkpoint before.
+        for path in [target, &after, &staged, &before, &description, target] {
             // A directory in the place of a file is somebody else's.
             self.remove(path).await.or_else(|failure| match failure.status {
                 Status::Invalid => Ok(()),
