@@ -14,7 +14,7 @@ use sheaf_core::image::{Entry, Manifest, Root, Slice};
 use sheaf_core::records::{Kept, Purpose};
 use sheaf_core::{AttemptId, ByteRange, Failure, FileName, ObjectId, Outcome, Status};
 use sheaf_net::{Backoff, Budget, Buffer, Flaw, Step};
-use sheaf_store::{Folder, Image};
+use sheaf_store::{Folder, Image, SegmentWriter};
 
 use crate::attempt::Attempt;
 use crate::{Context, Keeper};
@@ -131,28 +131,45 @@ impl Attempt<'_> {
         source: Manifest,
         size: u64,
     ) -> Result<Manifest, Failure> {
-        let (image, cluster) = (Image::new(folder.reader(), source), &self.context.cluster);
-        let (window_bytes, memory) = (cluster.stripe, Budget::new(cluster.stripe as usize));
+        let image = Image::new(folder.reader(), source);
         let (mut rest, mut slices) = (ByteRange::new(0, size), Vec::new());
         while !rest.is_empty() {
-            let (writer, mut entries) =
-                (folder.writer(self.new_object(), Format::Flat), Vec::new());
-            let mut index_bytes = 0;
-            while entries.len() < WINDOWS_A_SEGMENT
-                && index_bytes < window_bytes as usize / 8
-                && let Some(extents) = next_window(&image, &mut rest, window_bytes).await?
-            {
-                let mut window = Buffer::new(extents.bytes() as usize);
-                image.read(&extents, &mut window, &memory).await?;
-                let data = writer.put_window(&extents, window.freeze()).await?;
-                index_bytes += extents.encoded_len();
-                entries.push(Entry { extents, data });
-            }
-            if !entries.is_empty() {
-                slices.push(Slice::whole(writer.finish(&entries, &[]).await?));
-            }
+            let (first, serials) = (self.new_object(), AtomicU32::new(0));
+            // No rank has these bytes any more, so a failure that passes must not fail the close.
+            let try_once = async || {
+                let serial = serials.fetch_add(1, Relaxed);
+                let writer = folder.writer(ObjectId { serial, ..first }, Format::Flat);
+                copy_segment(&image, &*writer, rest).await
+            };
+            let (slice, left) = self.retrying(&try_once).await?;
+            slices.extend(slice);
+            rest = left;
         }
         Ok(Manifest { layers: Vec::from_iter((!slices.is_empty()).then_some(slices)) })
+    }
+}
+
+/// Copies one segment's worth from the start of `rest`. Gives that, and what is left of `rest`.
+async fn copy_segment(
+    image: &Image,
+    writer: &dyn SegmentWriter,
+    mut rest: ByteRange,
+) -> Result<(Option<Slice>, ByteRange), Failure> {
+    let (window_bytes, mut entries, mut index_bytes) = (writer.stripe(), Vec::new(), 0);
+    let memory = Budget::new(window_bytes as usize);
+    while entries.len() < WINDOWS_A_SEGMENT
+        && index_bytes < window_bytes as usize / 8
+        && let Some(extents) = next_window(image, &mut rest, window_bytes).await?
+    {
+        let mut window = Buffer::new(extents.bytes() as usize);
+        image.read(&extents, &mut window, &memory).await?;
+        let data = writer.put_window(&extents, window.freeze()).await?;
+        index_bytes += extents.encoded_len();
+        entries.push(Entry { extents, data });
+    }
+    match entries.is_empty() {
+        true => Ok((None, rest)),
+        false => Ok((Some(Slice::whole(writer.finish(&entries, &[]).await?)), rest)),
     }
 }
 
