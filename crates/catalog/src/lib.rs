@@ -17,6 +17,6 @@ mod memory;
 pub use etcd::decode_as_etcd;
 pub use folder::FolderCatalog;
 pub use kv::{Catalog, Item, Selector, Swap, Unknown, Version};
-pub use ledger::{Ledger, Opened, Recovery, Replicas, Snapshot, Update};
+pub use ledger::{Ledger, Opened, Recovery, Replicas, Sighting, Snapshot, Update};
 pub use member::{connect, format, probe_member, run_member};
 pub use memory::Memory;

@@ -86,7 +86,7 @@ impl Coordinator {
             never = self.context.renew_by_proxy(id, every, Some(tree)) => match never {},
         };
         host.step(Step::Decided).await;
-        to_reclaim.into_iter().for_each(|file| self.context.reclaim_soon(id.run, file));
+        to_reclaim.into_iter().for_each(|file| self.context.reclaim_soon(file));
         outcome.inspect_err(|failure| events::refused(id, failure))
     }
 

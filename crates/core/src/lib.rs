@@ -12,6 +12,7 @@ pub mod fingerprint;
 pub mod folder;
 mod ids;
 pub mod image;
+pub mod last_seen;
 pub mod layers;
 pub mod listing;
 pub mod message;

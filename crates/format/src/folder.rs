@@ -2,6 +2,7 @@
 
 use prost::Message;
 use sheaf_core::codec::{Malformed, checksum};
+use sheaf_core::last_seen::LastSeen;
 
 use crate::fields::{UNLIMITED, decode_list, encode_list};
 use crate::{FormatError, Stored};
@@ -91,5 +92,28 @@ impl FolderLogEntry {
             }
             _ => Err(FormatError::Damaged(Self::NAME, Malformed("checksum"))),
         }
+    }
+}
+
+/// The stored form of a [`LastSeen`], which only a folder's catalog has.
+#[derive(Message)]
+pub struct LastSeenSchema {
+    #[prost(uint64, tag = 1)]
+    date: u64,
+    #[prost(uint64, optional, tag = 2)]
+    suspected: Option<u64>,
+}
+
+impl Stored for LastSeen {
+    const NAME: &str = "record of a run's last sign of life";
+    const KIND: u8 = b'A';
+    type Schema = LastSeenSchema;
+
+    fn to_schema(&self) -> LastSeenSchema {
+        LastSeenSchema { date: self.date, suspected: self.suspected }
+    }
+
+    fn from_schema(LastSeenSchema { date, suspected }: LastSeenSchema) -> Result<Self, Malformed> {
+        Ok(Self { date, suspected })
     }
 }

@@ -115,6 +115,7 @@ const STORED: &[fn(&[u8])] = &[
     stored::<records::Run>,
     stored::<records::OpenAttempt>,
     stored::<records::Duty>,
+    stored::<sheaf_core::last_seen::LastSeen>,
     stored::<records::File>,
 ];
 

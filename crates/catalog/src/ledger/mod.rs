@@ -5,6 +5,7 @@
 //! | `jobs/<name>` | [`Rendezvous`], while a run gathers | |
 //! | `runs/<run>` | [`Run`] | yes |
 //! | `open/<run>` | [`OpenAttempt`], while it has one | |
+//! | `seen/<run>` | [`LastSeen`](sheaf_core::last_seen::LastSeen), in a folder | |
 //! | `files/<name>` | [`File`] | yes |
 //! | `head`, `log/<index>` | the [log of changes](sheaf_core::catalog_log) | its nonces |
 //! | `duty` | [`Duty`] | |
@@ -13,6 +14,7 @@
 //! has answered: not knowing is never turned into an outcome. An answer counts only once the
 //! servers have [replicated](replication) it.
 
+mod dead_runs;
 mod draft;
 mod feed;
 mod recovery;
@@ -31,6 +33,7 @@ use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvo
 use sheaf_core::{AttemptId, Call, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status};
 use sheaf_net::Host;
 
+pub use self::dead_runs::Sighting;
 pub use self::feed::{Snapshot, Update};
 pub use self::recovery::Recovery;
 pub use self::replication::Replicas;
@@ -119,15 +122,16 @@ impl Ledger {
     /// Forgets a run. The caller vouches that none of its ranks will ask for an outcome again.
     pub async fn forget_run(&self, job: &str, run: RunId) -> Result<(), Unknown> {
         let keys = [Key::run(run).into(), Key::open(run).into(), Key::job(job).into()];
-        self.try_change(&keys, |transaction| {
-            transaction.remove(&Key::run(run));
-            transaction.close_attempt(run)?;
-            if transaction.get(&Key::job(job))?.is_some_and(|found| found.run == run) {
-                transaction.remove(&Key::job(job));
-            }
-            Ok(())
-        })
-        .await
+        self.try_change(&keys, |transaction| Self::forget(transaction, job, run)).await
+    }
+
+    fn forget(transaction: &mut Transaction, job: &str, run: RunId) -> Result<(), Unknown> {
+        transaction.remove(&Key::run(run));
+        transaction.close_attempt(run)?;
+        if transaction.get(&Key::job(job))?.is_some_and(|found| found.run == run) {
+            transaction.remove(&Key::job(job));
+        }
+        Ok(())
     }
 
     /// Opens an attempt. One that is going to commit is opened only once it is durable, so that it

@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use sheaf_core::catalog_log::{Head, LogEntry, LogPosition};
+use sheaf_core::last_seen::LastSeen;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
 use sheaf_core::{AttemptId, Failure, FileName, RunId};
@@ -19,6 +20,7 @@ const RUNS: &str = "runs/";
 const OPEN: &str = "open/";
 const FILES: &str = "files/";
 const LOG: &str = "log/";
+const SEEN: &str = "seen/";
 
 /// The name of the file whose record has this key, if it is a file's.
 pub(super) fn file_of(key: &str) -> Option<FileName> {
@@ -57,6 +59,16 @@ impl Key<OpenAttempt> {
 
     pub fn all_open() -> Selector {
         Selector::Prefix(OPEN.into())
+    }
+}
+
+impl Key<LastSeen> {
+    pub fn seen(run: RunId) -> Self {
+        Self(format!("{SEEN}{run}"), PhantomData)
+    }
+
+    pub fn all_seen() -> Selector {
+        Selector::Prefix(SEEN.into())
     }
 }
 
@@ -229,6 +241,21 @@ impl Transaction {
         self.under(RUNS, |run| run.parse().ok().map(RunId)).collect()
     }
 
+    pub fn seen(&self) -> Result<BTreeMap<RunId, LastSeen>, Unknown> {
+        self.under(SEEN, |run| run.parse().ok().map(RunId)).collect()
+    }
+
+    /// Leaves the `date` on each run whose records it changes.
+    fn date_runs(&mut self, date: u64) {
+        let run_of = |key: &String| key.strip_prefix(RUNS).or(key.strip_prefix(OPEN))?.parse().ok();
+        for run in self.changed.keys().filter_map(run_of).map(RunId).collect::<Vec<_>>() {
+            match self.changed.get(&Key::run(run).0) {
+                Some(None) => self.erase(&Key::seen(run)),
+                _ => self.put(&Key::seen(run), &LastSeen { date, suspected: None }),
+            }
+        }
+    }
+
     pub fn open(&self) -> Result<Vec<OpenAttempt>, Unknown> {
         self.under(OPEN, |_| Some(())).map(|found| Ok(found?.1)).collect()
     }
@@ -316,10 +343,11 @@ impl Ledger {
     /// rest on a swap, even if there is nothing to write: a read alone may be stale.
     async fn swap_in_folder(
         &self,
-        transaction: Transaction,
+        mut transaction: Transaction,
         keys: &[Selector],
         is_told: bool,
     ) -> Result<bool, Unknown> {
+        transaction.date_runs(self.host.date());
         match (transaction.changed.is_empty(), is_told, transaction.is_final) {
             (true, false, _) => Ok(true),
             (true, ..) if self.host.flawed(Flaw::StaleOutcome) => Ok(true),

@@ -104,7 +104,7 @@ impl Keeper {
 
     /// Declares lost any run whose lease has lapsed. Only time in which this process was awake and
     /// the catalog answered counts. Also notes whether any job is `busy` saving or reading.
-    pub(super) async fn end_abandoned_attempts(&self, busy: &AtomicBool) -> Infallible {
+    async fn end_abandoned_attempts(&self, busy: &AtomicBool) -> Infallible {
         let Context { host, ledger, .. } = &self.context;
         let mut ages = BTreeMap::new();
         loop {

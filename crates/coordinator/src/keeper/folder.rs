@@ -6,14 +6,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use sheaf_catalog::Snapshot;
 use sheaf_core::folder::{Format, flat_image};
 use sheaf_core::image::Part;
-use sheaf_core::records::{File, OpenAttempt, Purpose};
-use sheaf_core::{AttemptId, Epoch, Failure, FileName, RunId, Status};
+use sheaf_core::records::File;
+use sheaf_core::{AttemptId, Epoch, Failure, FileName};
 use sheaf_net::{Step, Watched};
 use sheaf_store::Folder;
 
@@ -30,12 +28,11 @@ struct BacklogState {
     /// The files that have been used since the last round began.
     files: BTreeSet<FileName>,
     is_reclaiming: bool,
-    is_watching_leases: bool,
 }
 
 impl Context {
     /// Frees, in the background, what `file` no longer needs and what dead jobs have left.
-    pub(crate) fn reclaim_soon(&self, run: RunId, file: FileName) {
+    pub(crate) fn reclaim_soon(&self, file: FileName) {
         let Some(folder) = self.folder.clone() else { return };
         let was_reclaiming = self.backlog.0.update(|state| {
             state.files.insert(file);
@@ -43,7 +40,7 @@ impl Context {
         });
         if !was_reclaiming {
             let keeper = Keeper::within(self.clone());
-            self.host.task(async move { keeper.work_off_backlog(&folder, run).await }).detach();
+            self.host.task(async move { keeper.work_off_backlog(&folder).await }).detach();
         }
     }
 
@@ -53,51 +50,17 @@ impl Context {
     }
 }
 
-/// Whether a save is bound to conflict, because another has been committed since it began.
-fn is_overtaken(open: &OpenAttempt, snapshot: &Snapshot) -> bool {
-    let newest = snapshot.files.get(&open.file).and_then(|file| file.kept.last());
-    let base = open.holds.last().map(|base| base.attempt);
-    matches!(open.purpose, Purpose::Save(_)) && newest.is_some_and(|it| Some(it.attempt) != base)
-}
-
-/// The longest lease among the open attempts of other runs than `run`, if they have any.
-fn longest_foreign_lease(snapshot: &Snapshot, run: RunId) -> Option<Duration> {
-    snapshot.open.iter().filter(|open| open.id.run != run).map(|open| open.lease).max()
-}
-
 impl Keeper {
-    async fn work_off_backlog(&self, folder: &Folder, run: RunId) {
-        let Context { host, backlog, .. } = &self.context;
+    async fn work_off_backlog(&self, folder: &Folder) {
         let next = |state: &mut BacklogState| {
             state.is_reclaiming = !state.files.is_empty();
             state.is_reclaiming.then(|| std::mem::take(&mut state.files))
         };
-        while let Some(files) = backlog.0.update(next) {
-            let round = self.reclaim_folder(folder, &files).await;
-            let round = round.inspect_err(|why| tracing::warn!("cannot free space: {why}"));
-            if let Some(lease) = round.ok().and_then(|it| longest_foreign_lease(&it, run))
-                && !backlog.0.update(|it| std::mem::replace(&mut it.is_watching_leases, true))
-            {
-                let (keeper, folder) = (self.clone(), folder.clone());
-                let watch = async move {
-                    keeper.outwait_leases(&folder, lease, &files).await.ok();
-                    keeper.context.backlog.0.update(|state| state.is_watching_leases = false);
-                };
-                host.task(watch).detach();
+        while let Some(files) = self.context.backlog.0.update(next) {
+            if let Err(why) = self.reclaim_folder(folder, &files).await {
+                tracing::warn!("cannot free space: {why}");
             }
         }
-    }
-
-    /// Watches the open attempts for longer than `lease`, and frees those that were not renewed.
-    async fn outwait_leases(
-        &self,
-        folder: &Folder,
-        lease: Duration,
-        files: &BTreeSet<FileName>,
-    ) -> Result<(), Failure> {
-        let (limit, busy) = (lease + lease / 4 + self.tick() * 3, AtomicBool::new(false));
-        self.context.host.timeout(limit, self.end_abandoned_attempts(&busy)).await;
-        self.reclaim_folder(folder, files).await.map(drop)
     }
 
     /// Frees all that can be freed, and what the open `attempt` wrote under its `revoked` epochs.
@@ -115,10 +78,11 @@ impl Keeper {
             }
         }
         let snapshot = self.reclaim_folder(folder, &BTreeSet::new()).await?;
-        match longest_foreign_lease(&snapshot, attempt.run).filter(|_| may_wait) {
-            Some(lease) => self.outwait_leases(folder, lease, &BTreeSet::new()).await,
-            None => Ok(()),
+        if may_wait && snapshot.open.iter().any(|open| open.id.run != attempt.run) {
+            self.evict_silent_attempts(attempt.run).await?;
+            self.reclaim_folder(folder, &BTreeSet::new()).await?;
         }
+        Ok(())
     }
 
     /// Deletes the attempts that nothing names. Of those that `files` name, it also deletes single
@@ -159,17 +123,13 @@ impl Keeper {
         result.map(|()| snapshot)
     }
 
-    /// The catalog, after ending the saves that cannot commit and removing drafts without owners.
+    /// The catalog, after ending dead attempts and removing the drafts that have no owners.
     async fn snapshot_without_dead_ends(&self) -> Result<Snapshot, Failure> {
-        let (snapshot, ledger) = (self.snapshot().await?, &self.context.ledger);
-        let overtaken: Vec<_> =
-            snapshot.open.iter().filter(|open| is_overtaken(open, &snapshot)).collect();
-        for OpenAttempt { id, file, .. } in &overtaken {
-            let conflict = format!("another job committed to {file} during this save");
-            let conflict = Status::Conflict.because(conflict);
-            self.persistently(|| ledger.abort(*id, &conflict)).await?;
+        let mut snapshot = self.snapshot().await?;
+        if self.end_dead_attempts(&snapshot).await? {
+            snapshot = self.snapshot().await?;
         }
-        match self.remove_abandoned_drafts(&snapshot).await? || !overtaken.is_empty() {
+        match self.remove_abandoned_drafts(&snapshot).await? {
             true => self.snapshot().await,
             false => Ok(snapshot),
         }

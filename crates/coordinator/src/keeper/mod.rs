@@ -3,6 +3,7 @@
 //! Every server runs a keeper, and one of them is on duty. Nothing rests on there being only one:
 //! each change is a compare-and-swap in the catalog, or removes what can never be needed again.
 
+mod dead_jobs;
 mod draft;
 mod duty;
 mod extents;
@@ -102,6 +103,10 @@ impl Keeper {
     pub async fn remove(&self, name: &FileName) -> Result<(), Failure> {
         let file = self.file(name).await?;
         if file.kept.is_empty() {
+            if let Some(folder) = &self.context.folder {
+                // A job may have died in the file's first save.
+                self.reclaim_folder(folder, &BTreeSet::new()).await.ok();
+            }
             return Err(Status::NotCommitted.because(format!("there is no file {name}")));
         }
         if let Some(folder) = &self.context.folder {

@@ -9,6 +9,7 @@ use std::{env, fs};
 
 use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Policy};
 use sheaf_core::folder::Format;
+use sheaf_core::last_seen::LastSeen;
 use sheaf_core::records::{Duty, Purpose, Rendezvous};
 use sheaf_core::{Checkpoint, RunId, ServerId, Status};
 use sheaf_format::folder::FolderLogEntry;
@@ -123,6 +124,7 @@ impl Golden {
         let stored = self.read("folder-log-file", &entry.to_file());
         assert_eq!(FolderLogEntry::from_file(&stored).as_ref(), Ok(&entry));
         self.check("folder-log-entry", entry);
+        self.check("last-seen", LastSeen { date: 1_800_000_000, suspected: Some(1 << 33) });
     }
 
     fn check_server_files(&mut self) {

@@ -21,8 +21,8 @@ use crate::world::{ROOT, World};
 
 /// The lane of the jobs that are started here.
 const LANE: usize = 9;
-/// Longer than a dead job's attempt, and than its other records, are left alone.
-const WAITS: [Duration; 2] = [Duration::from_secs(11 * 60), Duration::from_secs(31 * 86_400)];
+/// Longer than a dead job's attempt, and than its other records, are left alone, even with a skew.
+const WAITS: [Duration; 2] = [Duration::from_secs(22 * 60), Duration::from_secs(31 * 86_400)];
 /// Two generations of entries, and room for the staging directories of those who lost a race.
 const MOST_IN_CATALOG: usize = 100;
 

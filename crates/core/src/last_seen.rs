@@ -1,0 +1,75 @@
+//! When a job in a folder may be taken for dead, although nothing runs there to watch it.
+//!
+//! Every change to a run's records leaves the date. A later job that finds an old date only
+//! *suspects* the run, and leaves its own date. The next change clears that. The run is given up
+//! when a third date is far from both. So no one clock, however wrong, ends a run that is alive.
+
+use std::time::Duration;
+
+/// A run's last sign of life. Dates are in seconds since 1970, each by its writer's clock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LastSeen {
+    /// When its records last changed.
+    pub date: u64,
+    /// When somebody first found that date old.
+    pub suspected: Option<u64>,
+}
+
+/// What to do about a run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Judgement {
+    /// Nothing: it may well be alive.
+    Leave,
+    /// Record a suspicion.
+    Suspect,
+    /// Take it for dead.
+    GiveUp,
+}
+
+impl LastSeen {
+    /// Whether `today` is more than `slack` from its date, in either direction.
+    pub fn is_old(&self, today: u64, slack: Duration) -> bool {
+        self.date.abs_diff(today) > slack.as_secs()
+    }
+
+    /// Judges a run that shows life more often than once in `slack`.
+    pub fn judge(&self, today: u64, slack: Duration) -> Judgement {
+        match self.suspected {
+            _ if !self.is_old(today, slack) => Judgement::Leave,
+            None => Judgement::Suspect,
+            Some(since) if since.abs_diff(today) > slack.as_secs() => Judgement::GiveUp,
+            Some(_) => Judgement::Leave,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLACK: Duration = Duration::from_secs(600);
+
+    /// What the last of two visitors decides, by the dates of the run and of each of them.
+    fn is_given_up([date, first, second]: [u64; 3]) -> bool {
+        let mut seen = LastSeen { date, suspected: None };
+        seen.suspected = (seen.judge(first, SLACK) == Judgement::Suspect).then_some(first);
+        seen.judge(second, SLACK) == Judgement::GiveUp
+    }
+
+    #[test]
+    fn no_single_wrong_clock_ends_a_live_run() {
+        for wrong in [0, 9_000, 11_000, u64::MAX] {
+            for whose in 1..7 {
+                let date = |index: u32| if whose >> index & 1 == 1 { wrong } else { 10_000 };
+                assert!(!is_given_up([0, 1, 2].map(date)), "{wrong} {whose}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_dead_run_is_given_up_whatever_its_clock_said() {
+        for date in [0, 10_000, u64::MAX] {
+            assert!(is_given_up([date, 11_000, 12_000]));
+        }
+    }
+}
