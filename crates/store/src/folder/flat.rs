@@ -134,9 +134,13 @@ impl Folder {
     pub async fn unpublish(&self, attempt: AttemptId, file: &FileName) -> Result<(), Failure> {
         let (target, [before, after]) = (flat_path(file)?, staged_descriptions(attempt));
         let (staged, description) = (staged_path(attempt), description_of(target));
-        // The file goes first too. If this stopped after taking only the staged name, the save's
-        // ranks would see success while the file was still the checkpoint before.
-        for path in [target, &after, &staged, &before, &description, target] {
+        // If this only took the staged name away and then died, the save's ranks would see success
+        // while the file was still the checkpoint before, and a power cut could bring that name back.
+        self.publish(attempt, file).await.or_else(|failure| match failure.status {
+            Status::Invalid | Status::NoSpace => Ok(()),
+            _ => Err(failure),
+        })?;
+        for path in [&after, &staged, &before, &description, target] {
             // A directory in the place of a file is somebody else's.
             self.remove(path).await.or_else(|failure| match failure.status {
                 Status::Invalid => Ok(()),
