@@ -70,6 +70,12 @@ impl Step {
         Self::ServerSealing,
         Self::Reclaiming,
     ];
+
+    /// Every step that a job or a command reaches in a folder.
+    pub fn of_folders() -> impl Iterator<Item = Self> {
+        let is_a_servers = |step: &Self| matches!(step, Self::ServerWriting | Self::ServerSealing);
+        Self::ALL.into_iter().filter(move |step| !is_a_servers(step)).chain(Self::IN_FOLDER)
+    }
 }
 
 /// What a job does with a disk, so that a test can make only one kind of job hang.

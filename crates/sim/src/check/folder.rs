@@ -73,6 +73,8 @@ pub async fn check_aftermath(world: &Arc<World>, host: &Host, files: &[File]) {
         Plan::whole(&world.dice, file, Verb::Load(number), size)
     };
     for file in files {
+        // This makes durable, and publishes, what a job committed just before it died.
+        Job::start(world, LANE, Script::Fixed(vec![read(file, None)])).ended().await;
         let kept = world.history.kept(&file.name);
         let plans = kept.iter().map(|image| read(file, Some(image))).collect();
         Job::start(world, LANE, Script::Fixed(plans)).ended().await;

@@ -45,12 +45,6 @@ pub struct Nemesis {
     phase: Watched<Phase>,
 }
 
-/// The steps that a job on a folder reaches.
-pub fn steps() -> impl Iterator<Item = Step> {
-    let is_a_servers = |step: &Step| matches!(step, Step::ServerWriting | Step::ServerSealing);
-    Step::ALL.into_iter().filter(move |step| !is_a_servers(step)).chain(Step::IN_FOLDER)
-}
-
 impl Nemesis {
     pub fn new(world: &Arc<World>) -> Self {
         let (is_gentle, phase) = (world.dice.one_in(4), Watched::new(Phase::Striking));
@@ -95,7 +89,7 @@ impl Nemesis {
 
     fn draw_cue(&self) -> (Cue, u64) {
         let dice = &self.world.dice;
-        match (dice.below(8), dice.pick(&steps().collect::<Vec<_>>())) {
+        match (dice.below(8), dice.pick(&Step::of_folders().collect::<Vec<_>>())) {
             (0, _) => (Cue::Success, dice.skewed(2)),
             (1..=3, _) => (Cue::FileCall, dice.skewed(2000)),
             (_, step @ (Step::RankCopying | Step::EntryStaged | Step::EntryLinked)) => {
@@ -172,6 +166,7 @@ impl Nemesis {
 
     async fn impose(&self, conditions: &[Condition], length: Duration) {
         let world = &self.world;
+        world.receive_what_has_arrived();
         let _imposed: Vec<_> = conditions.iter().map(|one| world.conditions.impose(*one)).collect();
         world.sleep(length).await;
     }

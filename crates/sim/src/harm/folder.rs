@@ -18,6 +18,9 @@ use super::{Effect, Harm, Harms, LONGEST_CALL, Span};
 use crate::job::SILENCE;
 use crate::world::Site;
 
+/// An attempt is renewed every 4 s, so one that is in trouble for this long has been silent for 30 s.
+const LEASE: Duration = Duration::from_secs(26);
+
 impl Harm {
     /// Whether it is at `node`, or at the file system's server.
     fn reaches(&self, node: Site) -> bool {
@@ -37,7 +40,7 @@ impl Harms {
             && self.longest_at_a_node(span, is_trouble) >= SILENCE;
         // A draft's calls are spread over its life, and are not the only ones that depend on it.
         let was_evicted = has(Effect::Full, span.job_began)
-            && self.longest_at_a_node(span, |harm| harm.effect != Effect::Stale) >= SILENCE;
+            && self.longest_at_a_node(span, |harm| harm.effect != Effect::Stale) >= LEASE;
         let is_full = has(Effect::Full, span.call_began);
         match status {
             Status::PeerLost => {

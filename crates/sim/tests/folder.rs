@@ -1,0 +1,70 @@
+//! The promises hold in a shared folder, and the checks can fail.
+
+use sheaf_net::{Flaw, Step};
+use sheaf_sim::Scenario::{self, Flat, Segments};
+use sheaf_sim::{Promise, simulate, sweep};
+
+const SEEDS: u64 = 4000;
+
+/// What the seeds of either format must reach between them, besides a fault at every step.
+const WORTH_REACHING: &str = "\
+    fault Kill, fault KillJob, fault Pause, fault PauseJob, fault PowerLoss, fault Blackout, \
+    fault Isolation, fault Full, fault Client(Hung), fault Client(Delayed), \
+    fault Client(LostReplies), fault Client(Failing(1)), fault Client(Failing(4)), \
+    fault Client(FailingSyncs), fault AllClients(Hung), struck at FileCall, struck at Success, \
+    stale absences, stale names, stale listings, changes sent twice, \
+    changes made after they failed, calls of the dead, attempts of dead jobs, \
+    status Ok, status Invalid, status NotCommitted, status Expired, status PeerLost, \
+    status Unavailable, status NoSpace, status Conflict, deaths timed, revoked, \
+    removed files, removed drafts, close Ok(()), close Err(Conflict)";
+
+fn holds(scenario: Scenario, listed: &str, unreached: &[Step]) {
+    let sweep = sweep(scenario, 0..SEEDS, None, 10);
+    println!("{sweep}");
+    let name = format!("{scenario:?}").to_lowercase();
+    let replay = format!("cargo run -p sheaf-sim -- --scenario {name} --replay SEED");
+    assert!(sweep.violations.is_empty(), "replay with: {replay}");
+    let steps = Step::of_folders().filter(|step| !unreached.contains(step));
+    let steps: Vec<_> = steps.map(|step| format!("struck at Step({step:?})")).collect();
+    for what in listed.split(", ").chain(steps.iter().map(String::as_str)) {
+        assert!(sweep.coverage.contains_key(what), "no seed reached: {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_for_segments() {
+    holds(Segments, WORTH_REACHING, &[Step::Publishing, Step::Published, Step::Unpublished]);
+}
+
+#[test]
+fn every_promise_holds_for_flat_files() {
+    holds(Flat, &format!("{WORTH_REACHING}, late writes to a published file"), &[]);
+}
+
+#[test]
+fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
+    for flaw in Flaw::IN_FOLDER {
+        let (scenarios, promise): (&[_], _) = match flaw {
+            Flaw::UnsyncedRename => (&[Flat], Promise::Durable),
+            Flaw::LateRename => (&[Flat], Promise::NoMixing),
+            Flaw::StaleOutcome => (&[Segments], Promise::Progress),
+            Flaw::ReusedLogNumber => (&[Segments], Promise::SameOutcome),
+            _ => (&[Segments, Flat], Promise::Durable),
+        };
+        for &scenario in scenarios {
+            let caught = sweep(scenario, 0..SEEDS, Some(flaw), 4).violations;
+            let found = caught.iter().find(|(_, violation)| violation.promise == promise);
+            let (seed, violation) = found.unwrap_or_else(|| panic!("{flaw:?} gave {caught:?}"));
+            println!("{flaw:?}, {scenario:?}: seed {seed}: {violation}");
+            let replayed = simulate(scenario, *seed, Some(flaw), None).violation;
+            assert_eq!(replayed.as_ref(), Some(violation));
+            assert_eq!(simulate(scenario, *seed, None, None).violation, None);
+        }
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_on_another_thread() {
+    let run = || Vec::from_iter((0..20).map(|seed| simulate(Flat, seed, None, None)));
+    assert_eq!(std::thread::spawn(run).join().unwrap(), run());
+}
