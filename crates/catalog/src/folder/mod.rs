@@ -166,6 +166,7 @@ impl FolderCatalog {
         }
         let (mut backoff, mut stuck) = (Backoff::up_to(LONGEST_PAUSE), None);
         loop {
+            let began = self.host.now();
             let names = if_present(self.files.list(CATALOG_DIR).await);
             let names = names.map_err(|error| self.unknown("list", &error))?.unwrap_or_default();
             let last = names.iter().filter_map(|name| name.parse::<u64>().ok()).max();
@@ -179,11 +180,22 @@ impl FolderCatalog {
             let (at, now) = ((last, fresh.next), self.host.now());
             let (_, since) =
                 *stuck.insert(stuck.filter(|(was, _)| *was == at).unwrap_or((at, now)));
-            if now > since + STALE_AT_MOST {
+            if since == now {
+                self.refresh_listing().await.ok();
+            }
+            // Only a try that began late enough counts: a client may have hung in the middle of one.
+            if began > since + STALE_AT_MOST {
                 return Err(self.damaged(fresh.next, "it, or its staging directory, is missing"));
             }
             backoff.wait(&self.host).await;
         }
+    }
+
+    /// Changes the log's directory, since most clients then drop what they have cached of it.
+    async fn refresh_listing(&self) -> io::Result<()> {
+        let dir = staging_dir(0, self.host.random());
+        self.files.make_dir(&dir).await?;
+        self.files.remove_dir(&dir).await
     }
 
     /// Tries to make `swap` the next entry, and says whether that is known to have succeeded.
