@@ -5,7 +5,7 @@
 //! | `PEER_LOST` | a rank that died, came too late, or whose own node was silent for 20 s without a break |
 //! | `UNAVAILABLE` | a client whose calls fail, and that has been in trouble for 20 s without a break |
 //! | `NO_SPACE` | a full file system |
-//! | either of the first two, for an attempt that was ended to make room | a full file system, and 30 s of trouble |
+//! | either of the first two, for an attempt that was ended to make room | a full file system, and a death or 30 s of trouble |
 //!
 //! A client that hangs or has a stale cache may only cost time, and so may a wrong clock.
 
@@ -38,13 +38,14 @@ impl Harms {
         let is_trouble = |harm: &Harm| !matches!(harm.effect, Effect::Full | Effect::Stale);
         let keeps_failing = has(Effect::Failing, span.call_began)
             && self.longest_at_a_node(span, is_trouble) >= SILENCE;
-        // A draft's calls are spread over its life, and are not the only ones that depend on it.
-        let was_evicted = has(Effect::Full, span.job_began)
-            && self.longest_at_a_node(span, |harm| harm.effect != Effect::Stale) >= LEASE;
+        let lacks_a_rank =
+            self.any(|it| span.has(it.site) && is_fatal(it) && it.from >= span.job_began);
+        let has_lapsed = self.longest_at_a_node(span, |harm| harm.effect != Effect::Stale) >= LEASE;
+        let was_evicted = has(Effect::Full, span.job_began) && (lacks_a_rank || has_lapsed);
         let is_full = has(Effect::Full, span.call_began);
         match status {
             Status::PeerLost => {
-                self.any(|it| span.has(it.site) && is_fatal(it) && it.from >= span.job_began)
+                lacks_a_rank
                     || self.longest_at_a_node(span, is_silent) >= SILENCE
                     // A rank that is refused never arrives.
                     || (span.is_join && (keeps_failing || is_full))

@@ -14,6 +14,7 @@ mod reader;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use sheaf_core::folder::{DATA_DIR, Format, attempt_dir, object_path, parse_attempt, parse_object};
@@ -103,7 +104,11 @@ impl Folder {
     /// Deletes an attempt's directory. Its writers can create nothing afterwards.
     pub async fn delete_attempt(&self, attempt: AttemptId) -> Result<(), Failure> {
         let dir = attempt_dir(attempt);
-        self.files.remove_with_files(&dir).await.map_err(self.files.failure("remove", &dir))
+        match self.files.remove_with_files(&dir).await {
+            // The listing was stale, or a writer has just created a file. A later round gets that.
+            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
+            removed => removed.map_err(self.files.failure("remove", &dir)),
+        }
     }
 
     async fn remove(&self, path: &str) -> Result<(), Failure> {
