@@ -20,7 +20,7 @@ const SIZE: u64 = 32 * MIB;
 /// What a folder takes beside its data.
 const OVERHEAD: u64 = 2 * MIB;
 
-fn rig(format: Format) -> Rig {
+pub fn rig(format: Format) -> Rig {
     Rig::folder_keeping(format, 0)
 }
 

@@ -19,6 +19,7 @@ mod folder;
 mod full_disk;
 mod gathering;
 mod hung_disks;
+mod hung_folder;
 mod image;
 mod in_job;
 mod joining;

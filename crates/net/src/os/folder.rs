@@ -6,7 +6,9 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,6 +22,9 @@ const PAGE: usize = 4096;
 /// A shorter transfer goes through the page cache, which gathers it with its neighbours.
 const LEAST_DIRECT: usize = 256 << 10;
 const PREFER_DIRECT: [FsType; 2] = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC];
+/// A call that takes longer is logged.
+const LOG_AFTER: Duration = Duration::from_secs(10);
+const LOG_AT_LEAST_EVERY: Duration = Duration::from_secs(300);
 
 /// The folder at a path.
 pub struct OsFolder {
@@ -34,7 +39,26 @@ impl OsFolder {
         work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let path = self.root.join(path);
-        self.host.blocking(move || work(&path)).await
+        wait_for(&self.host, &path.clone(), move || work(&path)).await
+    }
+}
+
+/// Does `work` on the file at `path`, and logs now and then if the file system does not answer.
+async fn wait_for<T: Send + 'static>(
+    host: &Host,
+    path: &Path,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let (mut done, began, mut patience) = (pin!(host.blocking(work)), host.now(), LOG_AFTER);
+    loop {
+        if let Some(output) = host.timeout(patience, &mut done).await {
+            return output;
+        }
+        let (path, seconds) = (path.display(), (host.now() - began).as_secs());
+        tracing::warn!(
+            "waiting for the file system, which has not answered for {seconds} s: {path}"
+        );
+        patience = (patience * 2).min(LOG_AT_LEAST_EVERY);
     }
 }
 
@@ -46,7 +70,8 @@ impl FileSystem for OsFolder {
 
     async fn open(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
         let descriptors = self.at(path, move |path| Descriptors::open(path, mode)).await?;
-        Ok(Arc::new(OsFile { host: self.host.clone(), descriptors: Some(Arc::new(descriptors)) }))
+        let (host, path) = (self.host.clone(), self.root.join(path));
+        Ok(Arc::new(OsFile { host, path, descriptors: Some(Arc::new(descriptors)) }))
     }
 
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
@@ -166,6 +191,7 @@ impl Descriptors {
 
 struct OsFile {
     host: Host,
+    path: PathBuf,
     /// Taken only when this is dropped.
     descriptors: Option<Arc<Descriptors>>,
 }
@@ -176,7 +202,7 @@ impl OsFile {
         work: impl FnOnce(&Descriptors) -> T + Send + 'static,
     ) -> T {
         let descriptors = self.descriptors.clone().expect("the file has not been dropped");
-        self.host.blocking(move || work(&descriptors)).await
+        wait_for(&self.host, &self.path, move || work(&descriptors)).await
     }
 }
 
