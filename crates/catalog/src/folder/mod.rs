@@ -59,6 +59,8 @@ struct Replica {
     durable: u64,
     /// The staging directory of the current generation, and that of the one before.
     staging: Vec<u64>,
+    /// A generation's first entry, and the staging directory that this process has made for it.
+    prepared: Option<(u64, u64)>,
 }
 
 impl Replica {
@@ -200,10 +202,14 @@ impl FolderCatalog {
 
     /// Tries to make `swap` the next entry, and says whether that is known to have succeeded.
     async fn append(&self, replica: &mut Replica, swap: &Swap) -> io::Result<bool> {
-        let entry = replica.entry_for(swap, self.host.random());
+        let prepared = replica.prepared.filter(|(number, _)| *number == replica.next);
+        let entry =
+            replica.entry_for(swap, prepared.map_or(self.host.random(), |(_, nonce)| nonce));
         let (number, file) = (entry.number, entry.to_file());
-        if let Some(&fresh) = entry.staging.first() {
+        // The directory is never made twice: an earlier try may have won, and it been removed since.
+        if let (Some(&fresh), None) = (entry.staging.first(), prepared) {
             self.prepare_generation(replica, fresh).await?;
+            replica.prepared = Some((number, fresh));
         }
         let staged_in = match replica.staging.first() {
             Some(_) if self.host.flawed(Flaw::ReusedLogNumber) => CATALOG_DIR.to_owned(),
