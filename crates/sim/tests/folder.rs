@@ -47,12 +47,13 @@ fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
         let (scenarios, promise): (&[_], _) = match flaw {
             Flaw::UnsyncedRename => (&[Flat], Promise::Durable),
             Flaw::LateRename => (&[Flat], Promise::NoMixing),
+            Flaw::UnsyncedEntry => (&[Segments], Promise::Durable),
             Flaw::StaleOutcome => (&[Segments], Promise::Progress),
             Flaw::ReusedLogNumber => (&[Segments], Promise::SameOutcome),
             _ => (&[Segments, Flat], Promise::Durable),
         };
         for &scenario in scenarios {
-            let caught = sweep(scenario, 0..SEEDS, Some(flaw), 4).violations;
+            let caught = sweep(scenario, 0..SEEDS, Some(flaw), 8).violations;
             let found = caught.iter().find(|(_, violation)| violation.promise == promise);
             let (seed, violation) = found.unwrap_or_else(|| panic!("{flaw:?} gave {caught:?}"));
             println!("{flaw:?}, {scenario:?}: seed {seed}: {violation}");

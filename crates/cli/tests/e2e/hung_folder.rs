@@ -14,7 +14,7 @@ fn a_call_that_waits_for_the_file_system_says_so_and_then_goes_on() {
     rig.save_whole("f", 1, 10);
     // Opening a named pipe blocks, as any call on a hung file system does.
     let entry = rig.store().join(CATALOG_DIR).join(format!("{:012}", 0));
-    let (contents, log) = (fs::read(&entry).unwrap(), rig.dir().join("log"));
+    let (contents, log) = (fs::read(&entry).unwrap(), rig.dir().join("stderr"));
     fs::remove_file(&entry).unwrap();
     succeeds(Command::new("mkfifo").arg(&entry));
 
