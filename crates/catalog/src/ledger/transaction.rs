@@ -348,9 +348,9 @@ impl Ledger {
         is_told: bool,
     ) -> Result<bool, Unknown> {
         transaction.date_runs(self.host.date());
-        match (transaction.changed.is_empty(), is_told, transaction.is_final) {
+        let is_final = transaction.is_final || self.host.flawed(Flaw::StaleOutcome);
+        match (transaction.changed.is_empty(), is_told, is_final) {
             (true, false, _) => Ok(true),
-            (true, ..) if self.host.flawed(Flaw::StaleOutcome) => Ok(true),
             // Thousands of ranks may ask for the same final outcome at once.
             (true, true, true) => self.catalog.sync().await.map(|()| true),
             _ => self.catalog.swap(&transaction.into_swap(keys)).await,
