@@ -236,6 +236,18 @@ impl Auditor {
         Ok(count)
     }
 
+    /// In a folder, how many attempts have files although no checkpoint names them. A dead reader may
+    /// still hold a checkpoint, but no save may be open.
+    pub fn stray_attempts(&self) -> Option<usize> {
+        let stored = self.runtime.block_on(self.context.folder.as_ref()?.attempts()).ok()?;
+        let snapshot = self.runtime.block_on(self.context.ledger.snapshot()).ok()?;
+        let reads = snapshot.open.iter().filter(|open| matches!(open.purpose, Purpose::Load(_)));
+        let kept = snapshot.files.values().flat_map(|file| &file.kept);
+        let needed = kept.chain(reads.flat_map(|open| &open.holds));
+        let named = needed.flat_map(|kept| kept.root.attempts.iter().chain([&kept.attempt]));
+        Some(stored.difference(&named.copied().collect()).count())
+    }
+
     /// How many stored objects no kept checkpoint names.
     fn leftovers(&self) -> Option<usize> {
         let mut stored = BTreeSet::new();

@@ -27,6 +27,7 @@ use anyhow::Result;
 Examples:
   sheaf chaos
   sheaf chaos --catalog etcd --clusters 3 --haste 2 --checkpoints 1000 --faults 1000
+  sheaf chaos --folder flat --faults 68 --scratch /scratch/me
 
 On a cluster of your own, with faults of your own:
   sheaf run -n 8 -- sheaf chaos work --records out --run 1 --file a

@@ -16,6 +16,9 @@ use sheaf_local::footprint::RankFootprint;
 
 use crate::layout::Layout;
 
+/// The node of the one who reads flat files without Sheaf.
+pub const ONLOOKER: &str = "onlooker";
+
 /// Seconds since 1970, on the clock of whoever writes it down.
 pub type Time = f64;
 
@@ -99,6 +102,11 @@ pub struct Answer {
     pub digest: u64,
 }
 
+impl Answer {
+    /// Stands for the number of what was read without Sheaf. The signature tells which it was.
+    pub const UNNUMBERED: Checkpoint = Checkpoint(0);
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Fault {
     pub what: String,
@@ -133,6 +141,8 @@ pub enum Harm {
     ShortCatalogOutage,
     /// That, or have a join fail, since the catalog is away for longer.
     LongCatalogOutage,
+    /// Hold up every call or have a join fail, since a client of the folder is paused or unmounted.
+    FileSystemClient,
 }
 
 /// The contract's promises, by their numbers.
@@ -182,7 +192,11 @@ impl Recorder {
     }
 
     pub fn note(&self, event: Event) -> Result<()> {
-        let line = serde_json::to_string(&Line { at: now(), event })? + "\n";
+        self.note_at(now(), event)
+    }
+
+    pub fn note_at(&self, at: Time, event: Event) -> Result<()> {
+        let line = serde_json::to_string(&Line { at, event })? + "\n";
         (&self.0).write_all(line.as_bytes())?;
         Ok(self.0.sync_data()?)
     }

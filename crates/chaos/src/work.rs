@@ -12,9 +12,10 @@ use std::time::Duration;
 use anyhow::Result;
 use fastrand::Rng;
 use sheaf::{Checkpoint, Failure, Job, Piece, Rank, Report, Settings, Status};
+use sheaf_core::Cluster;
 use sheaf_core::codec::scramble;
 use sheaf_local::footprint::{RankFootprint, Sizes};
-use sheaf_net::os::Site;
+use sheaf_net::os::{Location, Site};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{Layout, Pattern};
@@ -57,7 +58,13 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let settings = Settings::from_env()?;
         let (rank, size, node) = (settings.rank, settings.size, settings.node.clone());
-        let cluster = Site::open(&settings.location)?.cluster;
+        let cluster = match settings.location {
+            // A folder may be unmounted just now, which is for the join to report.
+            Location::Folder(_, options) => {
+                Cluster { folder: Some(options), ..Cluster::default() }.into()
+            }
+            Location::Cluster(_) => Site::open(&settings.location)?.cluster,
+        };
         let keep = cluster.keep;
         let recorder = Recorder::create(&self.records, &format!("run-{}-rank-{rank}", self.run))?;
         recorder.note(Event::Started(Who { run: self.run, rank, size, node, keep }))?;

@@ -41,7 +41,7 @@ enum DiskBlow {
 
 /// After a rank's fault, so that the next is not part of the same silence. TCP takes up to a second
 /// to retransmit, and pings are up to a second apart.
-const BREAK: Duration = Duration::from_secs(2);
+pub const BREAK: Duration = Duration::from_secs(2);
 const SERVER_STEPS: &[Step] = &[Step::ServerWriting, Step::ServerSealing, Step::Reclaiming];
 const AGGREGATOR_STEPS: &[Step] = &[Step::WindowFilled, Step::TaskDone];
 const DISK_BLOWS: [DiskBlow; 10] = [

@@ -20,7 +20,7 @@ use super::stage::{Stage, sheaf};
 use crate::audit::eventually;
 use crate::record::{Harm, Promise, now};
 
-const NODES: u32 = 3;
+pub const NODES: u32 = 3;
 /// Each job's name, its file, and whether it only reads. The drills use the first.
 const JOBS: [(&str, &str, bool); 5] = [
     ("model", "series", false),
@@ -32,9 +32,9 @@ const JOBS: [(&str, &str, bool); 5] = [
 
 /// One job, through all its runs.
 pub struct Slot {
-    name: &'static str,
-    file: &'static str,
-    reads: bool,
+    pub name: &'static str,
+    pub file: &'static str,
+    pub reads: bool,
     /// Locked for as long as a fault lasts, so that it cannot spill over into the next run.
     pub run: Mutex<Option<Run>>,
 }

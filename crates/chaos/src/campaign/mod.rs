@@ -5,10 +5,13 @@
 //! kernel ends all that it started. With a user namespace too, no privilege is needed. A stage ends
 //! when its stdin does, which is at the latest when this process does.
 //!
+//! A campaign on a [`folder`] has a stage too, but no cluster and no namespaces.
+//!
 //! The seed decides the faults and the jobs' calls. How they interleave is up to the machine.
 
 mod drills;
 mod faults;
+mod folder;
 mod jobs;
 mod network;
 mod outages;
@@ -26,10 +29,12 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use sheaf_core::cluster::CatalogKind;
 use sheaf_core::codec::scramble;
+use sheaf_core::folder::Format;
 use sheaf_local::{LocalCluster, options};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
 
+use self::folder::FolderStage;
 use self::stage::Stage;
 use crate::check::{Allowances, Summary};
 
@@ -77,6 +82,18 @@ struct Plan {
     /// After the drills, do nothing but cut the jobs' nodes off for just under the silence limit
     #[arg(long, conflicts_with = "no_partitions")]
     only_rank_cuts: bool,
+    /// Save to a folder in this format, segments or flat, and not to a cluster
+    #[arg(long, value_name = "FORMAT", conflicts_with_all = ["catalog", "aggregators", "only_rank_cuts"])]
+    folder: Option<Format>,
+    /// Put that folder on a file system that is mounted four times, at DIR/n0 to DIR/n3
+    #[arg(long, value_name = "DIR", requires = "folder")]
+    mounts: Option<PathBuf>,
+    /// The script that has started those mounts, such as scripts/cephfs. Their clients are then hit too
+    #[arg(long, value_name = "PATH", requires = "mounts", conflicts_with = "clusters")]
+    mount_script: Option<PathBuf>,
+    /// How many times a client is killed or paused
+    #[arg(long, value_name = "N", default_value_t = 4, requires = "mount_script")]
+    client_faults: u64,
 }
 
 /// Two lanes of faults strike one each, and one must be left.
@@ -87,8 +104,9 @@ fn aggregator_count(text: &str) -> Result<u16> {
 }
 
 impl Args {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
         let started = Instant::now();
+        self.plan.no_partitions |= self.plan.folder.is_some();
         if !self.plan.no_partitions {
             require_namespaces()?;
         }
@@ -103,7 +121,7 @@ impl Args {
         }
         let finished = self.attend(&dirs);
         dirs.iter()
-            .filter(|dir| dir.exists())
+            .filter(|dir| self.plan.folder.is_none() && dir.exists())
             .try_for_each(|dir| LocalCluster::down(dir).map(drop))?;
         let all_finished = finished?;
 
@@ -190,6 +208,10 @@ impl StageArgs {
             io::copy(&mut io::stdin(), &mut io::sink()).ok();
             process::exit(1)
         });
-        Stage::new(serde_json::from_str(&self.plan)?, &self.dir)?.perform()
+        let plan: Plan = serde_json::from_str(&self.plan)?;
+        match plan.folder {
+            Some(format) => FolderStage::new(plan, format, &self.dir)?.perform(),
+            None => Stage::new(plan, &self.dir)?.perform(),
+        }
     }
 }

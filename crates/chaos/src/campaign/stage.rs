@@ -25,10 +25,10 @@ use crate::record::{Event, Fault, Harm, Promise, Recorder, Time};
 use crate::work::STRIDE;
 
 const SERVERS: u16 = 7;
-const TRAPS: &str = "traps";
-const SILENCE: Duration = Duration::from_secs(20);
+pub const TRAPS: &str = "traps";
+pub const SILENCE: Duration = Duration::from_secs(20);
 /// In a run that goes on for this long without a new checkpoint, waiting for more is pointless.
-const STALL: Duration = Duration::from_secs(300);
+pub const STALL: Duration = Duration::from_secs(300);
 
 pub struct Stage {
     pub plan: Plan,

@@ -3,7 +3,7 @@
 //! Victims are children of this process, and are not waited for while they are under attack, so
 //! their ids stay theirs.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -45,7 +45,12 @@ pub struct Trap(Vec<(u32, PathBuf)>);
 
 impl Trap {
     pub fn set(stage: &Stage, pids: &[u32], step: Step, is_lethal: bool) -> Result<Self> {
-        let file = |pid: &u32| (*pid, stage.traps().join(format!("{pid}.{step:?}")));
+        Self::set_in(&stage.traps(), pids, step, is_lethal)
+    }
+
+    /// For processes whose `SHEAF_TRAPS` is `dir`.
+    pub fn set_in(dir: &Path, pids: &[u32], step: Step, is_lethal: bool) -> Result<Self> {
+        let file = |pid: &u32| (*pid, dir.join(format!("{pid}.{step:?}")));
         let trap = Self(pids.iter().map(file).collect());
         let action = if is_lethal { "kill" } else { "stop" };
         trap.0.iter().try_for_each(|(_, file)| fs::write(file, action))?;

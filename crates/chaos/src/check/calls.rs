@@ -18,7 +18,11 @@ pub fn check(history: &History, call: &Call, allowances: &Allowances, summary: &
         let is_its = fault.run == Some(call.who.run) && (is_final || is_recent);
         let is_outage = matches!(
             fault.harm,
-            Harm::Outage | Harm::FullDisks | Harm::ShortCatalogOutage | Harm::LongCatalogOutage
+            Harm::FileSystemClient
+                | Harm::Outage
+                | Harm::FullDisks
+                | Harm::ShortCatalogOutage
+                | Harm::LongCatalogOutage
         );
         fault.since <= ended + skew && (is_its || (is_outage && is_recent))
     };
@@ -81,6 +85,11 @@ impl Case<'_> {
         let is_death = self.suffered(Harm::Death)
             || (self.history.faults.is_empty() && self.history.lacks_a_rank(call));
         let has_cause = match (status, &call.ask) {
+            (Status::Invalid | Status::PeerLost | Status::Unavailable, Ask::Join)
+                if self.suffered(Harm::FileSystemClient) =>
+            {
+                true
+            }
             (Status::Invalid, _) => self.is_spoiled(),
             (Status::PeerLost | Status::Unavailable | Status::NoSpace, _) if allowances.outages => {
                 true

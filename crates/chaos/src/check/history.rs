@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use sheaf_core::{Failure, Rank};
 use sheaf_local::footprint::RankFootprint;
 
-use crate::record::{Answer, Ask, Event, Fault, Line, Time, Who};
+use crate::record::{Answer, Ask, Event, Fault, Line, ONLOOKER, Time, Who};
 
 #[derive(Default)]
 pub struct History {
@@ -48,7 +48,23 @@ impl History {
         let mut history = Self::default();
         files.into_iter().try_for_each(|lines| history.add(lines))?;
         ensure!(!history.calls.is_empty(), "there is no record of any call");
+        history.number_plain_reads();
         Ok(history)
+    }
+
+    /// Gives what was read without Sheaf the number of the save that has its signature.
+    fn number_plain_reads(&mut self) {
+        let numbered = |call: &Call| match call.ask {
+            Ask::Save { number, layout, .. } => Some((layout.signature(), number)),
+            _ => None,
+        };
+        let numbers: BTreeMap<_, _> = self.calls.values().filter_map(numbered).collect();
+        let is_plain = |call: &&mut Call| call.who.node == ONLOOKER;
+        for one in self.calls.values_mut().filter(is_plain).flat_map(|call| &mut call.returns) {
+            if let Ok(answer) = &mut one.answer {
+                answer.number = numbers.get(&answer.signature).copied().unwrap_or(answer.number);
+            }
+        }
     }
 
     fn add(&mut self, lines: Vec<Line>) -> Result<()> {

@@ -16,6 +16,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use sheaf_local::footprint::NodeFootprint;
 
+pub use self::files::expected;
 use self::history::History;
 use crate::record::{self, Event, Promise, Time, Violation};
 

@@ -56,6 +56,30 @@ fn jobs_survive_cuts_of_nearly_the_silence_limit() {
     keeps_every_promise("--only-rank-cuts --clusters 2");
 }
 
+/// As many faults as there are kinds, so each rank and each job is killed and paused at every step.
+#[test]
+fn every_promise_is_kept_in_a_folder_of_segments() {
+    keeps_every_promise_in("--folder segments --faults 60 --megabytes 4", &[]);
+}
+
+#[test]
+fn every_promise_is_kept_in_a_folder_of_flat_files() {
+    keeps_every_promise_in("--folder flat --faults 68 --megabytes 4", &["looks at a flat file"]);
+}
+
+fn keeps_every_promise_in(arguments: &str, findings: &[&str]) {
+    let (mut command, scratch) = chaos(arguments);
+    let summary = command.output().unwrap();
+    let text = String::from_utf8_lossy(&summary.stdout) + String::from_utf8_lossy(&summary.stderr);
+    assert!(summary.status.success(), "{text}\nThe evidence is in {:?}", scratch.keep());
+    mentions(
+        &text,
+        &["saves: succeeded", "saves: Conflict", "verified at the end", "Violations: 0"],
+    );
+    mentions(&text, findings);
+    assert!(is_empty(scratch.path()));
+}
+
 /// A missing sync of data or of a folder is not here: only a loss of power shows it.
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "only a debug build has flaws")]

@@ -1,0 +1,189 @@
+//! A campaign on a shared folder: rival jobs, faults at every step, and then the audit.
+//!
+//! - `blows`: what is done to ranks and to whole jobs. Each job has a lane of its own for that.
+//! - `clients`: where each node finds the folder, and what is done to the file system's clients.
+//! - `onlooker`: a program that reads flat files without Sheaf.
+
+mod blows;
+mod clients;
+mod onlooker;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use parking_lot::Mutex;
+use sheaf_coordinator::Verdict;
+use sheaf_core::folder::{FolderOptions, Format};
+use sheaf_local::Share;
+use sheaf_net::os::{Location, Site};
+
+use self::blows::Blow;
+use self::clients::Clients;
+use super::jobs::{self, Errand, NODES, Run, Slot};
+use super::stage::{SILENCE, STALL, TRAPS, sheaf};
+use super::{Plan, RECORDS};
+use crate::audit::{Auditor, eventually};
+use crate::record::{Event, Fault, Promise, Recorder};
+use crate::work::STRIDE;
+
+pub struct FolderStage {
+    plan: Plan,
+    dir: PathBuf,
+    options: FolderOptions,
+    clients: Clients,
+    auditor: Auditor,
+    slots: Vec<Slot>,
+    /// The blows that have yet to be dealt, and how many have yet to hit.
+    blows: Mutex<(Vec<Blow>, u64)>,
+    is_over: AtomicBool,
+}
+
+impl FolderStage {
+    pub fn new(plan: Plan, format: Format, dir: &Path) -> Result<Self> {
+        let (options, clients) = (FolderOptions { format, keep: None }, Clients::new(&plan, dir)?);
+        [TRAPS, "log"].iter().try_for_each(|name| fs::create_dir(dir.join(name)))?;
+        let site = Site::open(&Location::Folder(clients.unharmed_store(), options))?;
+        let auditor = Auditor::new(site, Recorder::create(&dir.join(RECORDS), "stage")?)?;
+        let blows = Mutex::new((blows::draw(&plan, format), plan.faults));
+        let (dir, slots, is_over) = (dir.to_owned(), jobs::slots(), AtomicBool::new(false));
+        Ok(Self { plan, dir, options, clients, auditor, slots, blows, is_over })
+    }
+
+    pub fn perform(&self) -> Result<()> {
+        self.auditor.recorder.note_violation(self.rage().and_then(|()| self.audit()))
+    }
+
+    /// Runs the jobs and the lanes until the plan is fulfilled, or one of them fails.
+    fn rage(&self) -> Result<()> {
+        type Lane<'a> = Box<dyn Fn(&mut Rng) -> Result<()> + Send + 'a>;
+        let mut lanes: Vec<Lane> = Vec::new();
+        for (index, slot) in self.slots.iter().enumerate() {
+            lanes.push(Box::new(move |random| self.run_job(index, random)));
+            lanes.push(Box::new(|random| self.strike_job(slot, random)));
+        }
+        if self.clients.can_be_struck() {
+            lanes.push(Box::new(|random| self.strike_client(random)));
+        }
+        if self.options.format == Format::Flat {
+            lanes.push(Box::new(|random| self.look_on(random)));
+        }
+        let repeat = |lane: Lane, mut random| {
+            while !self.is_over() {
+                lane(&mut random).inspect_err(|_| self.is_over.store(true, Relaxed))?;
+            }
+            Ok(())
+        };
+        let mut seeds = Rng::with_seed(self.plan.seed);
+        thread::scope(|scope| {
+            let lanes = lanes.into_iter().map(|lane| (lane, seeds.fork()));
+            let threads: Vec<_> =
+                lanes.map(|(lane, random)| scope.spawn(|| repeat(lane, random))).collect();
+            let watched = self.watch();
+            self.is_over.store(true, Relaxed);
+            let mut results = threads.into_iter().map(|it| it.join().expect("no lane panics"));
+            results.try_for_each(|result| result).and(watched)
+        })
+    }
+
+    /// Waits until every blow has hit, and there have been enough checkpoints.
+    fn watch(&self) -> Result<()> {
+        let (mut reached, mut advanced) = ((0, self.plan.faults), [Instant::now(); 2]);
+        let is_done = |(checkpoints, blows)| {
+            checkpoints >= self.plan.checkpoints && blows == 0 && self.clients.have_had_enough()
+        };
+        while !self.is_over() && !is_done(reached) {
+            thread::sleep(Duration::from_millis(500));
+            if let checkpoints = self.auditor.progress() / STRIDE
+                && checkpoints > reached.0
+            {
+                (reached.0, advanced[0]) = (checkpoints, Instant::now());
+            }
+            let (waiting, left) = self.blows.lock().clone();
+            if left == 0 || left < reached.1 {
+                (reached.1, advanced[1]) = (left, Instant::now());
+            }
+            let stalled = Promise::Progress.broken("nothing is committed any more");
+            ensure!(advanced[0].elapsed() < STALL, stalled);
+            ensure!(advanced[1].elapsed() < STALL, "no job reaches the steps of {waiting:?}");
+        }
+        Ok(())
+    }
+
+    /// With no fault left: all reads back, and one more save frees whatever dead jobs have written.
+    fn audit(&self) -> Result<()> {
+        let mut random = Rng::with_seed(!self.plan.seed);
+        let mut once =
+            |slot, reads| self.start_run(slot, &Errand::once(reads), &mut random)?.finish();
+        let writers = || (0..self.slots.len()).filter(|slot| !self.slots[*slot].reads);
+        writers().try_for_each(|slot| once(slot, true))?;
+        let verified = self.auditor.verify(Verdict::is_intact)?;
+        self.auditor.recorder.count("checkpoints verified at the end", verified)?;
+        writers().try_for_each(|slot| once(slot, false))?;
+        // A job that is leaving gives its reclaiming only a few seconds.
+        eventually(Promise::Progress, "jobs had reclaimed all leftovers", || {
+            self.auditor.stray_attempts() == Some(0) || once(0, true).is_err()
+        })?;
+        ensure!(self.auditor.stray_attempts() == Some(0), "a job of the audit has failed");
+        Ok(())
+    }
+
+    fn is_over(&self) -> bool {
+        self.is_over.load(Relaxed)
+    }
+
+    fn silence(&self) -> Duration {
+        SILENCE / self.plan.haste
+    }
+
+    fn note(&self, fault: Fault) -> Result<()> {
+        self.auditor.recorder.note(Event::Fault(fault))
+    }
+
+    /// Sees one run of a job through.
+    fn run_job(&self, index: usize, random: &mut Rng) -> Result<()> {
+        let (slot, ranks) = (&self.slots[index], random.u32(1..=6));
+        let (nodes, calls) = (random.u32(1..=ranks.min(NODES)), random.u32(4..30));
+        let errand = Errand { reads: slot.reads, ranks, nodes, calls, lacks_a_rank: false };
+        let run = self.start_run(index, &errand, random)?;
+        *slot.run.lock() = Some(run);
+        let has_ended = || slot.run.lock().as_mut().is_some_and(Run::has_ended);
+        while !self.is_over() && !has_ended() {
+            thread::sleep(Duration::from_millis(50));
+        }
+        eventually(Promise::Progress, &format!("job {} ended", slot.name), has_ended)?;
+        slot.run.lock().take().map_or(Ok(()), Run::finish)
+    }
+
+    fn start_run(&self, index: usize, errand: &Errand, random: &mut Rng) -> Result<Run> {
+        let (slot, number) = (&self.slots[index], random.u32(1..).into());
+        let whole = Share::whole("", errand.ranks, errand.nodes);
+        let share = Share { job: slot.name.into(), location: None, ..whole };
+        let log = self.dir.join(format!("log/{}.log", slot.name));
+        let log = File::options().create(true).append(true).open(log)?;
+        let arguments = format!(
+            "chaos work --run {number} --file {} --calls {} --megabytes {} --rest 300",
+            slot.file, errand.calls, self.plan.megabytes
+        );
+        let silence = self.silence().as_secs_f64();
+        let ranks = share.start(|rank| {
+            let node = share.nodes.iter().position(|node| node == share.node(rank));
+            let store = self.clients.store(index + node.unwrap_or(0));
+            let mut command = sheaf(&self.plan, &self.dir, "");
+            command.args(arguments.split(' ')).args(errand.reads.then_some("--read"));
+            command.arg("--records").arg(self.dir.join(RECORDS));
+            command.envs(Location::Folder(store, self.options).to_variables());
+            command.env("SHEAF_SILENCE", silence.to_string());
+            command.env("SHEAF_LATENESS", (silence * 1.25).to_string());
+            command.stdin(Stdio::null()).stderr(log.try_clone().map_or(Stdio::null(), Stdio::from));
+            command
+        })?;
+        Ok(Run { number, share, ranks, doomed: BTreeSet::new() })
+    }
+}
