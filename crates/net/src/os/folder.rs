@@ -15,6 +15,7 @@ use bytes::Bytes;
 use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC, fstatfs};
 use sheaf_core::extents::Extents;
 
+use super::presence::Presence;
 use crate::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode};
 
 /// Direct I/O needs addresses, offsets and lengths that are multiples of this.
@@ -30,6 +31,7 @@ const LOG_AT_LEAST_EVERY: Duration = Duration::from_secs(300);
 pub struct OsFolder {
     pub host: Host,
     pub root: PathBuf,
+    pub presence: Arc<Presence>,
 }
 
 impl OsFolder {
@@ -39,7 +41,8 @@ impl OsFolder {
         work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let path = self.root.join(path);
-        wait_for(&self.host, &path.clone(), move || work(&path)).await
+        let (root, presence, shown) = (self.root.clone(), self.presence.clone(), path.clone());
+        wait_for(&self.host, &shown, move || presence.vouch_for(&root, &path, work(&path))).await
     }
 }
 

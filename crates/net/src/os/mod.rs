@@ -12,6 +12,7 @@ mod handshake;
 mod keys;
 mod listener;
 mod location;
+mod presence;
 mod reader;
 mod runtime;
 mod signals;

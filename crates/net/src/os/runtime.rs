@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::cluster_file::ClusterFile;
 use super::folder::OsFolder;
 use super::listener::OsListener;
+use super::presence::Presence;
 use super::socket::Priority;
 use super::usage::memory_figure;
 use super::{Site, block_signals, handshake, processor_time};
@@ -42,6 +43,7 @@ pub struct Runtime {
 struct Shared {
     site: Site,
     cluster_file: ClusterFile,
+    folder_presence: Arc<Presence>,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
@@ -54,6 +56,7 @@ impl Runtime {
         let shared = Shared {
             site: site.clone(),
             cluster_file: ClusterFile::new(site),
+            folder_presence: Arc::default(),
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
@@ -204,7 +207,11 @@ impl Machine for Os {
 
     fn file_system(&self) -> Option<Arc<dyn FileSystem>> {
         let Site { path, cluster, .. } = &self.shared.site;
-        let folder = || OsFolder { host: Host::new(Arc::new(self.clone())), root: path.clone() };
+        let folder = || OsFolder {
+            host: Host::new(Arc::new(self.clone())),
+            root: path.clone(),
+            presence: self.shared.folder_presence.clone(),
+        };
         cluster.folder.map(|_| Arc::new(folder()) as _)
     }
 
