@@ -99,7 +99,8 @@ impl FolderStage {
             checkpoints >= self.plan.checkpoints && blows == 0 && self.clients.have_had_enough()
         };
         while !self.is_over() && !is_done(reached) {
-            thread::sleep(Duration::from_millis(500));
+            // Asking adds an entry to the log, and so competes with the jobs.
+            thread::sleep(Duration::from_secs(2));
             if let checkpoints = self.auditor.progress() / STRIDE
                 && checkpoints > reached.0
             {
@@ -149,7 +150,9 @@ impl FolderStage {
     /// Sees one run of a job through.
     fn run_job(&self, index: usize, random: &mut Rng) -> Result<()> {
         let (slot, ranks) = (&self.slots[index], random.u32(1..=6));
-        let (nodes, calls) = (random.u32(1..=ranks.min(NODES)), random.u32(4..30));
+        // Calls take longer through mounts, and a run must end soon after the campaign does.
+        let most_calls = if self.plan.mounts.is_some() { 8 } else { 30 };
+        let (nodes, calls) = (random.u32(1..=ranks.min(NODES)), random.u32(4..most_calls));
         let errand = Errand { reads: slot.reads, ranks, nodes, calls, lacks_a_rank: false };
         let run = self.start_run(index, &errand, random)?;
         *slot.run.lock() = Some(run);
