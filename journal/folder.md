@@ -56,7 +56,8 @@ The same rule covers a coordinator that dies there: the ranks that learn of succ
 
 There is no process to watch leases, and a job may be too short to outwait one. But the usual dead job was saving the very file
 that its successor saves. Once the successor has committed, the other attempt is bound to conflict, dead or alive. So it is given
-`SHEAF_CONFLICT` at once, and its directory is removed, with no clock at all. Other attempts are watched for the length of their lease.
+`SHEAF_CONFLICT` at once, and its directory is removed, with no clock at all. Other attempts were at first watched for the length of their lease,
+and are now [judged by dates](folder-faults.md#dead-jobs).
 
 ## `SHEAF_KEEP`
 
