@@ -46,6 +46,20 @@ decide. A failed sync still ends the process.
 
 etcd is not protected against another program. It allocates its log ahead, but not its database or snapshots.
 
+## The servers' copies of the catalog
+
+A removal must be in a quorum's copies before anything is freed, and so must every change before it. A job that is refused and
+then exits leaves a record of about 130 bytes. The copies had 64 KiB to spare, and 1,000 such jobs stopped `sheaf rm`.
+
+| option | why not, or why |
+| --- | --- |
+| leave some records out of the copy | built, and taken out again: two ranks got different statuses after a recovery ([finding 8](review-4.md#checked-again)) |
+| refuse joins when the room runs low | it has no limit, but stops restarts, which matter more than a removal |
+| delete first, and copy the removal afterwards | a recovery could then bring back a file without its bytes |
+| a fixed reserve of 4 MiB | built. An empty cluster of ten then took 40 MiB, and four tests of space failed |
+| a reserve in proportion to the copy | the copy is small until the jobs crash |
+| **set aside 1/64 of what the server stores, up to 8 MiB** | the more there is to remove, the more room. The limit moves to about 30,000 jobs; the embedded catalog has one too |
+
 ## Wrong guesses
 
 - That a reserve of 2 GiB is nothing on a large disk. On a busy development machine it refused saves of a few

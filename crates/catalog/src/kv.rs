@@ -92,7 +92,9 @@ pub enum Unknown {
     )]
     Outdated(String),
     /// It answers, but the servers that must confirm the answer do not.
-    #[error("too few servers answer: a quorum of them must confirm what the catalog says")]
+    #[error(
+        "too few servers confirm what the catalog says: a quorum must be up, with room to copy it"
+    )]
     NoQuorum,
     /// It belongs to another cluster than the cluster file says.
     #[error("{0}")]

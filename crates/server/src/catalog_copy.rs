@@ -43,6 +43,8 @@ pub struct CatalogCopy {
     /// The number of the last update that ran to its end, and how it went. Held during an update.
     last_update: Arc<tokio::sync::Mutex<(u64, Result<(), Refusal>)>>,
     updates_begun: AtomicU64,
+    /// The bytes of objects that have been deleted since the server started.
+    deleted: AtomicU64,
     /// The time up to which the server has followed the catalog without a break, if it has.
     contact: Mutex<Option<Duration>>,
 }
@@ -66,8 +68,13 @@ impl CatalogCopy {
             files: Arc::new(files.into()),
             last_update: Arc::new((0, Ok(())).into()),
             updates_begun: AtomicU64::new(0),
+            deleted: AtomicU64::new(0),
             contact: Mutex::new(None),
         })
+    }
+
+    pub fn note_deleted(&self, bytes: u64) {
+        self.deleted.fetch_add(bytes, SeqCst);
     }
 
     pub fn position(&self) -> LogPosition {
@@ -82,6 +89,7 @@ impl Server {
             if let Err(refusal) = self.update_copy(Vec::new()).await {
                 tracing::debug!(server = %self.id, "cannot copy the catalog: {refusal}");
             }
+            self.tend_reserve().await;
             self.host.sleep(self.cluster.suspicion() / 4).await;
         }
     }
@@ -224,6 +232,7 @@ impl Server {
             let mut history =
                 changes.since.map(|_| server.copy.history.lock().clone()).unwrap_or_default();
             history.extend(&changes.history);
+            server.adjust_reserve(&mut files.files);
             let stored = files.files.store(&*server.disk, changes);
             match &stored {
                 Ok(()) => (*server.copy.history.lock(), files.is_damaged) = (history, false),
@@ -232,6 +241,23 @@ impl Server {
             stored.map_err(|error| refusal(&error))
         })
         .await
+    }
+
+    fn turnover(&self) -> u64 {
+        self.counters.lock().bytes_written + self.copy.deleted.load(SeqCst)
+    }
+
+    /// Blocks. If it fails, the copy is as good as it was.
+    fn adjust_reserve(&self, files: &mut CopyFiles) {
+        files.adjust_reserve(&*self.disk, self.turnover(), self.copy.position()).ok();
+    }
+
+    /// Adjusts the copy's reserve although the catalog has not changed, as after a deletion.
+    async fn tend_reserve(self: &Arc<Self>) {
+        let mut files = self.copy.files.clone().lock_owned().await;
+        if files.files.is_adjustment_due(self.turnover()) {
+            self.on_disk(move |server| server.adjust_reserve(&mut files.files)).await;
+        }
     }
 
     /// The copy as the disk has it, which is what a recovery can fetch.

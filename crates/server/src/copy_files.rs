@@ -24,6 +24,14 @@ const NAMES: [&str; 2] = ["catalog.0", "catalog.1"];
 const SPARE_BLOCKS: u64 = 16;
 /// The least that a block counts for in that, on a disk with a smaller alignment.
 const LEAST_BLOCK: u64 = 256;
+/// It also has room for this part of all that the server stores. `sheaf rm` can free nothing until
+/// the copy has taken in the records of all jobs that have crashed while the disk was full.
+const RESERVE_SHARE: u64 = 128;
+/// Up to enough for about 30,000 of those.
+const MAX_RESERVE: u64 = 4 << 20;
+/// What the server stores is measured again once a quarter of it, and at least this much, has
+/// been written or deleted.
+const MEASURE_EVERY: u64 = 4 << 20;
 
 /// What is known of the two files. Every method blocks.
 #[derive(Default)]
@@ -36,6 +44,10 @@ pub struct CopyFiles {
     room: Option<Range<u64>>,
     /// Whether both files are known to have durable names.
     are_created: bool,
+    /// The room that is wanted beyond [`capacity`].
+    reserve: u64,
+    /// The server's turnover when that was last worked out.
+    measured_at: u64,
 }
 
 /// What one file holds.
@@ -61,12 +73,49 @@ impl CopyFiles {
         }
         let current = usize::from(found[1].serial > found[0].serial);
         let Contents { serial, catalog } = found.swap_remove(current);
-        Ok((Self { current, serial, room: None, are_created: true }, catalog))
+        Ok((Self { current, serial, are_created: true, ..Self::default() }, catalog))
     }
 
     /// The whole catalog, as the disk has it now.
     pub fn read(&self, disk: &dyn Disk) -> io::Result<Changes> {
         Ok(read(disk, NAMES[self.current])?.catalog)
+    }
+
+    /// Whether the reserve should be adjusted, now that `turnover` bytes of objects have been
+    /// written or deleted.
+    pub fn is_adjustment_due(&self, turnover: u64) -> bool {
+        turnover >= self.measured_at + MEASURE_EVERY.max(self.reserve * RESERVE_SHARE / 4)
+    }
+
+    /// Keeps the reserve in proportion to what the server stores. The copy is at `position`.
+    pub fn adjust_reserve(
+        &mut self,
+        disk: &dyn Disk,
+        turnover: u64,
+        position: LogPosition,
+    ) -> io::Result<()> {
+        if !self.is_adjustment_due(turnover) {
+            return Ok(());
+        }
+        self.measured_at = turnover;
+        let wanted = reserve_for(disk)?;
+        if 2 * wanted >= self.reserve {
+            self.reserve = self.reserve.max(wanted);
+            return NAMES.iter().try_for_each(|name| grow(disk, name, capacity(disk, 0) + wanted));
+        }
+        self.reserve = wanted;
+        // Changes may have been appended in the room that is given back.
+        self.rewrite(disk, self.read_at(disk, position)?)?;
+        let Some(room) = &self.room else { return Ok(()) };
+        NAMES.iter().try_for_each(|name| disk.shorten(name, room.end))
+    }
+
+    fn read_at(&self, disk: &dyn Disk, position: LogPosition) -> io::Result<Changes> {
+        let catalog = read_until(disk, NAMES[self.current], Some(position))?.catalog;
+        let is_whole = catalog.history.position() == position;
+        is_whole
+            .then_some(catalog)
+            .ok_or_else(|| damage("the server's copy of the catalog is damaged"))
     }
 
     /// Makes `changes` durable.
@@ -84,10 +133,7 @@ impl CopyFiles {
             self.room = Some(end(&room)..room.end);
             return Ok(());
         }
-        let mut catalog = read_until(disk, NAMES[self.current], Some(since))?.catalog;
-        if catalog.history.position() != since {
-            return Err(damage("the server's copy of the catalog is damaged"));
-        }
+        let mut catalog = self.read_at(disk, since)?;
         catalog.extend(record.changes);
         self.rewrite(disk, catalog)
     }
@@ -102,8 +148,10 @@ impl CopyFiles {
         }
         disk.write(NAMES[other], 0, &framed)?;
         let length = framed.len() as u64;
-        let wanted = capacity(disk, length);
-        let end = grow(disk, NAMES[other], wanted).map_or(length, |()| wanted);
+        let wanted = capacity(disk, length) + self.reserve;
+        // On a full disk, the room that the file has already must do.
+        let before = disk.stat(NAMES[other])?.length;
+        let end = grow(disk, NAMES[other], wanted).map_or(before, |()| wanted);
         disk.sync(NAMES[other])?;
         if is_new || !are_created {
             disk.sync_folder()?;
@@ -119,6 +167,17 @@ impl CopyFiles {
 /// rewriting costs no more than appending does.
 fn capacity(disk: &dyn Disk, length: u64) -> u64 {
     2 * length + SPARE_BLOCKS * disk.alignment().max(LEAST_BLOCK)
+}
+
+/// The reserve that suits what the server stores now.
+fn reserve_for(disk: &dyn Disk) -> io::Result<u64> {
+    let mut stored = 0;
+    disk.list(&mut |name| {
+        if stored < MAX_RESERVE * RESERVE_SHARE && !NAMES.contains(&name) {
+            stored += disk.stat(name).map_or(0, |stat| stat.length);
+        }
+    })?;
+    Ok((stored / RESERVE_SHARE).min(MAX_RESERVE).next_multiple_of(disk.alignment()))
 }
 
 /// Pads a file with zeros until it has at least `length` bytes.

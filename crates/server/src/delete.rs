@@ -80,6 +80,8 @@ impl Server {
     }
 
     pub(crate) fn remove_files(&self, id: ObjectId) -> io::Result<()> {
+        self.copy
+            .note_deleted(self.disk.stat(&Kind::Sealed.name(id)).map_or(0, |stat| stat.length));
         Kind::ALL.into_iter().try_for_each(|kind| self.disk.remove(&kind.name(id)))
     }
 }

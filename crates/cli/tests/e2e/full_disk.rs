@@ -8,9 +8,9 @@ use std::thread;
 use std::time::Duration;
 
 use nix::sys::statvfs::statvfs;
-use sheaf_catalog::{Selector, Swap};
+use sheaf_catalog::{Ledger, Selector, Swap};
 use sheaf_core::cluster::CatalogKind;
-use sheaf_core::{Checkpoint, Status};
+use sheaf_core::{AttemptId, Call, Checkpoint, RunId, Status};
 use sheaf_local::{LocalCluster, Role, Shape};
 use sheaf_net::os::Runtime;
 
@@ -153,5 +153,25 @@ fn saves_that_come_faster_than_the_keeper_reclaims_find_room() {
             (1..=15).for_each(|number| _ = write(job, "f", number, SIZE, &layout[rank]).unwrap())
         });
         rig.expect("f", &Image::default().updated(15, SIZE, &layout));
+    });
+}
+
+#[test]
+fn a_file_can_be_removed_after_thousands_of_jobs_have_crashed_on_a_full_disk() {
+    on_tmpfs(320 * MIB, || {
+        let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+        rig.save_whole("f", 1, 96 * MIB);
+        let runtime = Runtime::new(rig.site(), 2).unwrap();
+        let catalog = sheaf_catalog::connect(&runtime.host(), rig.site());
+        let ledger = Ledger::new(&runtime.host(), catalog);
+        fill_disk(&rig);
+        // This is what a job leaves behind if its call is refused and it then exits.
+        for run in (0..3000).map(RunId) {
+            let refusal = Status::NoSpace.because("the disk of every server is full");
+            runtime.block_on(ledger.start_run(&format!("job-{run}"), run, None)).unwrap();
+            let id = AttemptId { run, call: Call(1) };
+            runtime.block_on(ledger.decide(id, Err(refusal))).unwrap_err();
+        }
+        remove_and_save(&rig, "f", 16 * MIB);
     });
 }

@@ -33,6 +33,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Writes into a file that exists, padding `bytes` with zeros to the alignment.
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// Gives back the space beyond `length`, if the disk can. What was there may or may not remain.
+    fn shorten(&self, _name: &str, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Exactly `length` bytes, or `UnexpectedEof`. Bad media gives `InvalidData`.
     fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes>;
 

@@ -156,6 +156,11 @@ impl Disk for OsDisk {
         file.write_all_at(&buffer[..padded], offset)
     }
 
+    fn shorten(&self, name: &str, length: u64) -> io::Result<()> {
+        let file = self.file(name, File::options().write(true))?;
+        file.set_len(file.metadata()?.len().min(length))
+    }
+
     fn read(&self, name: &str, offset: u64, length: u64) -> io::Result<Bytes> {
         self.hang_on("fault.hang-read");
         let file = self.file(name, File::options().read(true))?;
