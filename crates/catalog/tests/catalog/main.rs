@@ -46,11 +46,13 @@ fn main() {
         embedded::a_pause_does_not_use_up_a_clients_patience,
         meaning::a_folder_that_is_not_ours_is_refused,
         meaning::a_wrong_key_is_denied,
+        meaning::a_catalog_that_is_put_back_is_another_incarnation,
     );
     let etcd = each!(on_etcd;
         load::a_crash_of_everything_loses_nothing,
         meaning::a_folder_that_is_not_ours_is_refused,
         meaning::a_wrong_key_is_denied,
+        meaning::a_catalog_that_is_put_back_is_another_incarnation,
         etcd::each_member_may_die,
         etcd::each_member_may_pause,
         etcd::each_member_may_lose_its_disk,

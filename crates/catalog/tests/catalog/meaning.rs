@@ -164,3 +164,16 @@ pub async fn a_wrong_key_is_denied(rig: &Rig) {
     assert_eq!(answers, (Err(Unknown::Denied), Err(Unknown::Denied)));
     assert_eq!(get(&rig.client(), "key").await, Ok(None));
 }
+
+pub async fn a_catalog_that_is_put_back_is_another_incarnation(rig: &Rig) {
+    let incarnation = || rig.eventually(async || rig.client().incarnation().await.ok());
+    let (members, before) = (rig.members(), incarnation().await);
+    rig.kill(&members);
+    rig.shell("mkdir old && cp -a [0-2] old");
+    for _ in 0..2 {
+        rig.revive(&members).await;
+        assert_ne!(incarnation().await, before);
+        rig.kill(&members);
+        rig.shell("rm -r [0-2] && cp -a old/* .");
+    }
+}
