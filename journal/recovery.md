@@ -63,6 +63,9 @@ was the later. So a verification that does not hear every server begins a new ge
 we wanted all three servers of a new cluster to be present once. The simulator then refused saves with one server
 down from the start, so a quorum of empty copies now counts as a new cluster.
 
+**A removed file came back** in one seed of 2,700. Its removal had found no quorum and said so, but a second `sheaf rm` then said that
+there was no such file. That answer now needs the copies too.
+
 **Promises 7 and 8 conflict in one case.** If the quorum is lost between a commit's swap and its copying, a rank cannot know whether
 the copies were made, so after a loss of the catalog the servers might contradict either answer. Copying the intent first only moves
 that doubt to the message which confirms or cancels it, so the ranks wait, even if one has died.

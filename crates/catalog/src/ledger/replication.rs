@@ -108,6 +108,11 @@ impl Ledger {
         found.head()
     }
 
+    /// Succeeds if all that the catalog has now is durable.
+    pub async fn require_durable(&self) -> Result<(), Unknown> {
+        self.replicate(&self.look(&[]).await?.head()?, Vec::new(), Copies::Durable).await.map(drop)
+    }
+
     /// Logs a change that changes nothing, and gives a position that includes it. Only a server
     /// that follows this very catalog can reach that position.
     pub async fn fresh_position(&self) -> Result<LogPosition, Unknown> {

@@ -107,6 +107,8 @@ impl Keeper {
                 // A job may have died in the file's first save.
                 self.reclaim_folder(folder, &BTreeSet::new()).await.ok();
             }
+            // An earlier removal may have found no quorum, and a rollback would then undo it.
+            self.persistently(|| self.context.ledger.require_durable()).await?;
             return Err(Status::NotCommitted.because(format!("there is no file {name}")));
         }
         if let Some(folder) = &self.context.folder {
