@@ -63,6 +63,9 @@ was the later. So a verification that does not hear every server begins a new ge
 we wanted all three servers of a new cluster to be present once. The simulator then refused saves with one server
 down from the start, so a quorum of empty copies now counts as a new cluster.
 
+**One server stopped the right catalog** (`moved_catalog`). It had followed the original into a new generation, and a verification then took
+its objection for a rollback. Witnesses with slack for an old disk now overrule it, and only a server's own copy marks a catalog as outdated.
+
 **A removed file came back** in one seed of 2,700. Its removal had found no quorum and said so, but a second `sheaf rm` then said that
 there was no such file. That answer now needs the copies too.
 
@@ -122,7 +125,10 @@ so the count now starts again when the catalog gives another reason for being ou
   loses it, a rank that asks later may get another status. A job whose joining is lost in that way gets `SHEAF_PEER_LOST`.
 - With at most three failure domains for each parity stripe, a quorum has no slack for a disk that is *old* and not empty, nor for a server
   that has never had a copy. It takes a lost catalog as well, and every other holder away, to lose a commit by that.
+- In such a cluster, a server that has never had a copy looks like one that lost its disk. If the catalog restarts in that time and another
+  server is down, calls are refused until that one returns. Four of 13,400 seeds failed in a cluster's first seconds, probably all by this. A
+  new server now tries for its first copy at once, which makes that time short, and 10,800 seeds pass.
 - A caller counts its quorum in its own cluster file. With one that lacks most servers, its commit is on too few of them until the
   others have followed, which they do within a second.
-- If two histories of one generation may both have been reported, a recovery refuses and asks the operator. No seed gets there any more.
+- If two histories of one generation may both have been reported, a recovery refuses and asks the operator.
 - A server reads its whole copy into memory to rewrite it, once the changes add up to its size. With 8,000 files that is a few MB.

@@ -171,3 +171,7 @@ By the authors, and not checked again by anyone else.
 Eight scenarios were then run again, unchanged. `moved_catalog`, with and without `recover`, `outvoted 3`, `joining`,
 `joined_without_servers` and `gathering 0 gather 1 1` pass. In `trimmed_copy full` both survivors get `SHEAF_OK`; its summary
 complains only that nothing was trimmed. `full_with_crashed_jobs 1000` **fails**: that is finding 6.
+
+After [the rule of quorums](recovery.md#one-rule-quorums-that-intersect) and [a larger reserve](full-disk.md#the-servers-copies-of-the-catalog),
+34 scenarios were run again, unchanged. `full_with_crashed_jobs 1000` now passes, and `outvoted 10 save` is refused. `moved_catalog` failed,
+which was fixed, and twelve were then run once more. `trimmed_copy full` still complains only that nothing was trimmed.

@@ -22,7 +22,7 @@ use sheaf_core::catalog_log::{Changes, History, LogPosition, Policy};
 use sheaf_core::message::server::{
     CopyDescription, CopyPage, CopyPosition, MAX_BATCH, Refusal, Replicate,
 };
-use sheaf_net::DiskAccess;
+use sheaf_net::{Backoff, DiskAccess};
 use sheaf_store::Servers;
 use tokio::sync::OwnedMutexGuard;
 
@@ -85,12 +85,18 @@ impl CatalogCopy {
 impl Server {
     /// Keeps the copy up to date when nobody asks, and so notices soon if the catalog goes back.
     pub(crate) async fn follow_catalog(self: &Arc<Self>) -> Infallible {
+        let tick = self.cluster.suspicion() / 4;
+        let mut backoff = Backoff::up_to(tick);
         loop {
             if let Err(refusal) = self.update_copy(Vec::new()).await {
                 tracing::debug!(server = %self.id, "cannot copy the catalog: {refusal}");
             }
             self.tend_reserve().await;
-            self.host.sleep(self.cluster.suspicion() / 4).await;
+            // Until it has a copy, a new server cannot be told from one that has lost its disk.
+            match self.copy.position().index {
+                0 => backoff.wait(&self.host).await,
+                _ => self.host.sleep(tick).await,
+            }
         }
     }
 
@@ -193,11 +199,7 @@ impl Server {
             answers.insert(self.id, self.locate_copy().await);
             answers
         };
-        let verdict = self.copy.ledger.verify(&cluster, ask_servers).await;
-        if let Err(reason @ Unknown::Outdated(_)) = &verdict {
-            tracing::error!(event = "catalog_outdated", server = self.id.0, "{reason}");
-        }
-        verdict.map_err(|_| Refusal::OutOfTouch)
+        self.copy.ledger.verify(&cluster, ask_servers).await.map_err(|_| Refusal::OutOfTouch)
     }
 
     pub(crate) async fn locate_copy(&self) -> CopyPosition {

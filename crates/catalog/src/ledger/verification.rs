@@ -1,12 +1,12 @@
 //! Finding out, once for each incarnation of the catalog, whether it has lost a durable change.
 //!
-//! A server that is not heard may have a change that the catalog has lost, but that never became
+//! A server that is not heard, or is overruled, may have a change that the catalog has lost, but that never became
 //! durable and now never can. So the log then goes on in a new generation. That server gives its
 //! change up when it returns, and a recovery can tell which of the two histories is the later.
 
 use std::collections::BTreeMap;
 
-use sheaf_core::catalog_log::{Head, LogPosition};
+use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::message::server::CopyPosition;
 use sheaf_core::quorum::Quorums;
 use sheaf_core::{Cluster, ServerId};
@@ -21,8 +21,7 @@ impl Ledger {
         self.catalog.incarnation().await
     }
 
-    /// Succeeds if the catalog is verified, or can now be by what `ask_servers` gives. Marks it as
-    /// outdated if one of those servers has a change that it lacks.
+    /// Succeeds if the catalog is verified, or can now be by what `ask_servers` gives.
     pub async fn verify<F: Future<Output = BTreeMap<ServerId, CopyPosition>>>(
         &self,
         cluster: &Cluster,
@@ -43,46 +42,53 @@ impl Ledger {
         let keys = Key::log_at(&Vec::from_iter(positions.values().copied()));
         let keys = [keys, vec![Key::head().into()]].concat();
         self.try_change(&keys, |transaction| judge(transaction, incarnation, &quorums, &positions))
-            .await?
+            .await
     }
 
     /// Verifies an `incarnation` on the word of a recovery, which has not heard some servers.
     pub async fn mark_verified(&self, incarnation: u64) -> Result<(), Unknown> {
-        self.try_change(&[Key::head().into()], |transaction| mark(transaction, incarnation, true))
-            .await
+        self.try_change(&[Key::head().into()], |transaction| {
+            mark(transaction, incarnation, Some(0))
+        })
+        .await
     }
 }
 
-/// Marks the catalog as verified or as outdated, if the `positions` show either.
+/// Marks the catalog as verified, if the `positions` show that.
 fn judge(
     transaction: &mut Transaction,
     incarnation: u64,
     quorums: &Quorums,
     positions: &BTreeMap<ServerId, LogPosition>,
-) -> Result<Result<(), Unknown>, Unknown> {
-    let mut witnesses = BTreeMap::new();
+) -> Result<(), Unknown> {
+    let (mut witnesses, mut has_objection) = (BTreeMap::new(), false);
     for (&server, &position) in positions {
-        if transaction.includes(position)? {
-            witnesses.insert(server, position);
-        } else if !transaction.continues(position)? {
-            let why = format!("it lacks change {}, which server {server} has", position.index);
-            let head = Head { outdated: Some(why.clone()), ..transaction.head()? };
-            transaction.put(&Key::head(), &head);
-            return Ok(Err(Unknown::Outdated(why)));
-        }
+        witnesses.extend(transaction.includes(position)?.then_some((server, position)));
+        has_objection |= !transaction.continues(position)?;
     }
     let is_new = quorums.is_new_cluster(&witnesses);
-    if !is_new && !quorums.have_heard_enough(&witnesses) {
+    let is_enough = match has_objection {
+        true => quorums.overrule(&witnesses),
+        false => is_new || quorums.have_heard_enough(&witnesses),
+    };
+    if !is_enough {
         return Err(Unknown::NoQuorum);
     }
-    let any_unheard = quorums.servers().any(|server| !positions.contains_key(&server));
-    mark(transaction, incarnation, any_unheard && !is_new).map(Ok)
+    let is_unanimous = quorums.servers().all(|server| witnesses.contains_key(&server));
+    let newest = positions.values().map(|at| at.generation).max();
+    mark(transaction, incarnation, newest.filter(|_| !is_unanimous && !is_new))
 }
 
-fn mark(transaction: &mut Transaction, incarnation: u64, any_unheard: bool) -> Result<(), Unknown> {
+/// If it must `outrank` a generation, the log goes on in a later one than that and its own.
+fn mark(
+    transaction: &mut Transaction,
+    incarnation: u64,
+    outrank: Option<u64>,
+) -> Result<(), Unknown> {
     let mut head = transaction.head()?;
-    if head.verified.replace(incarnation) != Some(incarnation) && any_unheard {
-        head.position.generation += 1;
+    let is_first = head.verified.replace(incarnation) != Some(incarnation);
+    if let Some(other) = outrank.filter(|_| is_first) {
+        head.position.generation = head.position.generation.max(other).saturating_add(1);
         transaction.log();
     }
     transaction.put(&Key::head(), &head);

@@ -102,6 +102,14 @@ impl Quorums {
         answered >= self.quorum() && reliable + self.durable() > self.domains.len()
     }
 
+    /// Whether the copies at these `positions` have every durable change even if some disks are old.
+    /// Only then may a server that has more be overruled.
+    pub fn overrule(&self, positions: &BTreeMap<ServerId, LogPosition>) -> bool {
+        let with_copies =
+            self.count(|server| positions.get(&server).is_some_and(|at| at.index > 0));
+        with_copies + self.durable() > self.domains.len() + self.losses()
+    }
+
     /// Whether a quorum answers and has never had a copy. More disks than parity covers are not lost
     /// at once, so the cluster is new, and may start without its last servers.
     pub fn is_new_cluster(&self, positions: &BTreeMap<ServerId, LogPosition>) -> bool {

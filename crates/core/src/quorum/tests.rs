@@ -63,8 +63,11 @@ fn enough_answers_include_a_holder_that_has_not_lost_its_disk() {
         let durable = with_copies(&quorums, Copies::Durable);
         for emptied in tolerable_losses(&quorums) {
             let is_enough = |set: &Set| {
+                let as_if_old = positions(set, &Set::new());
                 let positions = positions(set, &emptied);
-                quorums.have_heard_enough(&positions) || quorums.is_new_cluster(&positions)
+                quorums.overrule(&as_if_old)
+                    || quorums.have_heard_enough(&positions)
+                    || quorums.is_new_cluster(&positions)
             };
             for witnesses in subsets(&quorums).into_iter().filter(is_enough).map(|s| &s - &emptied)
             {
