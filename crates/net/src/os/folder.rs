@@ -15,6 +15,7 @@ use bytes::Bytes;
 use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC, fstatfs};
 use sheaf_core::extents::Extents;
 
+use super::flush::flushing;
 use super::presence::Presence;
 use crate::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode};
 
@@ -102,7 +103,7 @@ impl FileSystem for OsFolder {
 
     async fn link(&self, from: &str, to: &str) -> io::Result<()> {
         let to = self.root.join(to);
-        self.at(from, move |from| hard_link(from, &to)).await
+        self.at(from, move |from| flushing(&to, || hard_link(from, &to))).await
     }
 
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -111,15 +112,15 @@ impl FileSystem for OsFolder {
     }
 
     async fn remove(&self, path: &str) -> io::Result<()> {
-        self.at(path, |path| fs::remove_file(path)).await
+        self.at(path, |path| flushing(path, || fs::remove_file(path))).await
     }
 
     async fn make_dir(&self, dir: &str) -> io::Result<()> {
-        self.at(dir, |dir| fs::create_dir(dir)).await
+        self.at(dir, |dir| flushing(dir, || fs::create_dir(dir))).await
     }
 
     async fn remove_dir(&self, dir: &str) -> io::Result<()> {
-        self.at(dir, |dir| fs::remove_dir(dir)).await
+        self.at(dir, |dir| flushing(dir, || fs::remove_dir(dir))).await
     }
 
     async fn sync_dir(&self, dir: &str) -> io::Result<()> {

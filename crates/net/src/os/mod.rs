@@ -6,6 +6,7 @@
 mod address;
 mod cluster_file;
 mod descriptors;
+mod flush;
 mod folder;
 mod frame;
 mod handshake;
