@@ -6,7 +6,7 @@ use sheaf_local::footprint::RankFootprint;
 use super::files::expected;
 use super::*;
 use crate::layout::{Layout, Pattern};
-use crate::record::{Answer, Ask, Fault, Harm, Line, Who};
+use crate::record::{Answer, Ask, Fault, Harm, Line, ONLOOKER, Who};
 
 const RANKS: u32 = 2;
 const FIRST: Layout = Layout { pattern: Pattern::Scattered, span: 300_000, seed: 1 << 40 };
@@ -253,4 +253,27 @@ fn survivors_must_learn_in_time() {
         story.files.last_mut().unwrap()[2].at += wait;
         story.fault(Harm::Death).breaks(broken);
     }
+}
+
+#[test]
+fn a_flat_file_is_held_to_what_a_load_is() {
+    let shows = |saves: &[Layout]| {
+        let (mut story, mut image) = (Story::honest(), Vec::new());
+        saves.iter().for_each(|layout| layout.apply(&mut image));
+        story.runs += 1;
+        let who = Who { run: 0, rank: Rank(0), size: 1, node: ONLOOKER.into(), keep: 2 };
+        let answer = expected(Answer::UNNUMBERED, &image, &FIRST.to_load(Rank(0), 1));
+        let answer = answer.ok_or(Status::NotCommitted.because("no such file"));
+        story.remark(vec![
+            Event::Started(who),
+            Event::Entered(load(None)),
+            Event::Returned(answer),
+        ]);
+        story
+    };
+    shows(&[FIRST, SECOND]).breaks(&[]);
+    shows(&[FIRST]).breaks(&[Promise::NoMixing]);
+    shows(&[FIRST, STRAY]).breaks(&[Promise::NoMixing]);
+    shows(&[SECOND]).breaks(&[Promise::NoCollateralDamage]);
+    shows(&[]).breaks(&[Promise::Durable]);
 }
