@@ -78,7 +78,14 @@ whole job, at each step or at any moment. One that misses goes back, so 60 fault
 `DIR/FILE` several times a second, and is held to what a load is. With `--mounts` and `--mount-script`, nodes have clients of their own, which are killed,
 mounted again and paused.
 
-On a local disk it found nothing.
+On a local disk it found nothing. On CephFS, with `ceph-fuse`, it found two things.
+
+- **Jobs held each other up for 5 s at a time, until joins failed.** The metadata server answers a change before it has journalled it, and
+  keeps the directory locked until its next tick. A sync ends that wait, but opening the directory in order to sync it needs the same lock. Compaction
+  removes 32 entries, and each could cost everyone 5 s. So on FUSE the log's directory is now opened before each change, and synced after it
+  (`net/os/flush.rs`). The slowest load outside any fault went from 91 s to 7 s, in one run each on a busy machine. Single stalls of 5 s remain.
+- A read of an older flat checkpoint got `SHEAF_CORRUPT` for a file that was there. That is the client losing the other names of a
+  hard link that is renamed over, which `make test-ceph` had met at the same time.
 
 ## Not covered
 
