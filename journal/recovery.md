@@ -127,7 +127,8 @@ so the count now starts again when the catalog gives another reason for being ou
   that has never had a copy. It takes a lost catalog as well, and every other holder away, to lose a commit by that.
 - In such a cluster, a server that has never had a copy looks like one that lost its disk. If the catalog restarts in that time and another
   server is down, calls are refused until that one returns. Four of 13,400 seeds failed in a cluster's first seconds, probably all by this. A
-  new server now tries for its first copy at once, which makes that time short, and 10,800 seeds pass.
+  new server now tries for its first copy at once, to keep that time short, and stops
+  waiting for its peers once another has verified the catalog.
 - A caller counts its quorum in its own cluster file. With one that lacks most servers, its commit is on too few of them until the
   others have followed, which they do within a second.
 - If two histories of one generation may both have been reported, a recovery refuses and asks the operator.

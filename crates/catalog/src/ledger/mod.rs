@@ -311,13 +311,17 @@ impl Ledger {
     /// Declares a run lost, which aborts its open attempt if that has not won its commit. `id` is
     /// the call whose outcome the caller is going to take from the result.
     pub async fn give_up(&self, id: AttemptId, reason: &str) -> Result<Fate, Unknown> {
+        // A commit that is durable already need not wait for copies of this change.
+        let most =
+            if self.has_durable_commit(id).await? { Copies::Quorum } else { Copies::Durable };
         self.try_change(&Self::keys_of(id.run, None), |transaction| {
             let mut record = transaction.run(id.run)?;
             transaction.is_final = record.fate.lost.is_some();
             record.fate.give_up(reason);
             transaction.put(&Key::run(id.run), &record);
             transaction.close_attempt(id.run)?;
-            transaction.needs = Some(copies_for(id, record.fate.outcome(id.call).as_ref()));
+            transaction.needs =
+                Some(copies_for(id, record.fate.outcome(id.call).as_ref()).min(most));
             Ok(record.fate)
         })
         .await

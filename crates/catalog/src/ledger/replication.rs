@@ -10,13 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use sheaf_core::AttemptId;
 use sheaf_core::catalog_log::{Head, KEPT_CHANGES, LogEntry, LogPosition};
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
 use sheaf_net::Flaw;
 
-use super::Ledger;
 use super::transaction::Key;
+use super::{Ledger, copies_for};
 use crate::Unknown;
 
 /// How often a caller that reaches too few servers looks whether the catalog knows of more copies.
@@ -106,6 +107,28 @@ impl Ledger {
             }
         }
         found.head()
+    }
+
+    /// Whether attempt `id` has committed, in the part of the log that is known to be durable.
+    pub(super) async fn has_durable_commit(&self, id: AttemptId) -> Result<bool, Unknown> {
+        if self.replicas.is_none() || self.catalog.is_in_folder() {
+            return Ok(false);
+        }
+        let mut found = self.look(&[Key::run(id.run).into()]).await?;
+        let (head, outcome) = (found.head()?, found.run(id.run)?.fate.outcome(id.call));
+        // The entries that a recovery writes name no attempts, and it knows of no copies.
+        if copies_for(id, outcome.as_ref()) < Copies::Durable
+            || head.copied == 0
+            || head.position.index - head.copied > KEPT_CHANGES as u64
+        {
+            return Ok(false);
+        }
+        let later: Vec<_> = (head.copied + 1..=head.position.index).map(Key::log).collect();
+        let found = self.look(&later.iter().cloned().map(Into::into).collect::<Vec<_>>()).await?;
+        let is_other = |key| {
+            Ok::<_, Unknown>(found.get(key)?.is_some_and(|entry: LogEntry| entry.ended != Some(id)))
+        };
+        later.iter().try_fold(true, |so_far, key| Ok::<_, Unknown>(so_far && is_other(key)?))
     }
 
     /// Succeeds if all that the catalog has now is durable.

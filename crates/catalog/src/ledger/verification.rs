@@ -5,11 +5,13 @@
 //! change up when it returns, and a recovery can tell which of the two histories is the later.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::message::server::CopyPosition;
 use sheaf_core::quorum::Quorums;
 use sheaf_core::{Cluster, ServerId};
+use sheaf_net::Backoff;
 
 use super::Ledger;
 use super::transaction::{Key, Transaction};
@@ -33,7 +35,11 @@ impl Ledger {
         if head.verified == Some(incarnation) {
             return Ok(());
         }
-        let answers = ask_servers().await;
+        let answers = tokio::select! {
+            biased;
+            answers = ask_servers() => answers,
+            () = self.until_verified(incarnation) => return Ok(()),
+        };
         let parity = head.policy.map_or(cluster.parity, |policy| policy.parity);
         let named = answers.values().flat_map(|answer| answer.in_service.iter().copied());
         let unlisted = named.filter(|id| cluster.server(*id).is_none()).collect();
@@ -43,6 +49,18 @@ impl Ledger {
         let keys = [keys, vec![Key::head().into()]].concat();
         self.try_change(&keys, |transaction| judge(transaction, incarnation, &quorums, &positions))
             .await
+    }
+
+    /// Another server may get its answers sooner, and then a silent one need not be waited for.
+    async fn until_verified(&self, incarnation: u64) {
+        let mut backoff = Backoff::up_to(Duration::from_millis(500));
+        loop {
+            backoff.wait(&self.host).await;
+            let head = self.look(&[]).await.and_then(|found| found.head());
+            if head.is_ok_and(|head| head.verified == Some(incarnation)) {
+                return;
+            }
+        }
     }
 
     /// Verifies an `incarnation` on the word of a recovery, which has not heard some servers.
