@@ -120,12 +120,13 @@ so the count now starts again when the catalog gives another reason for being ou
 ## What is left
 
 - A commit waits if the quorum is lost just after its swap, as argued above. So does a rank that must ask for an outcome when the
-  catalog has restarted and no quorum has been up since.
+  catalog has restarted and no quorum has been up since. Seed 12295 of `jobs` reaches the first case, and the simulator rightly
+  reports it as a breach of promise 7.
 - An outcome that saves nothing is given without copies if no quorum can take one, since promise 7 wants it given. If the catalog then
   loses it, a rank that asks later may get another status. A job whose joining is lost in that way gets `SHEAF_PEER_LOST`.
 - With at most three failure domains for each parity stripe, a quorum has no slack for a disk that is *old* and not empty, nor for a server
-  that has never had a copy. It takes a lost catalog as well, and every other holder away, to lose a commit by that.
-- In such a cluster, a server that has never had a copy looks like one that lost its disk. If the catalog restarts in that time and another
+  that has been away since before the first save. It takes a lost catalog as well, and every other holder away, to lose a commit by that.
+- In such a cluster, a server that has never had a copy looks like one that lost its disk. If the catalog has files, restarts in that time, and another
   server is down, calls are refused until that one returns. Four of 13,400 seeds failed in a cluster's first seconds, probably all by this. A
   new server now tries for its first copy at once, to keep that time short, and stops
   waiting for its peers once another has verified the catalog.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::message::server::CopyPosition;
-use sheaf_core::quorum::Quorums;
+use sheaf_core::quorum::{Copies, Quorums};
 use sheaf_core::{Cluster, ServerId};
 use sheaf_net::Backoff;
 
@@ -46,9 +46,14 @@ impl Ledger {
         let quorums = Quorums::new(cluster, parity).with_unlisted(&unlisted);
         let positions: BTreeMap<_, _> = answers.iter().map(|(id, at)| (*id, at.position)).collect();
         let keys = Key::log_at(&Vec::from_iter(positions.values().copied()));
-        let keys = [keys, vec![Key::head().into()]].concat();
-        self.try_change(&keys, |transaction| judge(transaction, incarnation, &quorums, &positions))
-            .await
+        let mut keys = [keys, vec![Key::head().into()]].concat();
+        let is_young = head.trimmed == 0 && head.position.generation == 0;
+        keys.extend(is_young.then(Key::all_files));
+        self.try_change(&keys, |transaction| {
+            let is_unused = is_young && transaction.files()?.is_empty();
+            judge(transaction, incarnation, &quorums, &positions, is_unused)
+        })
+        .await
     }
 
     /// Another server may get its answers sooner, and then a silent one need not be waited for.
@@ -72,22 +77,27 @@ impl Ledger {
     }
 }
 
-/// Marks the catalog as verified, if the `positions` show that.
+/// Marks the catalog as verified, if the `positions` show that. If it `is_unused`, which means
+/// young and without files, an empty copy is taken for a new server's and not for a lost disk.
 fn judge(
     transaction: &mut Transaction,
     incarnation: u64,
     quorums: &Quorums,
     positions: &BTreeMap<ServerId, LogPosition>,
+    is_unused: bool,
 ) -> Result<(), Unknown> {
     let (mut witnesses, mut has_objection) = (BTreeMap::new(), false);
     for (&server, &position) in positions {
         witnesses.extend(transaction.includes(position)?.then_some((server, position)));
         has_objection |= !transaction.continues(position)?;
     }
-    let is_new = quorums.is_new_cluster(&witnesses);
+    let has_heard_enough = quorums.have_heard_enough(&witnesses);
+    let is_quorum = quorums.copies(&witnesses.keys().copied().collect()) == Copies::Durable;
+    let is_new =
+        quorums.is_new_cluster(&witnesses) || (is_unused && is_quorum && !has_heard_enough);
     let is_enough = match has_objection {
         true => quorums.overrule(&witnesses),
-        false => is_new || quorums.have_heard_enough(&witnesses),
+        false => is_new || has_heard_enough,
     };
     if !is_enough {
         return Err(Unknown::NoQuorum);
