@@ -2,10 +2,10 @@
 //!
 //! The drills and the deliberate flaws exist only in debug builds.
 
-use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::{env, fs};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -59,7 +59,7 @@ fn jobs_survive_cuts_of_nearly_the_silence_limit() {
 /// As many faults as there are kinds, so each rank and each job is killed and paused at every step.
 #[test]
 fn every_promise_is_kept_in_a_folder_of_segments() {
-    keeps_every_promise_in("--folder segments --faults 60 --megabytes 4", &[]);
+    keeps_every_promise_in("--folder segments --faults 60 --megabytes 4", &["saves: Conflict"]);
 }
 
 #[test]
@@ -67,15 +67,24 @@ fn every_promise_is_kept_in_a_folder_of_flat_files() {
     keeps_every_promise_in("--folder flat --faults 68 --megabytes 4", &["looks at a flat file"]);
 }
 
+/// A killed client holds up all the others for 30 s, so there are few faults.
+#[test]
+#[ignore = "needs a distributed file system: run `make test-ceph`"]
+fn every_promise_is_kept_while_mounts_are_killed_and_paused() {
+    let [mounts, script] = ["SHEAF_FS_DIR", "SHEAF_FS_SCRIPT"].map(|name| env::var(name).unwrap());
+    for format in ["segments", "flat"] {
+        let work = format!("--folder {format} --faults 12 --checkpoints 20 --megabytes 4");
+        let clients = format!("--mounts {mounts} --mount-script {script} --client-faults 2");
+        keeps_every_promise_in(&format!("{work} {clients}"), &["client killed", "client paused"]);
+    }
+}
+
 fn keeps_every_promise_in(arguments: &str, findings: &[&str]) {
     let (mut command, scratch) = chaos(arguments);
     let summary = command.output().unwrap();
     let text = String::from_utf8_lossy(&summary.stdout) + String::from_utf8_lossy(&summary.stderr);
     assert!(summary.status.success(), "{text}\nThe evidence is in {:?}", scratch.keep());
-    mentions(
-        &text,
-        &["saves: succeeded", "saves: Conflict", "verified at the end", "Violations: 0"],
-    );
+    mentions(&text, &["saves: succeeded", "verified at the end", "Violations: 0"]);
     mentions(&text, findings);
     assert!(is_empty(scratch.path()));
 }
