@@ -89,6 +89,9 @@ On a local disk it found nothing. On CephFS, with `ceph-fuse`, it found two thin
 
 ## Not covered
 
+- A node that reaches the folder but none of the other nodes cannot tell that the fault is its own. That is a cut between nodes, which
+  [counts for both](../docs/guarantees.md#the-promises), so it adds up with a neighbour's outage that it overlaps. The simulator at first counted
+  it for one node only, and 2 seeds in 10,000 then lost a job. It now has both faults: this one, and a node that is cut off from everything.
 - A server that loses acknowledged changes while clients live on, as Lustre can when it evicts one during a recovery.
 - A client that refuses a `rename` or a `link` from its own cache, without asking the server.
 - `FILE.sheaf.json` is not in the simulator. Its renames and the file's are synced together, so a file system that reorders changes within one

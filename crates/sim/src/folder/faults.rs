@@ -1,5 +1,6 @@
 //! What goes wrong with jobs that save to a folder, and with the file system under them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +23,9 @@ enum Fault {
     PowerLoss,
     /// Of all nodes, and of the file system's server.
     Blackout,
-    /// From the other nodes, but not from the file system.
+    /// From the other nodes, but not from the file system. A cut between two nodes counts for both.
+    CutFromNodes,
+    /// From the file system too, which counts only for this node.
     Isolation,
     Client(Trouble),
     AllClients(Trouble),
@@ -33,9 +36,9 @@ const TROUBLES: [Trouble; 7] = {
     use Trouble::*;
     [Hung, Hung, Delayed, LostReplies, Failing(1), Failing(4), FailingSyncs]
 };
-const OF_NODES: [Fault; 9] = {
+const OF_NODES: [Fault; 10] = {
     use Fault::*;
-    [Kill, Kill, KillJob, Pause, Pause, PauseJob, PowerLoss, Blackout, Isolation]
+    [Kill, Kill, KillJob, Pause, Pause, PauseJob, PowerLoss, Blackout, CutFromNodes, Isolation]
 };
 
 pub struct Nemesis {
@@ -156,6 +159,14 @@ impl Nemesis {
             }
             Fault::Isolation => {
                 world.harms.add(site, Effect::Impaired, world.now(), length);
+                let hung = Condition::FileSystem(Some(site), Trouble::Hung);
+                self.impose(&[cuts[0], cuts[1], hung], length).await;
+            }
+            Fault::CutFromNodes => {
+                let nodes = BTreeSet::from_iter(victims.iter().map(|it| it.site).chain([site]));
+                nodes
+                    .into_iter()
+                    .for_each(|it| world.harms.add(it, Effect::Impaired, world.now(), length));
                 self.impose(&cuts, length).await;
             }
             Fault::Client(trouble) => self.trouble(Some(site), trouble, length).await,
