@@ -9,7 +9,7 @@ const SEEDS: u64 = 4000;
 /// What the seeds of either format must reach between them, besides a fault at every step.
 const WORTH_REACHING: &str = "\
     fault Kill, fault KillJob, fault Pause, fault PauseJob, fault PowerLoss, fault Blackout, \
-    fault CutFromNodes, fault Isolation, \
+    fault CutFromNodes, fault Isolation, fault AllClients(FailingData), \
     fault Full, fault Client(Hung), fault Client(Delayed), \
     fault Client(LostReplies), fault Client(Failing(1)), fault Client(Failing(4)), \
     fault Client(FailingSyncs), fault AllClients(Hung), struck at FileCall, struck at Success, \

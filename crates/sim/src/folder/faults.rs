@@ -32,9 +32,9 @@ enum Fault {
     Full,
 }
 
-const TROUBLES: [Trouble; 7] = {
+const TROUBLES: [Trouble; 8] = {
     use Trouble::*;
-    [Hung, Hung, Delayed, LostReplies, Failing(1), Failing(4), FailingSyncs]
+    [Hung, Hung, Delayed, LostReplies, Failing(1), Failing(4), FailingSyncs, FailingData]
 };
 const OF_NODES: [Fault; 10] = {
     use Fault::*;
@@ -116,6 +116,7 @@ impl Nemesis {
         let length = match fault {
             Fault::Client(Trouble::Hung) if dice.one_in(3) => SECOND * dice.within(30..=200) as u32,
             _ if self.is_gentle => dice.time(8 * SECOND),
+            Fault::AllClients(Trouble::FailingData) if dice.one_in(2) => 2 * SILENCE,
             _ if dice.one_in(4) => SILENCE - dice.time(8 * SECOND),
             _ => dice.time(SECOND * dice.pick(&[1, 10, 100])),
         };

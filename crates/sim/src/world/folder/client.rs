@@ -336,6 +336,9 @@ impl OpenFile for Handle {
         let file = self.0.clone();
         // The bytes are looked at only when the call is carried out, as a blocked thread would.
         let write = move |client: &Client| {
+            if client.has(Trouble::FailingData) {
+                return broken();
+            }
             let mut rest = Bytes::copy_from_slice(&bytes);
             for place in places.iter() {
                 client.find_room(file.inode, place.len() as usize)?;
@@ -349,6 +352,9 @@ impl OpenFile for Handle {
     async fn read(&self, places: Extents, buffer: Buffer) -> io::Result<Buffer> {
         let (inode, buffer) = (self.0.inode, Mutex::new(Some(buffer)));
         let read = move |client: &Client| {
+            if client.has(Trouble::FailingData) {
+                return broken();
+            }
             let contents = &client.world.folder.tree.lock().nodes[inode].contents;
             let found = places.iter().map(|place| contents.read(place));
             let found = found.collect::<io::Result<Vec<_>>>()?.concat();

@@ -41,6 +41,8 @@ pub enum Trouble {
     Failing(usize),
     /// Syncs fail, and lose what they should have written.
     FailingSyncs,
+    /// Open files can be neither read nor written, while the catalog works.
+    FailingData,
 }
 
 /// How much room the file system has.
