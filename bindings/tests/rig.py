@@ -31,7 +31,7 @@ class ClusterTest(unittest.TestCase):
             store = self.folder / "store"
             store.mkdir()
             self.location = {"SHEAF_STORE": str(store), "SHEAF_FORMAT": self.folder_format}
-            self.environment |= self.location
+            self.environment |= self.location | {"SHEAF_INTERFACE": "lo"}
             return
         self.location = {"SHEAF_CLUSTER": str(self.cluster)}
         self.environment |= self.location

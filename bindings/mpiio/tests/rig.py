@@ -41,6 +41,7 @@ class Rig(unittest.TestCase):
             self.store = self.dir / "store"
             self.store.mkdir()
             settings = {"SHEAF_STORE": str(self.store), "SHEAF_FORMAT": self.folder_format}
+            settings["SHEAF_INTERFACE"] = "lo"
             self.env = {**os.environ, **settings}
             return
         self.env = {**os.environ, "SHEAF_CLUSTER": str(self.dir / "cluster.toml")}

@@ -142,6 +142,11 @@ pub trait Catalog: Send + Sync {
         false
     }
 
+    /// Refuses if there is so little space that a new run might not be able to record its outcomes.
+    async fn check_room(&self) -> Result<(), Unknown> {
+        Ok(())
+    }
+
     /// Makes every swap that a read has shown durable.
     async fn sync(&self) -> Result<(), Unknown> {
         Ok(())

@@ -15,8 +15,8 @@ mod member_folder;
 mod memory;
 
 pub use etcd::decode_as_etcd;
-pub use folder::FolderCatalog;
+pub use folder::{FolderCatalog, JobFile, JobFiles};
 pub use kv::{Catalog, Item, Selector, Swap, Unknown, Version};
-pub use ledger::{Ledger, Opened, Recovery, Replicas, Sighting, Snapshot, Update};
+pub use ledger::{Ledger, Opened, Recovery, Replicas, Sighting, Snapshot, Update, allows_reading};
 pub use member::{connect, format, probe_member, run_member};
 pub use memory::Memory;

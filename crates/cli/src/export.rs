@@ -67,7 +67,7 @@ impl fmt::Display for Copied<'_> {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let client = self.location.connect()?;
+        let client = self.location.connect()?.or_read_only();
         let wanted = self.checkpoint.filter(|number| *number != 0).map(Checkpoint);
         let kept = self.find(&client, wanted)?;
         let data_bytes = replace(&self.out, |out| {

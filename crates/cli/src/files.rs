@@ -34,7 +34,7 @@ pub struct List {
 
 impl List {
     pub fn run(self) -> Result<()> {
-        let client = self.location.connect()?;
+        let client = self.location.connect()?.or_read_only();
         let files = match &self.file {
             Some(name) => {
                 let file = client.file(name)?;
@@ -185,7 +185,7 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self) -> Result<()> {
-        let (client, bar) = (self.location.connect()?, show::bar("Verifying", 0));
+        let (client, bar) = (self.location.connect()?.or_read_only(), show::bar("Verifying", 0));
         let progress = move |done, total| {
             bar.set_length(total);
             bar.set_position(done);

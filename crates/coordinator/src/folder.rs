@@ -45,6 +45,9 @@ impl Attempt<'_> {
         if is_writing && self.format() == Format::Flat {
             flat_path(file)?;
         }
+        if self.context.ledger.refusal().is_some() {
+            return Ok(());
+        }
         // The job that committed the newest may have died before it could publish it.
         if let (Format::Flat, Some(newest)) = (self.format(), holds.last()) {
             match is_writing {

@@ -38,7 +38,17 @@ impl<'a> Hold<'a> {
                 result => return result,
             };
             let now = self.ledger.hold_anew(self.holder, &self.file, &self.kept).await;
+            if now.is_none() && self.ledger.refusal().is_some() {
+                return Err(reclaimed_under_reader(&self.file, &self.kept));
+            }
             self.kept = now.filter(|now| now.root != self.kept.root).ok_or(failure)?;
         }
     }
+}
+
+/// A reader that cannot write to the catalog has only a hold that nobody else knows of.
+pub fn reclaimed_under_reader(file: &FileName, kept: &Kept) -> Failure {
+    let number = kept.number;
+    Status::Expired
+        .because(format!("checkpoint {number} of {file} was reclaimed while it was read"))
 }

@@ -9,7 +9,7 @@
 //! | `.sheaf/data/ATTEMPT/0-0` | the image of a flat checkpoint, which all aggregators write |
 //! | `.sheaf/data/ATTEMPT/publish` | a link to that image, until it is renamed to `FILE` |
 //! | `.sheaf/data/ATTEMPT/undescribe`, `describe` | what is renamed to `FILE.sheaf.json` before and after that |
-//! | `.sheaf/keys/` | what a job's nodes show each other |
+//! | `.sheaf/jobs/` | for each job that is joining, its root's address and its secret |
 
 use std::fmt;
 use std::num::NonZero;
@@ -25,8 +25,8 @@ pub const OWN_DIR: &str = ".sheaf";
 pub const CATALOG_DIR: &str = ".sheaf/catalog";
 /// The directory that has one directory for each attempt.
 pub const DATA_DIR: &str = ".sheaf/data";
-/// The directory of the keys.
-pub const KEYS_DIR: &str = ".sheaf/keys";
+/// The directory in which the nodes of a job find each other.
+pub const JOBS_DIR: &str = ".sheaf/jobs";
 
 /// Added to the name of a flat file, this gives the name of the description of its arrays.
 pub const DESCRIPTION_SUFFIX: &str = ".sheaf.json";

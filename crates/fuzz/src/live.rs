@@ -129,6 +129,7 @@ async fn join(context: &Context, rank: Rank) -> Result<Member, Failure> {
         domains,
         memory_group,
         shared_windows,
+        interface: None,
     };
     Member::join(context.clone(), &settings, &[]).await
 }

@@ -32,6 +32,13 @@ impl Client {
         Ok(Self { site, ledger, keeper, runtime })
     }
 
+    /// The same client if the folder can be written, and otherwise one that can still read it.
+    pub fn or_read_only(self) -> Self {
+        let ledger = self.runtime.block_on(self.ledger.or_read_only());
+        let keeper = Keeper::new(&self.runtime.host(), self.site.cluster.clone(), ledger.clone());
+        Self { ledger, keeper, ..self }
+    }
+
     /// A file's record, which is empty if there is no such file.
     pub fn file(&self, name: &FileName) -> Result<File> {
         Ok(self.runtime.block_on(self.keeper.file(name))?)

@@ -14,8 +14,9 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid, waitpid};
 use nix::unistd::Pid;
-use sheaf::{Location, Settings};
+use sheaf::{Interface, Location, Settings};
 use sheaf_core::Rank;
+use sheaf_net::os::environment;
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
@@ -68,7 +69,13 @@ impl Share {
     pub fn settings(&self, rank: Rank) -> Settings {
         let location = self.location.clone().unwrap_or_else(|| "".into());
         let node = self.node(rank).to_owned();
-        Settings { node, ..Settings::new(location, &self.job, rank, self.size) }
+        let interface = self.needs_no_network().then(Interface::loopback);
+        Settings { node, interface, ..Settings::new(location, &self.job, rank, self.size) }
+    }
+
+    /// Whether it is a whole job that saves to a folder.
+    fn needs_no_network(&self) -> bool {
+        self.ranks == (0..self.size) && matches!(self.location, Some(Location::Folder(..)))
     }
 
     /// Plays each rank on a thread of this process instead, and gives what each returned.
@@ -89,6 +96,9 @@ impl Share {
         command.envs(self.location.iter().flat_map(Location::to_variables));
         command.env("SHEAF_JOB", &self.job).env("SHEAF_SIZE", self.size.to_string());
         command.env("SHEAF_RANK", rank.to_string()).env("SHEAF_NODE", self.node(rank));
+        if self.needs_no_network() && environment("SHEAF_INTERFACE").is_none() {
+            command.env("SHEAF_INTERFACE", Interface::loopback().to_string());
+        }
     }
 
     /// Starts each rank with what `command` gives. A rank is killed if the calling thread ends.

@@ -54,6 +54,14 @@ pub trait FileSystem: Send + Sync {
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()>;
     /// All the bytes of a file.
     async fn read_whole(&self, path: &str) -> io::Result<Vec<u8>>;
+    /// As [`Self::write_new`], for a file that no other user can read.
+    async fn write_private(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
+        self.write_new(path, contents).await
+    }
+    /// As [`Self::read_whole`], unless another user could have made or read the file.
+    async fn read_private(&self, path: &str) -> io::Result<Vec<u8>> {
+        self.read_whole(path).await
+    }
     /// What is at `path`.
     async fn kind(&self, path: &str) -> io::Result<FileKind>;
     /// The names in a directory.
@@ -119,6 +127,16 @@ pub fn file_failure(verb: &str, path: &str, error: &io::Error) -> Failure {
         _ => (Status::Unavailable, ""),
     };
     status.because(format!("cannot {verb} {path}: {error}{advice}"))
+}
+
+/// What a caller is told when the folder itself, which is shown as `path`, cannot be looked at.
+pub fn folder_failure(path: &str, error: &io::Error) -> Failure {
+    match error.kind() {
+        io::ErrorKind::NotFound => Status::Invalid.because(format!(
+            "SHEAF_STORE names {path}, which does not exist; make it first, where all nodes see it"
+        )),
+        _ => file_failure("use the folder", path, error),
+    }
 }
 
 impl dyn FileSystem {

@@ -13,11 +13,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, BoxFuture, abortable};
+use serde::{Deserialize, Serialize};
 use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
 
-use crate::{Address, DiskAccess, FileSystem, Flaw, Listener, Pipe, SharedMemory, Step};
+use crate::{Address, DiskAccess, FileSystem, Flaw, Interface, Listener, Pipe, SharedMemory, Step};
 
 /// What a machine must provide. Roles use it through [`Host`].
 pub trait Machine: Send + Sync + 'static {
@@ -46,6 +47,13 @@ pub trait Machine: Send + Sync + 'static {
     fn listen_anywhere(&self) -> io::Result<Box<dyn Listener>>;
     /// The same machine with more threads, for a process that finds it has more to do.
     fn widen(self: Arc<Self>) -> Arc<dyn Machine>;
+    /// The same machine for the leader of one run, if it needs to tell runs apart. It listens on
+    /// `interface`, or on its own choice. In a folder it has no key until it is given a secret.
+    fn for_leader(&self, _interface: Option<Interface>) -> Option<Host> {
+        None
+    }
+    /// Has a leader's machine show and demand `secret` on new connections over the network.
+    fn set_secret(&self, _secret: &Secret) {}
     /// The cluster, with the servers and aggregators that its file has now, if it has a file.
     fn latest_cluster(&self) -> BoxFuture<'static, Option<Arc<Cluster>>> {
         std::future::ready(None).boxed()
@@ -71,6 +79,17 @@ pub trait Machine: Send + Sync + 'static {
     /// Whether a test has asked for this bug.
     fn has_flaw(&self, _flaw: Flaw) -> bool {
         false
+    }
+}
+
+/// What the leaders of one run in a folder have in place of a cluster's key.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Secret(pub(crate) [u64; 4]);
+
+impl Secret {
+    /// A new secret. A real machine's random numbers are the kernel's.
+    pub fn random(host: &Host) -> Self {
+        Self(std::array::from_fn(|_| host.random()))
     }
 }
 

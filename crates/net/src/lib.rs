@@ -10,6 +10,7 @@ mod buffer;
 mod fault;
 mod file_system;
 mod host;
+mod interface;
 mod link;
 pub mod os;
 mod pages;
@@ -25,9 +26,11 @@ pub use arena::{Arena, Lease};
 pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
 pub use fault::{DiskAccess, Flaw, Step};
 pub use file_system::{
-    FileKind, FileSystem, OpenFile, OpenMode, file_failure, if_present, is_full, parent_dir,
+    FileKind, FileSystem, OpenFile, OpenMode, file_failure, folder_failure, if_present, is_full,
+    parent_dir,
 };
-pub use host::{Backoff, Host, Machine, Task};
+pub use host::{Backoff, Host, Machine, Secret, Task};
+pub use interface::Interface;
 pub use link::{Link, LinkError, Vigil};
 pub use peer::Peer;
 pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};

@@ -46,7 +46,7 @@ impl Job {
     /// Joins the job that `settings` describe, and waits for all its other ranks.
     pub fn join_with(settings: &Settings) -> Result<Self, Failure> {
         let (site, runtime, context) = connect(&settings.location)?;
-        let member = block_on(&runtime, Member::join(context, settings, site.keys.authority()))?;
+        let member = block_on(&runtime, Member::join(context, settings, &site.scope()))?;
         let (member, runtime) = (Arc::new(Mutex::new(member)), Arc::new(runtime));
         let (background, settings) = (Background::default(), settings.clone());
         Ok(Self { background, member, runtime, settings, _buffers: ReleaseBuffers })
@@ -163,7 +163,7 @@ pub(crate) async unsafe fn call_with_buffer(
 
 /// Opens a cluster file or a folder, and starts a thread from which to reach it.
 pub(crate) fn connect(location: &Location) -> Result<(Site, Runtime, Context), Failure> {
-    let site = Site::open(location)?;
+    let site = Site::for_rank(location)?;
     let runtime = Runtime::new(&site, 1).map_err(|error| {
         Status::Unavailable.because(format!("cannot start a thread: {error}; see ulimit -u and -n"))
     })?;

@@ -47,5 +47,6 @@ pub use sheaf_core::arrays::{Array, Block, Contents, Element, Order};
 pub use sheaf_core::folder::{FolderOptions, Format};
 pub use sheaf_core::plan::Domains;
 pub use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Report, Status};
+pub use sheaf_net::Interface;
 pub use sheaf_net::os::Location;
 pub use view::{Cell, View, ViewMut};

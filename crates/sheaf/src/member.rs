@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use sheaf_coordinator::Context;
-use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave};
+use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave, Welcome};
 use sheaf_core::records::Fate;
 use sheaf_core::summary::{Demand, Intent, Summary};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
@@ -52,7 +52,7 @@ impl Member {
     /// Joins, and waits for all the others to. Ranks of one job on one node find each other under
     /// a name made from the job, the node and `scope`, which stands for the cluster and its key.
     pub async fn join(
-        context: Context,
+        mut context: Context,
         settings: &Settings,
         scope: &[u8],
     ) -> Result<Self, Failure> {
@@ -60,8 +60,12 @@ impl Member {
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
         let address = Address::Local(format!("sheaf-{:032x}", xxh3_128(&name)));
-        let (link, run, leader) =
+        let (link, Welcome { run, refusal }, leader) =
             greet_leader(&context, settings, &address, lender.service()).await?;
+        if let Some(refusal) = refusal {
+            context.ledger = context.ledger.with_fallback();
+            context.ledger.run_in_memory(&settings.job, run, refusal).await;
+        }
         let Settings { rank, size, .. } = *settings;
         let (call, layout, fate) = Default::default();
         let mut member = Self { context, rank, run, call, link, lender, layout, fate, leader };
@@ -227,7 +231,7 @@ async fn greet_leader(
     settings: &Settings,
     address: &Address,
     service: Service,
-) -> Result<(Link, RunId, Option<Task<()>>), Failure> {
+) -> Result<(Link, Welcome, Option<Task<()>>), Failure> {
     let (host, mut leader) = (&context.host, None);
     let mut backoff = Backoff::up_to(Duration::from_millis(100));
     let mut deadline = host.now() + settings.silence;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use sheaf_core::plan::Domains;
 use sheaf_core::{Failure, Rank, Status};
+use sheaf_net::Interface;
 use sheaf_net::os::{Location, environment, parse_variable as parse};
 
 /// The most ranks that a job may have.
@@ -36,6 +37,8 @@ pub struct Settings {
     /// `SHEAF_SHARED_WINDOWS`, `true` or `false`: whether ranks copy straight to and from shared
     /// memory where they can, instead of using local sockets. Each node's leader decides.
     pub shared_windows: bool,
+    /// `SHEAF_INTERFACE`: the network on which a node's leader listens. By default it chooses.
+    pub interface: Option<Interface>,
 }
 
 /// The variables that give a rank and a size, and those that together name the run. An MPI
@@ -81,6 +84,7 @@ impl Settings {
             domains: Domains::default(),
             memory_group: None,
             shared_windows: true,
+            interface: None,
         }
     }
 
@@ -126,6 +130,7 @@ impl Settings {
             lateness: seconds(variable, "SHEAF_LATENESS")?.unwrap_or(defaults.lateness),
             domains: parse(variable, "SHEAF_DOMAINS")?.unwrap_or(defaults.domains),
             shared_windows: parse(variable, "SHEAF_SHARED_WINDOWS")?.unwrap_or(true),
+            interface: parse(variable, "SHEAF_INTERFACE")?,
             ..defaults
         })
     }

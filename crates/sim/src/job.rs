@@ -162,6 +162,7 @@ impl Job {
             lateness: self.lateness(),
             domains: self.domains,
             shared_windows: true,
+            interface: None,
         };
         let joined = Member::join(context, &settings, &[]).await;
         self.check_joining(joined.as_ref().err());

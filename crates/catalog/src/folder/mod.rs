@@ -13,6 +13,7 @@
 //!   an entry is linked only once all earlier entries, and the directory that it names, are durable.
 //! - **Entry zero is never removed**, because it has no staging directory to guard it.
 
+mod job_files;
 mod reserve;
 #[cfg(test)]
 mod tests;
@@ -30,6 +31,7 @@ use sheaf_format::folder::{FolderLogEntry, KeyWrite};
 use sheaf_net::{Backoff, FileSystem, Flaw, Host, Step, file_failure, if_present, is_full};
 use tokio::sync::Mutex;
 
+pub use self::job_files::{JobFile, JobFiles};
 use self::reserve::Reserve;
 use crate::memory::select;
 use crate::{Catalog, Item, Selector, Swap, Unknown, Version};
@@ -327,6 +329,10 @@ impl Catalog for FolderCatalog {
 
     fn is_in_folder(&self) -> bool {
         true
+    }
+
+    async fn check_room(&self) -> Result<(), Unknown> {
+        self.reserve.check().await.map_err(|error| self.unknown("write to", &error))
     }
 
     async fn sync(&self) -> Result<(), Unknown> {

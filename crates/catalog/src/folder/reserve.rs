@@ -2,22 +2,32 @@
 //!
 //! A job must still be able to record that its save failed, to read an older checkpoint, and to
 //! remove a file. All of this is best effort: nothing but progress rests on it.
+//!
+//! Quotas count both bytes and files, so the reserve has both: one large file, and many empty ones.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures::future::try_join_all;
 use sheaf_core::ByteRange;
 use sheaf_core::codec::scramble;
-use sheaf_net::{FileKind, FileSystem, OpenMode, if_present};
+use sheaf_net::{FileKind, FileSystem, OpenMode, if_present, is_full};
 
 const PATH: &str = ".sheaf/catalog/reserve";
+const SPARE_DIR: &str = ".sheaf/catalog/spare";
 /// Four times what two generations of small entries take.
 const SIZE: u64 = 1 << 20;
 /// How much is given up at a time. Whoever filled the file system may take what the log leaves.
 const STEP: u64 = 16 << 10;
+/// Three generations of entries.
+const SPARE_FILES: usize = 96;
+/// Enough for one try at an entry that starts a generation. A try that fails keeps its directory.
+const FILES_A_STEP: usize = 4;
+/// This part of the reserve is only for the runs that have begun, and for removing files.
+const LAST_PART: u64 = 4;
 
-/// A file that only takes up space.
+/// Files that only take up space.
 pub struct Reserve {
     files: Arc<dyn FileSystem>,
     /// Whether this process has taken from it.
@@ -36,7 +46,33 @@ impl Reserve {
         })
     }
 
-    /// Frees some space, and says whether there was any to free.
+    async fn spare_files(&self) -> io::Result<Vec<String>> {
+        Ok(if_present(self.files.list(SPARE_DIR).await)?.unwrap_or_default())
+    }
+
+    /// Whether [`Self::release`] would find anything to free.
+    pub async fn is_left(&self) -> bool {
+        matches!(self.length().await, Ok(Some(1..)))
+            || self.spare_files().await.is_ok_and(|names| !names.is_empty())
+    }
+
+    /// Fails if the reserve is nearly used up, and the file system is too full to refill it.
+    pub async fn check(&self) -> io::Result<()> {
+        let is_low = async || {
+            let (length, spare) = (self.length().await.ok()?, self.spare_files().await.ok()?);
+            let few = SPARE_FILES / LAST_PART as usize;
+            Some(length.unwrap_or(0) < SIZE / LAST_PART || spare.len() < few)
+        };
+        if is_low().await != Some(true) {
+            return Ok(());
+        }
+        match self.grow().await {
+            Err(error) if is_full(&error) && is_low().await == Some(true) => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Frees some bytes and some files, and says whether there were any to free.
     pub async fn release(&self) -> bool {
         self.is_short.store(true, Relaxed);
         let shrink = async {
@@ -45,7 +81,14 @@ impl Reserve {
             file.set_length(length.saturating_sub(STEP)).await.ok()?;
             file.sync().await.ok()
         };
-        shrink.await.is_some()
+        let remove = async {
+            let mut removed = None;
+            for name in self.spare_files().await.ok()?.iter().take(FILES_A_STEP) {
+                removed = self.files.remove(&format!("{SPARE_DIR}/{name}")).await.ok().or(removed);
+            }
+            removed
+        };
+        shrink.await.is_some() | remove.await.is_some()
     }
 
     /// Takes back what space it can, if this process has freed some or a check `is_due`.
@@ -56,6 +99,28 @@ impl Reserve {
     }
 
     async fn grow(&self) -> io::Result<()> {
+        // The directory comes first, because it needs a block.
+        let made = self.make_spare_files().await;
+        self.lengthen().await.and(made)
+    }
+
+    async fn make_spare_files(&self) -> io::Result<()> {
+        let present = self.spare_files().await?;
+        if present.is_empty() {
+            self.files.ensure_dir(SPARE_DIR).await?;
+        }
+        let names = (0..SPARE_FILES).map(|number| number.to_string());
+        let missing: Vec<_> = names.filter(|name| !present.contains(name)).collect();
+        let create = async |name: String| {
+            self.files.open(&format!("{SPARE_DIR}/{name}"), OpenMode::Create).await.map(drop)
+        };
+        for batch in missing.chunks(8) {
+            try_join_all(batch.iter().cloned().map(create)).await?;
+        }
+        Ok(())
+    }
+
+    async fn lengthen(&self) -> io::Result<()> {
         let (length, mode) = match self.length().await? {
             Some(SIZE..) => return Ok(()),
             Some(length) => (length, OpenMode::Write),

@@ -17,13 +17,14 @@
 mod dead_runs;
 mod draft;
 mod feed;
+mod read_only;
 mod recovery;
 mod replication;
 mod transaction;
 mod verification;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use sheaf_core::catalog_log::{Head, Policy};
@@ -35,6 +36,7 @@ use sheaf_net::Host;
 
 pub use self::dead_runs::Sighting;
 pub use self::feed::{Snapshot, Update};
+pub use self::read_only::allows_reading;
 pub use self::recovery::Recovery;
 pub use self::replication::Replicas;
 use self::transaction::{Key, Transaction};
@@ -47,6 +49,8 @@ pub struct Ledger {
     catalog: Arc<dyn Catalog>,
     /// The servers, and how long to wait for each.
     replicas: Option<(Arc<dyn Replicas>, Duration)>,
+    /// Set once it [only reads](read_only).
+    refusal: Arc<OnceLock<Failure>>,
 }
 
 /// What an attempt learns when it is opened.
@@ -80,7 +84,7 @@ fn interrupted(id: AttemptId) -> Outcome {
 impl Ledger {
     /// The records in `catalog`, unchecked until it is given its [replicas](Self::replicated_to).
     pub fn new(host: &Host, catalog: Arc<dyn Catalog>) -> Self {
-        Self { host: host.clone(), catalog, replicas: None }
+        Self { host: host.clone(), catalog, replicas: None, refusal: Arc::default() }
     }
 
     /// Records a new run, and where its ranks can find it if they need to. Gives the generation of
@@ -146,6 +150,12 @@ impl Ledger {
         purpose: Purpose,
         lease: Duration,
     ) -> Result<Opened, Failure> {
+        // A draft is being written meanwhile, so a stale record of it would give wrong bytes.
+        let may_write = matches!(purpose, Purpose::Save(_) | Purpose::Draft);
+        if let Some(refusal) = self.refusal().filter(|_| may_write || file.draft_owner().is_some())
+        {
+            return Err(refusal.clone());
+        }
         let needs =
             if matches!(purpose, Purpose::Load(_)) { Copies::Quorum } else { Copies::Durable };
         let rule = |transaction: &mut Transaction| {

@@ -18,7 +18,7 @@ use crate::{Selector, Swap, Unknown, Version};
 
 const RUNS: &str = "runs/";
 const OPEN: &str = "open/";
-const FILES: &str = "files/";
+pub(super) const FILES: &str = "files/";
 const LOG: &str = "log/";
 const SEEN: &str = "seen/";
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Barrier;
 use std::thread;
@@ -20,10 +21,13 @@ use crate::rig::*;
 const FILLER: &str = "something-else";
 
 /// Runs `body` where it finds a tmpfs of `size` at [`SCRATCH`].
-fn on_tmpfs(size: u64, body: impl FnOnce()) {
+pub fn on_tmpfs(size: u64, body: impl FnOnce()) {
+    on_tmpfs_with(&format!("size={size}"), body);
+}
+
+pub fn on_tmpfs_with(options: &str, body: impl FnOnce()) {
     in_own_namespaces("", || {
-        let options = format!("size={size}");
-        succeeds(Command::new("mount").args(["-t", "tmpfs", "-o", &options, "none", SCRATCH]));
+        succeeds(Command::new("mount").args(["-t", "tmpfs", "-o", options, "none", SCRATCH]));
         body();
     });
 }
@@ -33,12 +37,13 @@ fn free_bytes() -> u64 {
     space.blocks_available() * space.fragment_size()
 }
 
-/// Takes all the space that is left, as another program might.
-fn fill_disk(rig: &Rig) {
+/// Takes all the space that is left, as another program might, with the file that it gives.
+pub fn fill_disk(rig: &Rig) -> PathBuf {
     let path = rig.dir().join(FILLER);
-    let mut file = File::options().create(true).append(true).open(path).unwrap();
+    let mut file = File::options().create(true).append(true).open(&path).unwrap();
     let error = (0..).find_map(|_| file.write_all(&[1; 1 << 16]).err()).unwrap();
     assert_eq!((error.kind(), free_bytes()), (ErrorKind::StorageFull, 0));
+    path
 }
 
 fn assert_all_alive(rig: &Rig) {

@@ -4,6 +4,7 @@
 
 mod arrays;
 mod backends;
+mod bad_folders;
 mod bad_input;
 mod bench;
 mod c_program;
@@ -16,12 +17,14 @@ mod damage;
 mod descriptors;
 mod etcd;
 mod folder;
+mod folder_access;
 mod full_disk;
 mod gathering;
 mod hung_disks;
 mod hung_folder;
 mod image;
 mod in_job;
+mod interfaces;
 mod joining;
 mod launcher;
 mod old_files;

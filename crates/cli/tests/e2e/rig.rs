@@ -119,6 +119,9 @@ impl Rig {
     pub fn sheaf(&self, arguments: &str) -> Command {
         let mut command = sheaf(self.dir(), arguments);
         command.envs(self.location().to_variables());
+        if matches!(self, Self::Folder(..)) {
+            command.env("SHEAF_INTERFACE", "lo");
+        }
         command
     }
 

@@ -15,18 +15,18 @@ use sheaf_net::os::Keys;
 
 use crate::rig::{Rig, SHEAF, eventually, succeeds};
 
-trait Stream: Read + Write {}
+pub trait Stream: Read + Write {}
 impl<T: Read + Write> Stream for T {}
 
 #[derive(Debug)]
-enum Door {
+pub enum Door {
     Port(u16),
     Local(String),
 }
 
 impl Door {
     /// Where the kernel says that a process listens.
-    fn all_of(pid: u32) -> Vec<Self> {
+    pub fn all_of(pid: u32) -> Vec<Self> {
         let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
         let open: Vec<_> = descriptors.filter_map(|one| fs::read_link(one.path()).ok()).collect();
         let is_its = |inode| open.contains(&format!("socket:[{inode}]").into());
@@ -54,23 +54,8 @@ impl Door {
         }
     }
 
-    /// Whether it says anything, in any protocol, to a client that is set up so.
-    fn answers(&self, client: &ClientConfig) -> bool {
-        let openings: [(String, &[u8]); 3] = [
-            (format!("sheaf/{PROTOCOL_VERSION}"), b""),
-            ("h2".into(), b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0"),
-            ("http/1.1".into(), b"GET /version HTTP/1.0\r\n\r\n"),
-        ];
-        openings.into_iter().any(|(protocol, opening)| {
-            let mut config = client.clone();
-            config.alpn_protocols = vec![protocol.into()];
-            let client = ClientConnection::new(config.into(), Keys::NAME.try_into().unwrap());
-            let mut tls = StreamOwned::new(client.unwrap(), self.connect());
-            // An old etcd agrees to no protocol rather than refusing, and then waits to be asked.
-            let is_ignored = tls.flush().is_ok() && tls.conn.alpn_protocol().is_none();
-            !(is_ignored && opening.is_empty())
-                && tls.write_all(opening).and_then(|()| tls.read_exact(&mut [0])).is_ok()
-        })
+    pub fn answers(&self, client: &ClientConfig) -> bool {
+        answers(|| self.connect(), client)
     }
 
     fn throw_garbage(&self) {
@@ -81,6 +66,25 @@ impl Door {
             self.connect().write_all(&start.iter().copied().chain(noise).collect::<Vec<_>>()).ok();
         }
     }
+}
+
+/// Whether a listener says anything, in any protocol, to a client that is set up so.
+pub fn answers(connect: impl Fn() -> Box<dyn Stream>, client: &ClientConfig) -> bool {
+    let openings: [(String, &[u8]); 3] = [
+        (format!("sheaf/{PROTOCOL_VERSION}"), b""),
+        ("h2".into(), b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0"),
+        ("http/1.1".into(), b"GET /version HTTP/1.0\r\n\r\n"),
+    ];
+    openings.into_iter().any(|(protocol, opening)| {
+        let mut config = client.clone();
+        config.alpn_protocols = vec![protocol.into()];
+        let client = ClientConnection::new(config.into(), Keys::NAME.try_into().unwrap());
+        let mut tls = StreamOwned::new(client.unwrap(), connect());
+        // An old etcd agrees to no protocol rather than refusing, and then waits to be asked.
+        let is_ignored = tls.flush().is_ok() && tls.conn.alpn_protocol().is_none();
+        !(is_ignored && opening.is_empty())
+            && tls.write_all(opening).and_then(|()| tls.read_exact(&mut [0])).is_ok()
+    })
 }
 
 /// Clients that trust the cluster. The first shows no key, and the second another cluster's.

@@ -10,6 +10,7 @@ use sheaf_core::{ByteRange, Checkpoint, Failure, FileName, ServerId};
 use sheaf_store::{Reader, SegmentReader};
 
 use super::Keeper;
+use crate::hold::reclaimed_under_reader;
 
 /// Segments that are verified at a time.
 const AT_ONCE: usize = 16;
@@ -88,10 +89,15 @@ impl Keeper {
         let verify_all = async {
             let mut verdicts = Vec::new();
             for kept in holds {
-                verdicts.push(match &self.context.folder {
+                let verdict = match &self.context.folder {
                     Some(folder) => read_through(&*folder.reader(), &kept, &mut progress).await,
                     None => self.verify_checkpoint(&kept, &mut progress).await,
-                });
+                };
+                if !verdict.is_intact() && self.context.ledger.refusal().is_some() {
+                    let now = self.context.ledger.hold_anew(attempt.id, file, &kept).await;
+                    now.ok_or_else(|| reclaimed_under_reader(file, &kept))?;
+                }
+                verdicts.push(verdict);
             }
             Ok(verdicts)
         };

@@ -25,6 +25,15 @@ pub const MAX_NODE_RANKS: usize = 1 << 14;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Greet(pub Rank);
 
+/// A leader's answer to [`Greet`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Welcome {
+    /// The run.
+    pub run: RunId,
+    /// Why the catalog has no record of the run, if it has none. The run can then only read.
+    pub refusal: Option<Failure>,
+}
+
 /// A node's leader asks the root for a place in the tree.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Enlist {
@@ -313,7 +322,7 @@ pub struct PingRanks;
 pub struct Stale;
 
 requests! {
-    32: Greet => Result<RunId, Failure>;
+    32: Greet => Result<Welcome, Failure>;
     33: Enlist => Option<Seat>;
     34: Attach => bool;
     35: Arrive => bool;

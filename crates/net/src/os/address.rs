@@ -3,10 +3,13 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
+use nix::ifaddrs::getifaddrs;
+use nix::net::if_::InterfaceFlags;
 use sheaf_core::Cluster;
 use socket2::SockAddr;
 
-use crate::Address;
+use crate::interface::{InterfaceAddress, any_physical};
+use crate::{Address, Interface};
 
 /// The places to try, in order. Only a name needs a blocking thread.
 pub async fn for_dialing(address: &Address) -> io::Result<Vec<SockAddr>> {
@@ -43,17 +46,64 @@ pub fn as_bound(asked: &Address, bound: &SockAddr) -> io::Result<Address> {
     })
 }
 
-/// This machine's address on the cluster's network: the one from which it reaches the catalog.
-/// If the catalog's name is this machine's own and leads to loopback, the next name decides.
-/// With a folder there is no catalog to reach, and it is the address of this machine's own name.
-pub fn own_ip(cluster: &Cluster) -> io::Result<IpAddr> {
-    if cluster.folder.is_some() {
-        let own_name = format!("{}:1", nix::unistd::gethostname()?.display());
-        return source_towards(&own_name).or(Ok(Ipv4Addr::LOCALHOST.into()));
+/// This machine's address on `interface`. Without one, the address that suits those who will dial
+/// it: the cluster's aggregators if it has any, and otherwise the job's other nodes.
+pub fn own_ip(cluster: &Cluster, interface: Option<&Interface>) -> io::Result<IpAddr> {
+    if let Some(interface) = interface {
+        let addresses = own_addresses()?;
+        return interface.choose(&addresses).ok_or_else(|| no_match(interface, &addresses));
     }
-    let members = cluster.catalog.members.iter().map(|member| &member.address);
+    if cluster.folder.is_some() {
+        return Ok(best_guess(&own_addresses().unwrap_or_default()));
+    }
+    let routed = towards_cluster(cluster)?;
+    let may_choose = cluster.aggregators.is_empty() && !routed.is_loopback();
+    let fast = || Interface::fast().choose(&own_addresses().ok()?);
+    Ok(may_choose.then(fast).flatten().unwrap_or(routed))
+}
+
+/// A fast network, or that of the default route, or any. The machine's own name is no guide, because
+/// many systems resolve it to a loopback address.
+fn best_guess(addresses: &[InterfaceAddress]) -> IpAddr {
+    /// Reserved for documentation, so that only a default route leads there.
+    const FAR_AWAY: &str = "203.0.113.1:1";
+    (Interface::fast().choose(addresses))
+        .or_else(|| source_towards(FAR_AWAY).ok())
+        .or_else(|| any_physical(addresses))
+        .unwrap_or(Ipv4Addr::LOCALHOST.into())
+}
+
+/// The addresses of the interfaces that are up and connected, except link-local ones.
+fn own_addresses() -> io::Result<Vec<InterfaceAddress>> {
+    let live = InterfaceFlags::IFF_UP | InterfaceFlags::IFF_RUNNING;
+    let interfaces = getifaddrs()?.filter(|interface| interface.flags.contains(live));
+    let addresses = interfaces.filter_map(|interface| {
+        let address = interface.address?;
+        let v4 = address.as_sockaddr_in().map(|it| it.ip()).filter(|ip| !ip.is_link_local());
+        let v6 = address.as_sockaddr_in6().map(|it| it.ip());
+        let v6 = v6.filter(|ip| !ip.is_unicast_link_local());
+        let ip = v4.map(IpAddr::V4).or(v6.map(IpAddr::V6))?;
+        Some(InterfaceAddress { name: interface.interface_name, ip })
+    });
+    Ok(addresses.collect())
+}
+
+fn no_match(interface: &Interface, addresses: &[InterfaceAddress]) -> io::Error {
+    let known: Vec<_> = addresses.iter().map(|it| format!("{} {}", it.name, it.ip)).collect();
+    let why = format!("SHEAF_INTERFACE={interface} matches none of: {}", known.join(", "));
+    io::Error::new(io::ErrorKind::InvalidInput, why)
+}
+
+/// The address from which this machine reaches the aggregators, or else the servers, or else the
+/// catalog. If a name is this machine's own and leads to loopback, the next name decides.
+fn towards_cluster(cluster: &Cluster) -> io::Result<IpAddr> {
+    /// Each name that cannot be resolved may take seconds.
+    const TRIED: usize = 2;
+    let aggregators = cluster.aggregators.iter().map(|it| &it.address).take(TRIED);
+    let servers = cluster.servers.iter().map(|it| &it.address).take(TRIED);
+    let members = cluster.catalog.members.iter().map(|it| &it.address);
     let mut fallback = Err(io::Error::other("the cluster file has no addresses"));
-    for landmark in members.chain(cluster.servers.iter().map(|server| &server.address)) {
+    for landmark in aggregators.chain(servers).chain(members) {
         match source_towards(landmark) {
             Ok(ip) if !ip.is_loopback() || literal(split(landmark)?.0).is_some() => return Ok(ip),
             doubtful => fallback = fallback.or(doubtful),

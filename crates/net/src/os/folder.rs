@@ -91,6 +91,14 @@ impl FileSystem for OsFolder {
         self.at(path, |path| fs::read(path)).await
     }
 
+    async fn write_private(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
+        self.at(path, move |path| super::private_file::write(path, &contents)).await
+    }
+
+    async fn read_private(&self, path: &str) -> io::Result<Vec<u8>> {
+        self.at(path, super::private_file::read).await
+    }
+
     async fn kind(&self, path: &str) -> io::Result<FileKind> {
         let found = self.at(path, |path| fs::symlink_metadata(path)).await?;
         Ok(if found.is_dir() { FileKind::Directory } else { FileKind::File(found.len()) })
@@ -133,7 +141,7 @@ impl FileSystem for OsFolder {
 }
 
 /// Links, and fails with `Unsupported` in all the ways in which a file system says that it cannot.
-pub fn hard_link(from: &Path, to: &Path) -> io::Result<()> {
+fn hard_link(from: &Path, to: &Path) -> io::Result<()> {
     fs::hard_link(from, to).map_err(|error| match error.raw_os_error() {
         Some(libc::EPERM | libc::EXDEV | libc::EOPNOTSUPP | libc::ENOSYS) => {
             io::Error::new(ErrorKind::Unsupported, error)

@@ -9,6 +9,7 @@ use rustls::{ClientConnection, Connection, ServerConnection};
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 
+use super::credentials::Credentials;
 use super::frame::invalid;
 use super::socket::{Priority, Stream};
 use super::tls::Tls;
@@ -53,7 +54,7 @@ fn local_name(address: &Address) -> Option<&String> {
 }
 
 /// The dialling end's part. A crowded listener hangs up on the slow, who then queue again.
-pub async fn dial(keys: Keys, address: Address, priority: Priority) -> io::Result<Pipe> {
+pub async fn dial(keys: Credentials, address: Address, priority: Priority) -> io::Result<Pipe> {
     let hang_ups = [ErrorKind::UnexpectedEof, ErrorKind::ConnectionReset, ErrorKind::BrokenPipe];
     for _ in 0..REDIALS {
         match dial_once(&keys, &address, priority).await {
@@ -64,10 +65,11 @@ pub async fn dial(keys: Keys, address: Address, priority: Priority) -> io::Resul
     dial_once(&keys, &address, priority).await
 }
 
-async fn dial_once(keys: &Keys, address: &Address, priority: Priority) -> io::Result<Pipe> {
+async fn dial_once(keys: &Credentials, address: &Address, priority: Priority) -> io::Result<Pipe> {
     let stream = Stream::connect(address, priority).await?;
     let name = Keys::NAME.try_into().map_err(invalid)?;
-    let connection = ClientConnection::new(keys.dialing.clone(), name).map_err(invalid)?;
+    let connection =
+        ClientConnection::new(keys.keys_for(&stream)?.dialing, name).map_err(invalid)?;
     let mut halves = Halves::authenticate(stream, connection.into()).await?;
     let greeting: Greeting = decode(&halves.reader.head().await?.0).map_err(invalid)?;
     let hello = greeting.map_err(|why| io::Error::other(format!("the other end is {why}")))?;
@@ -78,18 +80,18 @@ async fn dial_once(keys: &Keys, address: &Address, priority: Priority) -> io::Re
 }
 
 /// The listening end's part.
-pub async fn greet(stream: Stream, keys: Keys, hello: Hello) -> io::Result<Pipe> {
+pub async fn greet(stream: Stream, keys: Credentials, hello: Hello) -> io::Result<Pipe> {
     let protection = hello.protection;
     Ok(answer(stream, keys, Ok(hello)).await?.into_pipe(protection))
 }
 
 /// The listening end's part, if it cannot keep the connection. `why` completes "it is".
-pub async fn turn_away(stream: Stream, keys: Keys, why: String) -> io::Result<()> {
+pub async fn turn_away(stream: Stream, keys: Credentials, why: String) -> io::Result<()> {
     answer(stream, keys, Err(why)).await.map(drop)
 }
 
-async fn answer(stream: Stream, keys: Keys, greeting: Greeting) -> io::Result<Halves> {
-    let connection = ServerConnection::new(keys.listening).map_err(invalid)?;
+async fn answer(stream: Stream, keys: Credentials, greeting: Greeting) -> io::Result<Halves> {
+    let connection = ServerConnection::new(keys.keys_for(&stream)?.listening).map_err(invalid)?;
     let mut halves = Halves::authenticate(stream, connection.into()).await?;
     halves.writer.send(vec![Frame::new(encode(&greeting), Vec::new())]).await?;
     Ok(halves)

@@ -12,23 +12,23 @@ use std::sync::Arc;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PKCS_ED25519, date_time_ymd,
 };
 use rustls::client::Resumption;
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
-use sheaf_core::codec::checksum;
 use sheaf_core::message::PROTOCOL_VERSION;
 
-use super::folder::hard_link;
-use crate::if_present;
+use crate::Secret;
 
 const CERTIFICATE_FILE: &str = "cert.pem";
+/// What comes before the 32 bytes of an Ed25519 key in PKCS #8. See RFC 8410, section 10.3.
+const ED25519: [u8; 16] = [48, 46, 2, 1, 0, 48, 5, 6, 3, 43, 101, 112, 4, 34, 4, 32];
 
 /// What a process shows, and what it demands of others.
 #[derive(Clone)]
@@ -70,19 +70,17 @@ impl Keys {
             .map_err(|error| complaint(secret_dir, io::ErrorKind::InvalidData, &*error))
     }
 
-    /// Reads a key from one file. The first process to find none makes it, for its owner's eyes only.
-    pub fn shared_through(path: &Path) -> io::Result<Self> {
-        let text = match if_present(fs::read(path))? {
-            Some(text) => text,
-            None => publish_new_key(path).and_then(|()| fs::read(path))?,
+    /// The key that every holder of `secret` derives from it.
+    pub fn from_secret(secret: &Secret) -> Self {
+        let derive = || -> Result<Self, Box<dyn Error>> {
+            let seed = secret.0.into_iter().flat_map(u64::to_le_bytes);
+            let private = PrivatePkcs8KeyDer::from(Vec::from_iter(ED25519.into_iter().chain(seed)));
+            let key = KeyPair::from_pkcs8_der_and_sign_algo(&private, &PKCS_ED25519)?;
+            let member =
+                CertificateDer::from_pem_slice(certificate(&key, &[Self::NAME])?.as_bytes())?;
+            Self::configure(authority(&key)?.der().clone(), member, private.into())
         };
-        let parse = || -> Result<Self, Box<dyn Error>> {
-            let mut certificates = CertificateDer::pem_slice_iter(&text);
-            let mut next = || certificates.next().ok_or("a certificate is missing");
-            Self::configure(next()??, next()??, PrivateKeyDer::from_pem_slice(&text)?)
-        };
-        let advice = |error| format!("{} is damaged, and may be removed: {error}", path.display());
-        parse().map_err(|error| io::Error::other(advice(error)))
+        derive().expect("any 32 bytes are an Ed25519 key")
     }
 
     /// A certificate, as PEM, that is also good for `host`, which is a name or an IP address.
@@ -155,23 +153,6 @@ impl Keys {
             authority,
         })
     }
-}
-
-/// Puts a new key at `path`, whole or not at all, unless another process does so first.
-fn publish_new_key(path: &Path) -> io::Result<()> {
-    let text = issue().map_err(io::Error::other)?.map(|(_, text)| text).concat();
-    let draft = path.with_extension(format!("{:08x}", checksum(text.as_bytes())));
-    path.parent().map(fs::create_dir_all).transpose()?;
-    let publish = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        drop(file);
-        hard_link(&draft, path)
-    };
-    let published = publish();
-    fs::remove_file(&draft).ok();
-    published.or_else(|error| if path.exists() { Ok(()) } else { Err(error) })
 }
 
 /// The names and contents of a new key's files. rcgen's default, P-384, is slow to check.

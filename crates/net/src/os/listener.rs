@@ -24,10 +24,11 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::credentials::Credentials;
 use super::handshake::{Hello, greet, turn_away};
 use super::socket::{self, Priority, Stream, explain};
-use super::{Keys, Site, address, descriptors, sys};
-use crate::{Address, Listener, Pipe, Watched};
+use super::{Site, address, descriptors, sys};
+use crate::{Address, Interface, Listener, Pipe, Watched};
 
 const MAX_HANDSHAKES: usize = 512;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(30);
@@ -53,7 +54,7 @@ pub struct OsListener {
 
 impl OsListener {
     /// Listens, on the current runtime.
-    pub fn bind(site: &Site, asked: &Address) -> io::Result<Self> {
+    pub fn bind(site: &Site, keys: &Credentials, asked: &Address) -> io::Result<Self> {
         let place = address::for_listening(asked)?;
         let socket = socket::open(&place, Priority::Ordinary).map_err(explain)?;
         socket.set_reuse_address(true)?;
@@ -67,7 +68,7 @@ impl OsListener {
         let acceptor = Acceptor {
             refusal: refusal.clone(),
             listening: listening.clone(),
-            keys: site.keys.clone(),
+            keys: keys.clone(),
             hello: Hello::new(site, &address),
             ticks: 0,
             handshakes: VecDeque::new(),
@@ -77,13 +78,18 @@ impl OsListener {
         Ok(Self { address, listening, pipes, refusal, _acceptor })
     }
 
-    /// Listens on the cluster's network. The search for a free port starts where `luck` says.
-    pub fn bind_anywhere(site: &Site, luck: u64) -> io::Result<Self> {
-        let ip = address::own_ip(&site.cluster).map_err(explain)?;
+    /// Listens on `interface`, or else on the best. The search for a free port starts where `luck` says.
+    pub fn bind_anywhere(
+        site: &Site,
+        keys: &Credentials,
+        interface: Option<&Interface>,
+        luck: u64,
+    ) -> io::Result<Self> {
+        let ip = address::own_ip(&site.cluster, interface).map_err(explain)?;
         let ports = site.cluster.node_ports.clone().unwrap_or(0..=0);
         let start = luck as usize % ports.len().max(1);
         for port in ports.clone().cycle().skip(start).take(ports.len()) {
-            match Self::bind(site, &Address::Network(SocketAddr::new(ip, port).to_string())) {
+            match Self::bind(site, keys, &Address::Network(SocketAddr::new(ip, port).to_string())) {
                 Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
                 outcome => return outcome,
             }
@@ -128,7 +134,7 @@ impl Drop for OsListener {
 
 struct Acceptor {
     listening: Listening,
-    keys: Keys,
+    keys: Credentials,
     hello: Hello,
     refusal: Refusal,
     ticks: u64,

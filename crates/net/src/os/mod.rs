@@ -5,6 +5,7 @@
 
 mod address;
 mod cluster_file;
+mod credentials;
 mod descriptors;
 mod flush;
 mod folder;
@@ -14,6 +15,7 @@ mod keys;
 mod listener;
 mod location;
 mod presence;
+mod private_file;
 mod reader;
 mod runtime;
 mod signals;

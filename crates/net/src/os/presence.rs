@@ -8,20 +8,20 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use sheaf_core::folder::CATALOG_DIR;
+use sheaf_core::folder::OWN_DIR;
 
-/// Whether this process has ever found the folder's catalog, which Sheaf never removes.
+/// Whether this process has ever found anything in Sheaf's own directory, which is never removed.
 #[derive(Default)]
 pub struct Presence(AtomicBool);
 
 impl Presence {
     /// Passes on the `result` of a call on `path`, unless it is an absence that proves nothing.
     pub fn vouch_for<T>(&self, root: &Path, path: &Path, result: io::Result<T>) -> io::Result<T> {
-        let catalog = root.join(CATALOG_DIR);
+        let own_dir = root.join(OWN_DIR);
         match result.as_ref().map_err(io::Error::kind) {
-            Ok(_) if path.starts_with(&catalog) => self.0.store(true, Relaxed),
+            Ok(_) if path.starts_with(&own_dir) => self.0.store(true, Relaxed),
             Err(ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
-                if self.0.load(Relaxed) && fs::metadata(&catalog).is_err() =>
+                if self.0.load(Relaxed) && fs::metadata(&own_dir).is_err() =>
             {
                 let why = "the folder has gone; its file system may be unmounted";
                 return Err(io::Error::new(ErrorKind::NotConnected, why));

@@ -19,13 +19,14 @@ use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cluster_file::ClusterFile;
+use super::credentials::Credentials;
 use super::folder::OsFolder;
 use super::listener::OsListener;
 use super::presence::Presence;
 use super::socket::Priority;
 use super::usage::memory_figure;
 use super::{Site, block_signals, handshake, processor_time};
-use crate::{Address, FileSystem, Host, Listener, Machine, Pipe, SharedMemory};
+use crate::{Address, FileSystem, Host, Interface, Listener, Machine, Pipe, Secret, SharedMemory};
 
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
@@ -76,7 +77,8 @@ impl Runtime {
 
     fn machine(&self, may_widen: bool) -> Host {
         let handle = self.threads.handle().clone();
-        Host::new(Arc::new(Os { handle, shared: self.shared.clone(), may_widen }))
+        let (shared, credentials) = (self.shared.clone(), Credentials::new(&self.shared.site));
+        Host::new(Arc::new(Os { handle, shared, may_widen, credentials, interface: None }))
     }
 
     /// Runs `future` on the calling thread. Several threads may do so at once.
@@ -112,6 +114,8 @@ struct Os {
     handle: Handle,
     shared: Arc<Shared>,
     may_widen: bool,
+    credentials: Credentials,
+    interface: Option<Interface>,
 }
 
 impl Os {
@@ -168,25 +172,35 @@ impl Machine for Os {
             _ => Priority::Ordinary,
         };
         // As a task, so that the socket belongs to these threads whoever awaits it.
-        let dial = handshake::dial(site.keys.clone(), address.clone(), priority);
+        let dial = handshake::dial(self.credentials.clone(), address.clone(), priority);
         AbortOnDropHandle::new(self.handle.spawn(dial)).map(|dialled| dialled?).boxed()
     }
 
     fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
         let _context = self.handle.enter();
-        Ok(Box::new(OsListener::bind(&self.shared.site, address)?))
+        Ok(Box::new(OsListener::bind(&self.shared.site, &self.credentials, address)?))
     }
 
     fn listen_anywhere(&self) -> io::Result<Box<dyn Listener>> {
         let _context = self.handle.enter();
-        Ok(Box::new(OsListener::bind_anywhere(&self.shared.site, self.random())?))
+        let (site, interface) = (&self.shared.site, self.interface.as_ref());
+        Ok(Box::new(OsListener::bind_anywhere(site, &self.credentials, interface, self.random())?))
     }
 
     fn widen(self: Arc<Self>) -> Arc<dyn Machine> {
         match self.may_widen.then(|| self.wide_handle()).flatten() {
-            Some(handle) => Arc::new(Self { handle, shared: self.shared.clone(), ..*self }),
+            Some(handle) => Arc::new(Self { handle, ..Self::clone(&self) }),
             None => self,
         }
+    }
+
+    fn for_leader(&self, interface: Option<Interface>) -> Option<Host> {
+        let credentials = Credentials::new(&self.shared.site);
+        Some(Host::new(Arc::new(Self { credentials, interface, ..self.clone() })))
+    }
+
+    fn set_secret(&self, secret: &Secret) {
+        self.credentials.set_secret(secret);
     }
 
     fn latest_cluster(&self) -> BoxFuture<'static, Option<Arc<Cluster>>> {

@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use nix::unistd::{AccessFlags, access, geteuid};
-use sheaf_core::folder::{FolderOptions, KEYS_DIR};
+use nix::unistd::geteuid;
+use sheaf_core::folder::FolderOptions;
 use sheaf_core::{Cluster, Failure, Status};
 
 use super::{Keys, Location};
-use crate::file_failure;
+use crate::{Secret, folder_failure};
 
 const SECRET_DIR: &str = "secret";
 
@@ -21,16 +21,35 @@ pub struct Site {
     pub path: PathBuf,
     /// The contents of that file. For a folder, the default settings.
     pub cluster: Arc<Cluster>,
-    /// The cluster's key.
+    /// The cluster's key. For a folder, one that everybody has and that opens nothing by itself.
     pub keys: Keys,
 }
 
 impl Site {
-    /// Loads a cluster file, or checks that a folder can be used.
+    /// Loads a cluster file, or checks that a folder exists.
     pub fn open(location: &Location) -> Result<Self, Failure> {
+        let site = Self::for_rank(location)?;
+        if site.cluster.folder.is_some() {
+            // With the final slash, anything but a directory is an error.
+            let dir = site.path.join("");
+            fs::metadata(&dir).map_err(|why| folder_failure(&dir.display().to_string(), &why))?;
+        }
+        Ok(site)
+    }
+
+    /// As [`Self::open`], but a folder is not touched. That is left to each node's leader.
+    pub fn for_rank(location: &Location) -> Result<Self, Failure> {
         match location {
             Location::Cluster(path) => Self::load(path),
             Location::Folder(path, options) => Self::in_folder(path, *options),
+        }
+    }
+
+    /// Tells this cluster, or this user of this folder, from others on the same machine.
+    pub fn scope(&self) -> Vec<u8> {
+        match self.cluster.folder {
+            Some(_) => format!("{} {}", geteuid(), self.path.display()).into_bytes(),
+            None => self.keys.authority().to_vec(),
         }
     }
 
@@ -43,17 +62,9 @@ impl Site {
     }
 
     fn in_folder(path: &Path, options: FolderOptions) -> Result<Self, Failure> {
-        let shown = path.display().to_string();
-        let unusable = |error: io::Error| match error.kind() {
-            io::ErrorKind::NotFound => Status::Invalid
-                .because(format!("SHEAF_STORE names {shown}, which does not exist; make it first")),
-            _ => file_failure("use the folder", &shown, &error),
-        };
-        // With the final slash, anything but a directory is an error.
-        let path = path.join("").canonicalize().map_err(unusable)?;
-        access(&path, AccessFlags::W_OK).map_err(|errno| unusable(errno.into()))?;
-        let key_file = path.join(KEYS_DIR).join(geteuid().to_string());
-        let keys = Keys::shared_through(&key_file).map_err(unusable)?;
+        let unusable = |error| folder_failure(&path.display().to_string(), &error);
+        let path = std::path::absolute(path).map_err(unusable)?.components().collect();
+        let keys = Keys::from_secret(&Secret([0; 4]));
         let cluster = Arc::new(Cluster { folder: Some(options), ..Cluster::default() });
         Ok(Self { path, cluster, keys })
     }

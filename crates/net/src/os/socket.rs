@@ -12,6 +12,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use nix::sys::socket::{getsockopt, sockopt};
+use nix::unistd::geteuid;
 use socket2::{SockAddr, Socket, TcpKeepalive, Type};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, ReadBuf};
@@ -54,7 +56,7 @@ pub enum Priority {
 #[derive(Clone)]
 pub struct Stream {
     socket: Arc<AsyncFd<Socket>>,
-    is_tcp: bool,
+    pub is_tcp: bool,
 }
 
 impl Stream {
@@ -100,6 +102,12 @@ impl Stream {
         let stream = Self::adopt(socket, place)?;
         let refusal = stream.socket.writable().await?.get_inner().take_error()?;
         refusal.map_or(Ok(stream), Err)
+    }
+
+    /// Whether the other end is a process of this user, on a local socket.
+    pub fn is_own_user(&self) -> io::Result<bool> {
+        let peer = || getsockopt(self.socket.get_ref(), sockopt::PeerCredentials);
+        Ok(!self.is_tcp && peer().map_err(io::Error::other)?.uid() == geteuid().as_raw())
     }
 
     /// Sets the options that a connection should have.

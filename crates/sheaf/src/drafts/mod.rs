@@ -59,7 +59,7 @@ impl Session {
         let keeper = Keeper::new(&context.host, site.cluster.clone(), context.ledger.clone());
         // If the launcher names its run, other runs on this node have places of their own.
         let run = Settings::from_env().ok().map(|launched| launched.job);
-        let name = xxh3_128(&encode(&(site.keys.authority(), run, &settings.node)));
+        let name = xxh3_128(&encode(&(site.scope(), run, &settings.node)));
         let (host, patience) = (context.host.clone(), site.cluster.suspicion());
         let places = Places { host, name, patience, calls: Arc::default() };
         let settings = Settings { memory_group: Some(!name), ..settings };
@@ -87,7 +87,7 @@ impl Session {
         // Every rank of a node may lead a job of one, and a leader's threads take a megabyte.
         let host = if size == 1 { self.runtime.narrow_host() } else { self.runtime.host() };
         let context = Context { host, ..self.context.clone() };
-        self.wait(Member::join(context, &settings, self.site.keys.authority()))
+        self.wait(Member::join(context, &settings, &self.site.scope()))
     }
 
     /// Waits until the node has room for a call that moves bulk data. Whoever holds a place must not

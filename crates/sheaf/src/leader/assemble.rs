@@ -6,6 +6,7 @@
 //! everything is named by the run, which is new every time, and runs cannot mix.
 //!
 //! The servers keep no copy of that address, so the root writes it again if the catalog loses it.
+//! In a [folder](super::folder) the address is in a file of its own.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +16,9 @@ use sheaf_catalog::Unknown;
 use sheaf_coordinator::Context;
 use sheaf_core::codec::encode;
 use sheaf_core::message::aggregator::MAX_NODES;
-use sheaf_core::message::job::{Arrive, Enlist, FAN_IN, Greet, MAX_NODE_RANKS, Node, Seat};
+use sheaf_core::message::job::{
+    Arrive, Enlist, FAN_IN, Greet, MAX_NODE_RANKS, Node, Seat, Welcome,
+};
 use sheaf_core::records::{Fate, Rendezvous};
 use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
 use sheaf_net::{Backoff, Incoming, MAX_HEAD, Peer};
@@ -101,9 +104,15 @@ impl Roll {
 impl Leader {
     /// Becomes the root, or gets a seat from it.
     pub(super) async fn find_seat(&self) -> Result<(RunId, Option<Seat>), Failure> {
+        if let Some(files) = &self.job_files {
+            // A leader that failed before any rank could greet it would only be started again.
+            self.state.wait_until(|state| !state.ranks.is_empty()).await;
+            files.check_folder().await?;
+        }
         let has_rank_zero = |state: &State| state.ranks.contains_key(&Rank(0));
         let enlisted = self.context.host.timeout(self.settings.lateness, self.enlist_somewhere());
-        let late = || format!("rank 0 of job {} did not arrive", self.settings.job);
+        let late =
+            || format!("rank 0 of job {} did not arrive{}", self.settings.job, self.advice());
         tokio::select! {
             biased;
             () = self.state.wait_until(has_rank_zero) => Ok((self.found_run().await?, None)),
@@ -128,7 +137,11 @@ impl Leader {
             generation: 0,
         };
         self.state.update(|state| state.roll = Some(roll));
-        self.ask_catalog(|| self.publish(run)).await.map(|()| run)
+        match &self.job_files {
+            Some(files) => self.found_run_in(files, run).await,
+            None => self.ask_catalog(|| self.publish(run)).await?,
+        }
+        Ok(run)
     }
 
     /// Records the run, with the root's address.
@@ -153,6 +166,9 @@ impl Leader {
     /// Keeps the root's address in the catalog. Ends if the catalog was away for so long that other
     /// nodes may have given up on it, and gives the failure that their ranks got.
     async fn stay_published(&self, run: RunId) -> Failure {
+        if let Some(files) = &self.job_files {
+            return self.stay_published_in(files).await;
+        }
         let Context { host, ledger, .. } = &self.context;
         // The root notices an outage up to one check later than the others do.
         let patience = self.settings.link_silence() - 2 * RECHECK;
@@ -168,6 +184,9 @@ impl Leader {
     }
 
     async fn enlist_somewhere(&self) -> Result<(RunId, Seat), Failure> {
+        if let Some(files) = &self.job_files {
+            return self.enlist_in(files).await;
+        }
         let Context { host, cluster, ledger, .. } = &self.context;
         // The larger the job, the more leaders are asking the catalog.
         let pause = Duration::from_micros(50) * self.settings.size;
@@ -192,7 +211,7 @@ impl Leader {
     }
 
     /// Until a rank is part of a run it has no outcome to wait for, and may give up on the catalog.
-    async fn ask_catalog<T, F: Future<Output = Result<T, Unknown>>>(
+    pub(super) async fn ask_catalog<T, F: Future<Output = Result<T, Unknown>>>(
         &self,
         ask: impl Fn() -> F,
     ) -> Result<T, Failure> {
@@ -212,6 +231,8 @@ impl Leader {
         if let (None, Some(failure)) = (self.context.host.timeout(LINGER, filled).await, outage) {
             return Err(failure);
         }
+        self.withdraw_job_file().await;
+        self.check_usable().await?;
         self.state.wait_for(|state| state.roll.as_ref().map(Roll::verdict)).await
     }
 
@@ -222,7 +243,7 @@ impl Leader {
     pub(super) async fn greet(
         self: Arc<Self>,
         Incoming { request: Greet(rank), link, .. }: Incoming<Greet>,
-    ) -> Result<RunId, Failure> {
+    ) -> Result<Welcome, Failure> {
         self.state.update(|state| match state.call {
             Call(0) if state.fate.lost.is_none() => {
                 state.ranks.insert(rank, link.clone());
@@ -230,7 +251,8 @@ impl Leader {
             }
             _ => link.close(),
         });
-        self.own_run().await
+        let run = self.own_run().await?;
+        Ok(Welcome { run, refusal: self.context.ledger.refusal().cloned() })
     }
 
     pub(super) async fn enlist(

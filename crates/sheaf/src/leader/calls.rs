@@ -84,6 +84,7 @@ impl Leader {
             let all_left = state.children.iter().all(|child| child.presence == Presence::Left);
             (state.call > Call(0) && all_left, state.parent.clone(), state.roll.is_some())
         });
+        self.withdraw_job_file().await;
         self.context.finish_reclaiming().await;
         match parent {
             _ if !in_good_order => {}
@@ -222,7 +223,8 @@ impl Leader {
             (all, []) => all.join(", "),
             (some, rest) => format!("{} and {} more", some.join(", "), rest.len()),
         };
-        format!("{names} did not arrive within {lateness:?}")
+        let advice = if call == Call(0) { self.advice() } else { String::new() };
+        format!("{names} did not arrive within {lateness:?}{advice}")
     }
 
     pub(super) async fn enter(

@@ -4,6 +4,7 @@
 //! application data has died with it, so nobody takes over: the rest only agree on the outcome.
 //!
 //! - [`assemble`]: finding a place in the tree.
+//! - [`folder`]: finding the root through a shared folder.
 //! - [`calls`]: gathering each call upward, passing its outcome downward, and noticing loss.
 //! - [`neighbour`], [`reconnect`] and [`silence`]: staying in touch with the leaders next to it.
 //! - [`census`]: counting who holds how much of each cell.
@@ -14,6 +15,7 @@ mod assemble;
 mod calls;
 mod census;
 mod exchange;
+mod folder;
 mod neighbour;
 mod reconnect;
 mod silence;
@@ -21,21 +23,24 @@ mod windows;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use sheaf_catalog::JobFiles;
 use sheaf_coordinator::Context;
 use sheaf_core::listing::NodeLists;
 use sheaf_core::message::job::{Echo, Node, PingRanks, Stale};
 use sheaf_core::records::Fate;
 use sheaf_core::summary::Summary;
 use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
-use sheaf_net::{Budget, Incoming, Link, Listener, Router, Service, Task, Watched};
+use sheaf_net::{Budget, Incoming, Interface, Link, Listener, Router, Service, Task, Watched};
 
 use self::assemble::Roll;
 use self::census::Counted;
+use self::folder::Meeting;
 use self::neighbour::Neighbour;
 use self::reconnect::NO_SILENCE_LIMIT;
 use self::windows::Arenas;
@@ -50,6 +55,8 @@ pub struct Leader {
     node: Node,
     /// Where other leaders reach this one.
     tree_address: String,
+    /// Where they find the root, if the job saves to a folder.
+    job_files: Option<JobFiles>,
     budget: Budget,
     arenas: Arc<Arenas>,
     state: Watched<State>,
@@ -63,6 +70,7 @@ struct State {
     children: Vec<Child>,
     /// Who has arrived, if this is the root.
     roll: Option<Roll>,
+    meeting: Meeting,
     /// The ranks of this node, and their pieces.
     ranks: BTreeMap<Rank, Link>,
     lists: NodeLists,
@@ -158,24 +166,22 @@ impl Leader {
         local: Box<dyn Listener>,
     ) -> Result<Task<()>, Failure> {
         let host = context.host.widened();
-        let listen = || {
-            let unable = |error| {
-                Status::Unavailable
-                    .because(format!("node {} cannot listen: {error}", settings.node))
-            };
-            host.listen_anywhere().map_err(unable)
-        };
+        let is_alone = settings.size == 1 && context.folder.is_some();
+        let interface = settings.interface.clone().or(is_alone.then(Interface::loopback));
+        let host = host.for_leader(interface).unwrap_or(host);
+        let listen = || host.listen_anywhere().map_err(|error| cannot_listen(settings, &error));
         let (for_leaders, for_aggregators) = (listen()?, listen()?);
         let room = ROOM * context.cluster.stripe as usize;
         sheaf_net::retain_buffers(room);
         let leader = Arc::new(Self {
-            context: Context::new(&host, context.cluster.clone(), context.ledger.clone()),
+            context: Context::new(&host, context.cluster.clone(), context.ledger.with_fallback()),
             settings: settings.clone(),
             node: Node {
                 name: settings.node.clone(),
                 address: for_aggregators.address().to_string(),
             },
             tree_address: for_leaders.address().to_string(),
+            job_files: JobFiles::of(&host, &settings.job),
             budget: Budget::new(room),
             arenas: Arc::new(Arenas::new(&host, &context.cluster, settings)),
             state: Watched::default(),
@@ -270,6 +276,12 @@ impl Leader {
             self.state.update(|state| state.part_from(is_it, Presence::Vanished, &story));
         }
     }
+}
+
+fn cannot_listen(settings: &Settings, error: &io::Error) -> Failure {
+    let is_bad_setting = error.kind() == io::ErrorKind::InvalidInput;
+    let status = if is_bad_setting { Status::Invalid } else { Status::Unavailable };
+    status.because(format!("node {} cannot listen: {error}", settings.node))
 }
 
 async fn ping_all(links: Vec<Link>) -> Result<(), Stale> {

@@ -1,0 +1,144 @@
+//! How the nodes of a job find each other in a folder, and come to share a secret.
+//!
+//! The root writes a file that only its user can read, with its address and the run's secret. It
+//! removes that file once the job has joined, and from then on the secret is only in memory.
+//!
+//! A file is named `JOB-DATE-NONCE`, where `JOB` is a hash of the job's name. No name is used twice,
+//! so no cache can have an old file under it. A leader finds it by listing the directory, which
+//! makes NFS ask its server, where looking a missing name up again may not for a minute.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sheaf_core::codec::{decode, encode};
+use sheaf_core::folder::{JOBS_DIR, OWN_DIR};
+use sheaf_core::{Failure, RunId, Status};
+use sheaf_net::{FileSystem, Host, Secret, file_failure, if_present, is_full};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::reserve::Reserve;
+
+/// A file of this age, in seconds, is from a job that was killed while it joined.
+const ABANDONED_AFTER: u64 = 7 * 24 * 3600;
+/// Stands in the place of `JOB` in the names of files that nobody is to read.
+const TEMPORARY: &str = "temporary";
+
+/// What a leader needs in order to reach the root of a run, which may be long dead.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct JobFile {
+    /// The run.
+    pub run: RunId,
+    /// Where its root listens.
+    pub address: String,
+    /// What its leaders show each other.
+    pub secret: Secret,
+    /// Why the catalog has no record of the run, if it has none.
+    pub refusal: Option<Failure>,
+}
+
+/// The files of the jobs that have one name.
+pub struct JobFiles {
+    host: Host,
+    files: Arc<dyn FileSystem>,
+    reserve: Reserve,
+    job: String,
+}
+
+fn path_of(name: &str) -> String {
+    format!("{JOBS_DIR}/{name}")
+}
+
+impl JobFiles {
+    /// Those of `job`, if `host` saves to a folder.
+    pub fn of(host: &Host, job: &str) -> Option<Self> {
+        let (files, job) = (host.file_system()?, format!("{:016x}", xxh3_64(job.as_bytes())));
+        Some(Self { host: host.clone(), reserve: Reserve::new(files.clone()), files, job })
+    }
+
+    /// The folder, as a user would write it.
+    pub fn folder(&self) -> String {
+        self.files.show("")
+    }
+
+    /// Fails if the folder is missing, or is no directory. Other errors may pass, and are ignored.
+    pub async fn check_folder(&self) -> Result<(), Failure> {
+        let Err(error) = self.files.kind("").await else { return Ok(()) };
+        let failure = sheaf_net::folder_failure(&self.folder(), &error);
+        if failure.status == Status::Unavailable { Ok(()) } else { Err(failure) }
+    }
+
+    /// Writes `file`, in place of those of earlier runs. Gives the name by which to withdraw it.
+    pub async fn publish(&self, file: &JobFile) -> Result<String, Failure> {
+        self.remove_old().await;
+        loop {
+            match self.link_new(&self.job, encode(file)).await {
+                Err(error) if is_full(&error) && self.reserve.release().await => {}
+                result => return result.map_err(|error| self.failure(&error)),
+            }
+        }
+    }
+
+    /// Removes a file. One that stays behind costs later runs of the job a dial.
+    pub async fn withdraw(&self, name: &str) {
+        self.files.remove(&path_of(name)).await.ok();
+    }
+
+    /// Fails as [`Self::publish`] would, so that a leader can tell why no root has appeared.
+    pub async fn probe(&self) -> Result<(), Failure> {
+        match self.link_new(TEMPORARY, vec![1]).await {
+            Ok(name) => self.withdraw(&name).await,
+            Err(error) if is_full(&error) && self.reserve.is_left().await => {}
+            Err(error) => return Err(self.failure(&error)),
+        }
+        Ok(())
+    }
+
+    /// The files that this user has published and this node can see, the newest first.
+    pub async fn read(&self) -> Vec<JobFile> {
+        let mut names = self.files.list(JOBS_DIR).await.unwrap_or_default();
+        names.sort();
+        let mut found = Vec::new();
+        for name in names.iter().rev().filter(|name| name.starts_with(&self.job)) {
+            let bytes = self.files.read_private(&path_of(name)).await;
+            found.extend(bytes.ok().and_then(|bytes| decode(&bytes).ok()));
+        }
+        found
+    }
+
+    async fn remove_old(&self) {
+        let date = |name: &str| name.split('-').nth(1)?.parse::<u64>().ok();
+        let cutoff = self.host.date().saturating_sub(ABANDONED_AFTER);
+        for name in self.files.list(JOBS_DIR).await.unwrap_or_default() {
+            if name.starts_with(&self.job) || date(&name).is_some_and(|date| date < cutoff) {
+                self.withdraw(&name).await;
+            }
+        }
+    }
+
+    /// Makes a file that appears whole, with a new name that starts with `prefix`.
+    async fn link_new(&self, prefix: &str, contents: Vec<u8>) -> io::Result<String> {
+        let fresh = |prefix| format!("{prefix}-{}-{:016x}", self.host.date(), self.host.random());
+        let (private, name) = (path_of(&fresh(TEMPORARY)), fresh(prefix));
+        let link = async {
+            if if_present(self.files.write_private(&private, contents.clone()).await)?.is_none() {
+                self.files.make_dirs(JOBS_DIR).await?;
+                self.files.write_private(&private, contents).await?;
+            }
+            self.files.link(&private, &path_of(&name)).await
+        };
+        let linked = link.await;
+        self.files.remove(&private).await.ok();
+        linked.map(|()| name)
+    }
+
+    /// It names no file, so that it is the same on every node.
+    fn failure(&self, error: &io::Error) -> Failure {
+        let failure = file_failure("write to", &self.files.show(OWN_DIR), error);
+        match failure.status {
+            // Somebody has removed a directory meanwhile.
+            Status::Corrupt => Status::Unavailable.because(failure.message),
+            _ => failure,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Reading from a folder whose catalog cannot be written, because it is read-only or out of space.
+//!
+//! Even a read makes records: its run, the checkpoint that it holds, and its outcome. Those are then
+//! kept in memory, and only the records of files come from the folder. No other process knows of
+//! such a reader, so its checkpoint may be reclaimed under it, which it reports as expired.
+//!
+//! A run must never move to memory once the folder has a record of it that others act on. A rank
+//! would take an outcome from memory while the root commits another to the folder.
+
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use sheaf_core::{Failure, RunId, Status};
+
+use super::Ledger;
+use super::transaction::FILES;
+use crate::{Catalog, Item, Memory, Selector, Swap, Unknown};
+
+/// The folder's catalog, until it is told why that cannot be written.
+struct Fallback {
+    folder: Arc<dyn Catalog>,
+    refusal: Arc<OnceLock<Failure>>,
+    memory: Memory,
+}
+
+#[async_trait]
+impl Catalog for Fallback {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+        if self.refusal.get().is_none() {
+            return self.folder.read(selectors).await;
+        }
+        let (of_files, own): (Vec<_>, Vec<_>) =
+            selectors.iter().cloned().partition(|selector| selector.first().starts_with(FILES));
+        let mut items = self.memory.read(&own).await?;
+        if !of_files.is_empty() {
+            // Opening the directory makes NFS drop what it has cached of it.
+            self.sync().await?;
+            items.extend(self.folder.read(&of_files).await?);
+        }
+        Ok(items)
+    }
+
+    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+        let Some(refusal) = self.refusal.get() else { return self.folder.swap(swap).await };
+        if swap.write.iter().any(|(key, _)| key.starts_with(FILES)) {
+            return Err(Unknown::Refused(refusal.clone()));
+        }
+        let mut own = swap.clone();
+        own.expect.retain(|(key, _)| !key.starts_with(FILES));
+        if own.expect.len() < swap.expect.len() {
+            self.sync().await?;
+        }
+        self.memory.swap(&own).await
+    }
+
+    fn is_in_folder(&self) -> bool {
+        true
+    }
+
+    async fn check_room(&self) -> Result<(), Unknown> {
+        self.folder.check_room().await
+    }
+
+    async fn sync(&self) -> Result<(), Unknown> {
+        // A read-only mount may refuse this too.
+        self.folder.sync().await.or_else(|why| self.refusal.get().map(drop).ok_or(why))
+    }
+}
+
+/// Whether a folder whose catalog refuses a write with `failure` may well be fit to read.
+pub fn allows_reading(failure: &Failure) -> bool {
+    matches!(failure.status, Status::Denied | Status::NoSpace | Status::Invalid)
+}
+
+impl Ledger {
+    /// The same records, for one run that may have to be [kept in memory](Self::run_in_memory).
+    /// Other ledgers of this process are not affected by that, but clones of this one are.
+    pub fn with_fallback(&self) -> Self {
+        if !self.catalog.is_in_folder() {
+            return self.clone();
+        }
+        let (folder, refusal) = (self.catalog.clone(), Arc::<OnceLock<_>>::default());
+        let fallback = Fallback { folder, refusal: refusal.clone(), memory: Memory::default() };
+        Self { catalog: Arc::new(fallback), refusal, ..self.clone() }
+    }
+
+    /// Records a new run in a folder, unless there would be no room for its outcomes. A run would
+    /// have to wait for that room, where one that is refused here can still read.
+    pub async fn start_run_in_folder(&self, job: &str, run: RunId) -> Result<(), Unknown> {
+        self.catalog.check_room().await?;
+        self.start_run(job, run, None).await?;
+        // A folder's first entry is what makes the reserve.
+        self.catalog.check_room().await
+    }
+
+    /// Starts a run that the folder has refused to record. The ledger must have a fallback.
+    pub async fn run_in_memory(&self, job: &str, run: RunId, refusal: Failure) {
+        self.refusal.get_or_init(|| refusal);
+        self.insist(|| self.start_run(job, run, None)).await;
+    }
+
+    /// This ledger if the folder can be written, and otherwise one that only reads.
+    pub async fn or_read_only(&self) -> Self {
+        if !self.catalog.is_in_folder() {
+            return self.clone();
+        }
+        let write = async {
+            self.catalog.check_room().await?;
+            self.catalog.swap(&Swap::default()).await
+        };
+        match write.await {
+            Err(Unknown::Refused(refusal)) if allows_reading(&refusal) => self.read_only(refusal),
+            _ => self.clone(),
+        }
+    }
+
+    /// A ledger of the same folder that only reads, and answers any change with `refusal`.
+    pub fn read_only(&self, refusal: Failure) -> Self {
+        let ledger = self.with_fallback();
+        ledger.refusal.get_or_init(|| refusal);
+        ledger
+    }
+
+    /// Why this ledger only reads, if it does.
+    pub fn refusal(&self) -> Option<&Failure> {
+        self.refusal.get()
+    }
+}

@@ -1,0 +1,189 @@
+//! How the root and the other leaders find each other in a folder, and what if they cannot.
+//!
+//! The root writes a [`JobFile`], and the others look for it. If the folder does not let the root
+//! write that, no node can tell another. So a leader that has waited for a while tries to write a
+//! file itself. Each then meets the same error, and gives its ranks the same failure.
+//!
+//! If only the catalog refuses the root, the run is kept in memory, and can read but not save. A job
+//! that is wholly on one node needs no file, and so can read from a folder that takes nothing at all.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use sheaf_catalog::{JobFile, JobFiles, allows_reading};
+use sheaf_coordinator::Context;
+use sheaf_core::message::job::{Enlist, Seat};
+use sheaf_core::{Failure, RunId, Status};
+use sheaf_net::{Peer, Secret};
+
+use super::Leader;
+
+/// A leader looks for the root's file again after this part of the time that it has waited.
+const POLL_FRACTION: u32 = 4;
+const SHORTEST_POLL: Duration = Duration::from_millis(5);
+const LONGEST_POLL: Duration = Duration::from_secs(4);
+
+/// What one leader knows of its job's file.
+#[derive(Default)]
+pub struct Meeting {
+    /// The file that the root has yet to write.
+    unpublished: Option<JobFile>,
+    /// The name of the file that the root has written, and has yet to remove.
+    published: Option<String>,
+    /// Why another leader could not reach the root whose file it last found.
+    dial_error: Option<String>,
+}
+
+impl Leader {
+    /// Records a new run, makes its secret, and tries once to tell the other nodes.
+    pub(super) async fn found_run_in(&self, files: &JobFiles, run: RunId) {
+        let (Context { host, ledger, .. }, job) = (&self.context, &self.settings.job);
+        let secret = Secret::random(host);
+        host.set_secret(&secret);
+        let refusal = self.ask_catalog(|| ledger.start_run_in_folder(job, run)).await.err();
+        if let Some(refusal) = refusal.clone() {
+            ledger.run_in_memory(job, run, refusal).await;
+        }
+        if self.settings.size > 1 {
+            let file = JobFile { run, address: self.tree_address.clone(), secret, refusal };
+            self.state.update(|state| state.meeting.unpublished = Some(file));
+            self.publish_in(files).await.ok();
+        }
+    }
+
+    async fn publish_in(&self, files: &JobFiles) -> Result<(), Failure> {
+        if let Some(file) = self.state.read(|state| state.meeting.unpublished.clone()) {
+            let published = Some(files.publish(&file).await?);
+            self.state.update(|state| state.meeting = Meeting { published, ..Meeting::default() });
+        }
+        Ok(())
+    }
+
+    /// Ends if the root keeps failing to write its file, with what the other nodes have found too.
+    pub(super) async fn stay_published_in(&self, files: &JobFiles) -> Failure {
+        let warn = async {
+            self.context.host.sleep(self.settings.silence).await;
+            tracing::warn!("rank 0 is still waiting for other ranks{}", self.advice());
+            std::future::pending::<Infallible>().await
+        };
+        tokio::select! {
+            biased;
+            failure = self.keep_trying(|| self.publish_in(files)) => failure,
+            never = warn => match never {},
+        }
+    }
+
+    /// Removes the root's file, and with it the only copy of the secret that is not in memory.
+    pub(super) async fn withdraw_job_file(&self) {
+        let name = self.state.read(|state| state.meeting.published.clone());
+        if let (Some(files), Some(name)) = (&self.job_files, name) {
+            files.withdraw(&name).await;
+            self.state.update(|state| state.meeting.published = None);
+        }
+    }
+
+    /// Refuses a run that is kept in memory, unless there is something for it to read. A first run
+    /// should learn that it cannot save now, and not after it has computed its first checkpoint.
+    pub(super) async fn check_usable(&self) -> Result<(), Failure> {
+        let ledger = &self.context.ledger;
+        let Some(refusal) = ledger.refusal() else { return Ok(()) };
+        if !allows_reading(refusal)
+            || self.ask_catalog(|| ledger.snapshot()).await?.files.is_empty()
+        {
+            return Err(refusal.clone());
+        }
+        tracing::info!("this job can read but not save: {refusal}");
+        Ok(())
+    }
+
+    /// Gets a seat from the root, unless the folder is such that no root could be found.
+    pub(super) async fn enlist_in(&self, files: &JobFiles) -> Result<(RunId, Seat), Failure> {
+        let warn = async {
+            self.context.host.sleep(self.settings.silence).await;
+            tracing::warn!("node {} is still waiting for rank 0{}", self.node.name, self.advice());
+            std::future::pending::<Infallible>().await
+        };
+        tokio::select! {
+            biased;
+            seated = self.look_for_root(files) => Ok(seated),
+            failure = self.keep_trying(|| files.probe()) => Err(failure),
+            never = warn => match never {},
+        }
+    }
+
+    async fn look_for_root(&self, files: &JobFiles) -> (RunId, Seat) {
+        let (host, began) = (&self.context.host, self.context.host.now());
+        // The larger the job, the more leaders are looking.
+        let shortest = SHORTEST_POLL.max(Duration::from_micros(25) * self.settings.size);
+        loop {
+            for file in files.read().await {
+                if let Some(seat) = self.ask_for_seat(&file).await {
+                    return (file.run, seat);
+                }
+            }
+            let pause = ((host.now() - began) / POLL_FRACTION).max(shortest).min(LONGEST_POLL);
+            host.sleep(self.uneven(pause)).await;
+        }
+    }
+
+    async fn ask_for_seat(&self, file: &JobFile) -> Option<Seat> {
+        let Context { host, cluster, ledger, .. } = &self.context;
+        let (node, tree_address) = (self.node.clone(), self.tree_address.clone());
+        host.set_secret(&file.secret);
+        let root = Peer::new(host, &file.address, cluster.suspicion());
+        let answer = root.call(&Enlist { run: file.run, node, tree_address }).await;
+        let error = answer.as_ref().err().map(|error| format!("{}: {error}", file.address));
+        self.state.update(|state| state.meeting.dial_error = error);
+        let seat = answer.ok()??;
+        if let Some(refusal) = file.refusal.clone() {
+            ledger.run_in_memory(&self.settings.job, file.run, refusal).await;
+        }
+        Some(seat)
+    }
+
+    /// Tries `write` now and then, and ends once it has failed for long enough to be believed.
+    async fn keep_trying<F: Future<Output = Result<(), Failure>>>(
+        &self,
+        write: impl Fn() -> F,
+    ) -> Failure {
+        let (host, silence) = (&self.context.host, self.settings.silence);
+        let (mut pause, mut failures) = (silence / 4, 0);
+        loop {
+            host.sleep(self.uneven(pause)).await;
+            (pause, failures) = match write().await {
+                Ok(()) => (silence, 0),
+                Err(failure) if failures >= retries_for(failure.status) => return failure,
+                Err(_) => (silence / 4, failures + 1),
+            };
+        }
+    }
+
+    /// Between three quarters of `pause` and all of it, so that leaders do not move in step.
+    fn uneven(&self, pause: Duration) -> Duration {
+        pause.mul_f64(0.75 + (self.context.host.random() % 256) as f64 / 1024.0)
+    }
+
+    /// What to add to a message that says that ranks have not arrived. From one node, a folder that
+    /// is not shared looks just like a rank that is late, so this can only be advice.
+    pub(super) fn advice(&self) -> String {
+        let Some(files) = &self.job_files else { return String::new() };
+        let network =
+            format!("a network that all nodes share (this one has {})", self.tree_address);
+        match self.state.read(|state| state.meeting.dial_error.clone()) {
+            Some(error) => format!(
+                "; a rank 0 has left its address, but does not answer at {error}. Unless that is \
+                 from an earlier run, set SHEAF_INTERFACE to {network}"
+            ),
+            None => format!(
+                "; if all ranks have started, check that {} is one folder shared by all nodes, \
+                 and that SHEAF_INTERFACE is {network}",
+                files.folder()
+            ),
+        }
+    }
+}
+
+/// An error that may pass by itself gets longer than a rank may be silent.
+fn retries_for(status: Status) -> u32 {
+    if status == Status::Unavailable { 6 } else { 1 }
+}
