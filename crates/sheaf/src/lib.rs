@@ -26,6 +26,7 @@ pub mod drafts;
 mod exiting;
 mod ffi;
 mod job;
+mod launcher;
 mod leader;
 mod loan;
 mod log;

@@ -9,6 +9,8 @@ use sheaf_core::{Failure, Rank, Status};
 use sheaf_net::Interface;
 use sheaf_net::os::{Location, environment, parse_variable as parse};
 
+use crate::launcher::Launcher;
+
 /// The most ranks that a job may have.
 const MAX_SIZE: u32 = 1 << 24;
 
@@ -40,18 +42,6 @@ pub struct Settings {
     /// `SHEAF_INTERFACE`: the network on which a node's leader listens. By default it chooses.
     pub interface: Option<Interface>,
 }
-
-/// The variables that give a rank and a size, and those that together name the run. An MPI
-/// launcher comes before Slurm, because it may be running inside an allocation.
-const LAUNCHERS: [(&str, &str, &[&str]); 3] = [
-    (
-        "OMPI_COMM_WORLD_RANK",
-        "OMPI_COMM_WORLD_SIZE",
-        &["PMIX_NAMESPACE", "OMPI_MCA_ess_base_jobid", "OMPI_MCA_orte_precondition_transports"],
-    ),
-    ("PMI_RANK", "PMI_SIZE", &["PMI_JOBID", "SLURM_JOB_ID", "SLURM_STEP_ID"]),
-    ("SLURM_PROCID", "SLURM_NTASKS", &["SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_RESTART_COUNT"]),
-];
 
 fn invalid(message: String) -> Failure {
     Status::Invalid.because(message)
@@ -105,25 +95,43 @@ impl Settings {
         })
     }
 
+    /// The settings of one of the `size` ranks that join as a job of their own, such as one component
+    /// of a coupled model. All else comes from the environment.
+    ///
+    /// `name` need only differ from the other parts of the same launch, because the name of the
+    /// launcher's run is put before it. A name that starts with a slash is used as it is.
+    pub fn for_part(name: &str, rank: Rank, size: u32) -> Result<Self, Failure> {
+        Self::part_from_variables(&environment, name, rank, size)
+    }
+
+    fn part_from_variables(
+        variable: &dyn Fn(&str) -> Option<String>,
+        name: &str,
+        rank: Rank,
+        size: u32,
+    ) -> Result<Self, Failure> {
+        if name.is_empty() {
+            return Err(invalid("a part of a job needs a name".into()));
+        }
+        let run = (!name.starts_with('/')).then(|| Launcher::detect(variable).run()).flatten();
+        let job = run.map_or_else(|| name.to_owned(), |run| format!("{run}/{name}"));
+        Self::with_variables(variable, &job, rank, size)
+    }
+
     fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, Failure> {
-        let launcher = LAUNCHERS.into_iter().find(|(rank, ..)| variable(rank).is_some());
-        let (rank, size, naming) = launcher.unwrap_or(("SHEAF_RANK", "SHEAF_SIZE", &[]));
-        let missing = |name| {
-            invalid(format!("{name} is not set; start ranks with sheaf run, srun or mpiexec"))
-        };
-        let number = |ours, theirs| {
-            let name = if variable(ours).is_some() { ours } else { theirs };
-            parse(variable, name)?.ok_or_else(|| missing(ours))
-        };
-        let (rank, size) = (Rank(number("SHEAF_RANK", rank)?), number("SHEAF_SIZE", size)?);
-        let launched_as = || {
-            let proxy = variable("PMI_RANK").and_then(|_| hydra_control_port());
-            let names: Vec<_> =
-                proxy.into_iter().chain(naming.iter().filter_map(|name| variable(name))).collect();
-            (!names.is_empty()).then(|| names.join("."))
-        };
-        let job = variable("SHEAF_JOB").or_else(launched_as).ok_or_else(|| missing("SHEAF_JOB"))?;
-        let defaults = Self::new(Location::from_variables(variable)?, &job, rank, size);
+        let launcher = Launcher::detect(variable);
+        let (rank, size) = (launcher.rank()?, launcher.size()?);
+        let job = launcher.run().ok_or_else(|| launcher.missing("SHEAF_JOB"))?;
+        Self::with_variables(variable, &job, rank, size)
+    }
+
+    fn with_variables(
+        variable: &dyn Fn(&str) -> Option<String>,
+        job: &str,
+        rank: Rank,
+        size: u32,
+    ) -> Result<Self, Failure> {
+        let defaults = Self::new(Location::from_variables(variable)?, job, rank, size);
         Ok(Self {
             node: variable("SHEAF_NODE").unwrap_or(defaults.node),
             silence: seconds(variable, "SHEAF_SILENCE")?.unwrap_or(defaults.silence),
@@ -161,19 +169,6 @@ fn seconds(
     parse(variable, name)?.map(convert).transpose()
 }
 
-/// MPICH's launcher gives its ranks no name for the run. But on every node their ancestor is a
-/// proxy, whose command line has the launcher's own address.
-fn hydra_control_port() -> Option<String> {
-    let parent = |pid: &u32| {
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
-    };
-    std::iter::successors(parent(&std::process::id()), parent).find_map(|pid| {
-        let command = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
-        command.split('\0').skip_while(|word| *word != "--control-port").nth(1).map(str::to_owned)
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -194,6 +189,43 @@ mod tests {
         assert_eq!(who(slurm), ("77.0".into(), 1, 2));
         assert_eq!(who(&mpi), ("9".into(), 5, 8));
         assert_eq!(who(&ours), ("j".into(), 3, 4));
+    }
+
+    #[test]
+    fn the_innermost_launcher_is_believed() {
+        let torque = "SHEAF_STORE=d PBS_JOBID=5.pbs PBS_VNODENUM=1 PBS_NODENUM=0 PBS_NP=2";
+        let slurm = "SHEAF_STORE=d SLURM_PROCID=0 SLURM_NTASKS=9 SLURM_JOB_ID=77 SLURM_STEP_ID=1";
+        for (outer, inner, job, rank, size) in [
+            (torque, "", "5.pbs", 1, 2),
+            ("SHEAF_STORE=d PBS_JOBID=5.pbs", "PBS_NODENUM=2 SHEAF_SIZE=3", "5.pbs", 2, 3),
+            (torque, "PALS_APID=ab PALS_RANKID=3 PMI_RANK=3 PMI_SIZE=4", "ab", 3, 4),
+            (torque, "PALS_APID=ab PALS_RANKID=3 SHEAF_SIZE=4", "ab", 3, 4),
+            (torque, "ALPS_APP_ID=81 ALPS_APP_PE=5 SHEAF_SIZE=6", "81", 5, 6),
+            (torque, "ALPS_APP_ID=81 ALPS_APP_PE=4 PMI_FORK_RANK=5 SHEAF_SIZE=6", "81", 5, 6),
+            (slurm, "ALPS_APP_ID=81 ALPS_APP_PE=5", "81", 5, 9),
+        ] {
+            let found = settings(&format!("{outer} {inner}")).unwrap();
+            assert_eq!((&*found.job, found.rank.0, found.size), (job, rank, size), "{inner}");
+        }
+        // The size of the allocation is not that of the launch.
+        let failure = settings(&format!("{torque} ALPS_APP_ID=81 ALPS_APP_PE=0")).unwrap_err();
+        assert!(failure.message.contains("SHEAF_SIZE") && failure.message.contains("aprun"));
+    }
+
+    #[test]
+    fn a_part_is_named_within_its_run() {
+        let job = |run: Option<&'static str>, name| {
+            let variable = |name: &str| match name {
+                "SHEAF_STORE" | "SLURM_PROCID" => Some("0".to_owned()),
+                "SLURM_JOB_ID" => run.map(str::to_owned),
+                _ => None,
+            };
+            Settings::part_from_variables(&variable, name, Rank(1), 2).map(|it| it.job).ok()
+        };
+        assert_eq!(job(Some("77"), "ocean").unwrap(), "77/ocean");
+        assert_eq!(job(None, "ocean").unwrap(), "ocean");
+        assert_eq!(job(Some("77"), "/unique").unwrap(), "/unique");
+        assert_eq!(job(Some("77"), ""), None);
     }
 
     #[test]

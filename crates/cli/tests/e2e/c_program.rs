@@ -122,10 +122,17 @@ pub fn other_launchers_variables_are_understood() {
         "SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_PROCID=$SHEAF_RANK SLURM_NTASKS=3",
         "PMIX_NAMESPACE=n OMPI_COMM_WORLD_RANK=$SHEAF_RANK OMPI_COMM_WORLD_SIZE=3",
         "PMI_JOBID=9 PMI_RANK=$SHEAF_RANK PMI_SIZE=3",
+        "PALS_APID=a PALS_RANKID=$SHEAF_RANK PALS_APINFO=apinfo",
+        "ALPS_APP_ID=8 ALPS_APP_PE=$SHEAF_RANK SHEAF_SIZE=3",
+        "PBS_JOBID=6.pbs PBS_VNODENUM=$SHEAF_RANK PBS_NP=3",
+        "PBS_JOBID=6.pbs PBS_NODENUM=$SHEAF_RANK SHEAF_SIZE=3",
     ];
+    // The version, the file's size, and a size, an offset and a count for each of three lists.
+    let header = [5, 1000, 64, 200, 0, 12, 200, 1, 12, 212, 3].map(u64::to_le_bytes);
+    std::fs::write(rig.dir().join("apinfo"), header.concat()).unwrap();
     for variables in launchers {
         let script = format!(
-            "exec env -i SHEAF_CLUSTER=$SHEAF_CLUSTER SHEAF_STORE=$SHEAF_STORE \
+            "exec env -i SHEAF_CLUSTER=$SHEAF_CLUSTER SHEAF_STORE=$SHEAF_STORE SHEAF_INTERFACE=lo \
              {variables} ./program"
         );
         mentions(&succeeds(rig.sheaf("run -n 3 -- sh -c").arg(script)), &["saved step"]);
