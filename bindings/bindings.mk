@@ -27,8 +27,8 @@ install-c:
 	$(if $(shell command -v $(CARGO)),$(CARGO) build --profile $(PROFILE) $(PRODUCTS))
 	install -D -t $(ROOT)/bin $(BUILT)/sheaf
 	install -D -t $(ROOT)/lib $(BUILT)/libsheaf.so
-	install -D -t $(ROOT)/include -m 644 include/sheaf.h
-	install -D -t $(ROOT)/share/sheaf -m 644 bindings/fortran/sheaf.f90
+	install -D -t $(ROOT)/include -m 644 include/sheaf.h include/sheaf_mpi.h
+	install -D -t $(ROOT)/share/sheaf -m 644 bindings/fortran/sheaf.f90 bindings/fortran/sheaf_mpi.f90
 	$(call fill,sheaf.pc,lib/pkgconfig)
 	$(call fill,SheafConfig.cmake,lib/cmake/Sheaf)
 	$(call fill,SheafConfigVersion.cmake,lib/cmake/Sheaf)

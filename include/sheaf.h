@@ -24,10 +24,10 @@ extern "C" {
 #define SHEAF_EXPIRED 3       /* it was committed, and has since been reclaimed */
 #define SHEAF_PEER_LOST 4     /* a rank died, or did not arrive in time; final for the job */
 #define SHEAF_UNAVAILABLE 5   /* too few servers or aggregators; from sheaf_join, no catalog */
-#define SHEAF_NO_SPACE 6      /* the servers' disks are full */
+#define SHEAF_NO_SPACE 6      /* the servers' disks or the folder are full, or over quota */
 #define SHEAF_CORRUPT 7       /* damaged beyond what redundancy can mend */
 #define SHEAF_CONFLICT 8      /* the number is not above the newest, or another job was first */
-#define SHEAF_DENIED 9        /* wrong or missing key */
+#define SHEAF_DENIED 9        /* wrong or missing key; no permission for the folder */
 
 typedef struct sheaf_job sheaf_job;
 
@@ -38,11 +38,19 @@ typedef struct {
 
 /* Joins the job, and waits for all its ranks. On failure *job is NULL.
  *
- * Reads SHEAF_STORE or SHEAF_CLUSTER, and SHEAF_JOB,
- * SHEAF_RANK, SHEAF_SIZE and SHEAF_NODE. Under srun or
- * mpiexec the first is enough. SHEAF_SILENCE (20) and SHEAF_LATENESS (600) are the seconds for
- * which a rank may be silent, and may be late for a call. SHEAF_LOG is a level, such as "info". */
+ * Reads SHEAF_STORE or SHEAF_CLUSTER, and SHEAF_JOB, SHEAF_RANK, SHEAF_SIZE and SHEAF_NODE. Under
+ * srun or mpiexec the first is enough. SHEAF_INTERFACE chooses the network, such as "ib0".
+ * SHEAF_SILENCE (20) and SHEAF_LATENESS (600) are the seconds for which a rank may be silent, and
+ * may be late for a call. SHEAF_LOG is a level, such as "info". */
 int sheaf_join(sheaf_job **job);
+
+/* As sheaf_join, for `size` of the launched processes that form a job of their own, such as one
+ * component of a coupled model. They give the same `name`, and each its own `rank`, from 0.
+ *
+ * The name need only differ from those of other parts of the same launch: the launcher's name for
+ * the run, or SHEAF_JOB, is put before it, unless it starts with a slash. A process may be in
+ * several jobs. With MPI, sheaf_join_comm in sheaf_mpi.h fills all this in. */
+int sheaf_join_as(const char *name, int rank, int size, sheaf_job **job);
 
 /* Saves one checkpoint of `file`, a name of up to 1,024 bytes of UTF-8.
  *

@@ -7,7 +7,7 @@ module sheaf
   use, intrinsic :: iso_c_binding
   implicit none
   private
-  public :: sheaf_join, sheaf_leave, sheaf_rank, sheaf_size, sheaf_last_error
+  public :: sheaf_join, sheaf_join_as, sheaf_leave, sheaf_rank, sheaf_size, sheaf_last_error
   public :: sheaf_save, sheaf_load, sheaf_begin_save, sheaf_test, sheaf_wait
   public :: sheaf_write_all, sheaf_read_all
 
@@ -73,6 +73,13 @@ module sheaf
   interface
     integer(c_int) function c_join(job) bind(c, name="sheaf_join")
       import
+      type(c_ptr), intent(out) :: job
+    end function
+
+    integer(c_int) function c_join_as(name, rank, size, job) bind(c, name="sheaf_join_as")
+      import
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: rank, size
       type(c_ptr), intent(out) :: job
     end function
 
@@ -143,6 +150,15 @@ contains
     type(sheaf_job), intent(out) :: job
     integer, intent(out) :: status
     status = c_join(job%handle)
+  end subroutine
+
+  ! Joins as rank `rank`, counted from 0, of the `size` processes that give this name.
+  subroutine sheaf_join_as(job, name, rank, size, status)
+    type(sheaf_job), intent(out) :: job
+    character(len=*), intent(in) :: name
+    integer, intent(in) :: rank, size
+    integer, intent(out) :: status
+    status = c_join_as(c_text(name), int(rank, c_int), int(size, c_int), job%handle)
   end subroutine
 
   subroutine sheaf_leave(job, status)

@@ -7,7 +7,7 @@ raise the same `Invalid` and none is left waiting.
 import os
 import uuid
 from collections.abc import Callable, Iterable, Sequence
-from typing import TYPE_CHECKING, Any, Self, TypeAlias, TypeVar
+from typing import TYPE_CHECKING, Any, Protocol, Self, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,6 +22,14 @@ if TYPE_CHECKING:
 Cluster: TypeAlias = str | os.PathLike[str] | None
 Pieces: TypeAlias = Sequence[tuple[int, int]]
 T = TypeVar("T")
+
+
+class Communicator(Protocol):
+    """What is needed of an mpi4py communicator."""
+
+    def Get_rank(self) -> int: ...
+    def Get_size(self) -> int: ...
+    def bcast(self, obj: Any) -> Any: ...
 
 
 class Checkpoint:
@@ -64,9 +72,21 @@ class Job:
         self.size = job.size
 
     @classmethod
-    def join(cls) -> Self:
-        """Joins the job that the launcher started, and waits for all its other ranks."""
-        return cls(_native.Job(None))
+    def join(cls, comm: Communicator | None = None) -> Self:
+        """Joins the job that the launcher started, and waits for all its other ranks.
+
+        Given an mpi4py communicator, the job is only its ranks, with their numbers in it.
+        """
+        if comm is None:
+            return cls(_native.Job(None))
+        return cls.join_as(comm.bcast(f"/{uuid.uuid4()}"), comm.Get_rank(), comm.Get_size())
+
+    @classmethod
+    def join_as(cls, name: str, rank: int, size: int) -> Self:
+        """Joins as one of the `size` processes of this launch that give this name."""
+        if rank < 0 or size < 0:
+            raise Invalid(f"there can be no rank {rank} in a job of {size}")
+        return cls(_native.Job.join_as(name, rank, size))
 
     @classmethod
     def alone(cls, cluster: Cluster = None) -> Self:

@@ -132,6 +132,16 @@ struct Job {
 }
 
 impl Job {
+    fn join_with(
+        py: Python<'_>,
+        settings: impl FnOnce() -> Result<Settings, Failure> + Send,
+    ) -> PyResult<Self> {
+        sheaf::log_to_stderr();
+        let job = py.detach(|| sheaf::Job::join_with(&settings()?)).map_err(raise)?;
+        let (rank, size) = (job.rank().0, job.size());
+        Ok(Self { rank, size, joined: Mutex::new(Some(Joined { job, lent: Vec::new() })) })
+    }
+
     fn call<T: Send>(
         &self,
         py: Python<'_>,
@@ -152,17 +162,17 @@ impl Job {
     /// saves to the given cluster file or folder, or to where the environment says.
     #[new]
     fn join(py: Python<'_>, alone: Option<(Option<PathBuf>, String)>) -> PyResult<Self> {
-        sheaf::log_to_stderr();
-        let join = || match alone {
+        Self::join_with(py, || match alone {
             Some((path, name)) => {
-                let location = Location::at_or_from_env(path)?;
-                sheaf::Job::join_with(&Settings::new(location, &name, Rank(0), 1))
+                Ok(Settings::new(Location::at_or_from_env(path)?, &name, Rank(0), 1))
             }
-            None => sheaf::Job::join(),
-        };
-        let job = py.detach(join).map_err(raise)?;
-        let (rank, size) = (job.rank().0, job.size());
-        Ok(Self { rank, size, joined: Mutex::new(Some(Joined { job, lent: Vec::new() })) })
+            None => Settings::from_env(),
+        })
+    }
+
+    #[staticmethod]
+    fn join_as(py: Python<'_>, name: &str, rank: u32, size: u32) -> PyResult<Self> {
+        Self::join_with(py, || Settings::for_part(name, Rank(rank), size))
     }
 
     fn save(

@@ -12,12 +12,12 @@ use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Status};
+use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Status};
 
 use crate::exiting::on_a_live_thread;
 use crate::job::internal_error;
 use crate::log::{log_failure, log_to_stderr};
-use crate::{Job, Request};
+use crate::{Job, Request, Settings};
 
 const DESCRIPTIONS: [&CStr; 10] = [
     c"success",
@@ -26,10 +26,10 @@ const DESCRIPTIONS: [&CStr; 10] = [
     c"the checkpoint has been reclaimed",
     c"a rank died or did not arrive in time",
     c"too few servers or aggregators, or no catalog",
-    c"no space left on the servers",
+    c"no space left, or the quota is used up",
     c"damaged beyond what redundancy can mend",
     c"the number is not above the newest, or another job committed first",
-    c"wrong or missing key",
+    c"wrong or missing key, or no permission for the folder",
 ];
 
 thread_local! {
@@ -106,18 +106,45 @@ unsafe fn collective<'a>(
     outcome
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn sheaf_join(job: *mut *mut Job) -> c_int {
+/// Joins with what `settings` gives, and stores the job at `job`.
+unsafe fn join(job: *mut *mut Job, settings: impl FnOnce() -> Result<Settings, Failure>) -> c_int {
     guarded(|| {
         log_to_stderr();
         // SAFETY: the header requires a place for the job, if anything.
         let place = unsafe { job.as_mut() }
             .ok_or_else(|| Status::Invalid.because("no place for the job"))?;
         *place = std::ptr::null_mut();
-        let job = Job::join().inspect_err(|failure| tracing::error!("cannot join: {failure}"))?;
+        let job = settings().and_then(|settings| Job::join_with(&settings));
+        let job = job.inspect_err(|failure| tracing::error!("cannot join: {failure}"))?;
         *place = Box::into_raw(Box::new(job));
         Ok(())
     })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_join(job: *mut *mut Job) -> c_int {
+    // SAFETY: the header's requirements are passed on.
+    unsafe { join(job, Settings::from_env) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_join_as(
+    name: *const c_char,
+    rank: c_int,
+    size: c_int,
+    job: *mut *mut Job,
+) -> c_int {
+    let settings = || {
+        let invalid = |why| Status::Invalid.because(format!("rank {rank} of {size}: {why}"));
+        // SAFETY: the header requires a terminated string, if anything.
+        let name = unsafe { text(name, "name") }.map_err(invalid)?;
+        match (rank.try_into(), size.try_into()) {
+            (Ok(rank), Ok(size)) => Settings::for_part(name, Rank(rank), size),
+            _ => Err(invalid("neither may be negative".into())),
+        }
+    };
+    // SAFETY: the header's requirements are passed on.
+    unsafe { join(job, settings) }
 }
 
 #[unsafe(no_mangle)]

@@ -1,0 +1,38 @@
+! Joining Sheaf on an MPI communicator. Compile this file with the program, using its MPI.
+module sheaf_mpi
+  use, intrinsic :: iso_c_binding
+  use mpi
+  use sheaf
+  implicit none
+  private
+  public :: sheaf_join_comm
+
+  interface
+    integer(c_int) function process_id() bind(c, name="getpid")
+      import
+    end function
+  end interface
+
+contains
+
+  ! As sheaf_join, for the ranks of the intracommunicator `comm`, over which it is collective. They
+  ! keep their numbers. With mpi_f08, pass comm%MPI_VAL.
+  subroutine sheaf_join_comm(job, comm, status)
+    type(sheaf_job), intent(out) :: job
+    integer, intent(in) :: comm
+    integer, intent(out) :: status
+    character(len=MPI_MAX_PROCESSOR_NAME) :: host
+    character(len=MPI_MAX_PROCESSOR_NAME + 64) :: name
+    integer(c_int64_t) :: clock
+    integer :: rank, size, length, error
+    call MPI_Comm_rank(comm, rank, error)
+    call MPI_Comm_size(comm, size, error)
+    call MPI_Get_processor_name(host, length, error)
+    call system_clock(clock)
+    ! Rank 0's name is used. No other call that is in progress has this process and this `comm`.
+    write (name, '("/", a, 3(".", i0))') host(:length), process_id(), comm, clock
+    call MPI_Bcast(name, len(name), MPI_CHARACTER, 0, comm, error)
+    call sheaf_join_as(job, name, rank, size, status)
+  end subroutine
+
+end module
