@@ -398,8 +398,9 @@ impl Ledger {
         patience: Duration,
         ask: impl Fn() -> F,
     ) -> Result<T, Failure> {
-        let may_pass =
-            |unknown: &Unknown| !matches!(unknown, Unknown::Denied | Unknown::Foreign(_));
+        let may_pass = |unknown: &Unknown| {
+            !matches!(unknown, Unknown::Denied | Unknown::Foreign(_) | Unknown::Refused(_))
+        };
         match ask().await {
             Err(unknown) if may_pass(&unknown) => self.ask_while(patience, may_pass, ask).await,
             result => Ok(result?),
