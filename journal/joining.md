@@ -26,6 +26,10 @@ can take one first. The job then gets `SHEAF_DENIED`, and tells that user nothin
 A user who may write to the folder could plant a file with a secret that they know. So a file counts only if its mode
 shuts others out. Comparing its owner would be the usual test, but NFS maps owners; it is needed only for root.
 
+A job that is killed while it joins leaves its file, which later jobs remove by its date. The simulator showed at once that
+one wrong clock then removed the file of a live job, whose nodes waited in vain. So a waiting root checks that its file is
+still there, and writes it again.
+
 ## What it asks of the file system
 
 System calls on the folder, as changes/syncs/lookups, for one process of 64 ranks on 8 nodes, on a local disk. From
@@ -66,6 +70,10 @@ My first plan was for the catalog to fall back on memory whenever a write was re
 lost its leader would "give up" in its own memory while the root commits. So only a run that the folder never recorded
 is kept in memory, and its leaders tell its ranks so. For the same reason, a recorded run whose catalog stops taking
 writes must wait. To make that rare, a new run is kept in memory as soon as the reserve is down to its last quarter.
+
+At first any job on one node could read in that way on a full folder. The simulator objected that such a job went on
+refusing saves after space had been freed. A single rank now moves its run to the folder when it next saves. Several ranks
+could not agree on when that had happened, so they are refused when they join.
 
 Trying real failures found three more things:
 

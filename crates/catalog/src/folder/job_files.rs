@@ -19,8 +19,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::reserve::Reserve;
 
-/// A file of this age, in seconds, is from a job that was killed while it joined.
-const ABANDONED_AFTER: u64 = 7 * 24 * 3600;
+/// A file whose date is this many seconds from now is taken to be from a job that was killed while
+/// it joined. If it is not, or a clock is wrong, its root writes another.
+const ABANDONED_AFTER: u64 = 15 * 60;
 /// Stands in the place of `JOB` in the names of files that nobody is to read.
 const TEMPORARY: &str = "temporary";
 
@@ -68,15 +69,19 @@ impl JobFiles {
         if failure.status == Status::Unavailable { Ok(()) } else { Err(failure) }
     }
 
-    /// Writes `file`, in place of those of earlier runs. Gives the name by which to withdraw it.
+    /// Writes `file`, and gives the name by which to withdraw it.
     pub async fn publish(&self, file: &JobFile) -> Result<String, Failure> {
-        self.remove_old().await;
         loop {
             match self.link_new(&self.job, encode(file)).await {
                 Err(error) if is_full(&error) && self.reserve.release().await => {}
                 result => return result.map_err(|error| self.failure(&error)),
             }
         }
+    }
+
+    /// Whether a file that was published is known to have been removed.
+    pub async fn is_gone(&self, name: &str) -> bool {
+        matches!(if_present(self.files.kind(&path_of(name)).await), Ok(None))
     }
 
     /// Removes a file. One that stays behind costs later runs of the job a dial.
@@ -106,11 +111,12 @@ impl JobFiles {
         found
     }
 
-    async fn remove_old(&self) {
+    /// Removes the files of earlier runs of this job, and the old ones of any job.
+    pub async fn remove_old(&self) {
         let date = |name: &str| name.split('-').nth(1)?.parse::<u64>().ok();
-        let cutoff = self.host.date().saturating_sub(ABANDONED_AFTER);
+        let is_old = |date: u64| date.abs_diff(self.host.date()) > ABANDONED_AFTER;
         for name in self.files.list(JOBS_DIR).await.unwrap_or_default() {
-            if name.starts_with(&self.job) || date(&name).is_some_and(|date| date < cutoff) {
+            if name.starts_with(&self.job) || date(&name).is_some_and(is_old) {
                 self.withdraw(&name).await;
             }
         }

@@ -24,7 +24,7 @@ mod transaction;
 mod verification;
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::catalog_log::{Head, Policy};
@@ -49,8 +49,8 @@ pub struct Ledger {
     catalog: Arc<dyn Catalog>,
     /// The servers, and how long to wait for each.
     replicas: Option<(Arc<dyn Replicas>, Duration)>,
-    /// Set once it [only reads](read_only).
-    refusal: Arc<OnceLock<Failure>>,
+    /// The same as `catalog`, if it may have to [only read](read_only).
+    fallback: Option<Arc<read_only::Fallback>>,
 }
 
 /// What an attempt learns when it is opened.
@@ -84,7 +84,7 @@ fn interrupted(id: AttemptId) -> Outcome {
 impl Ledger {
     /// The records in `catalog`, unchecked until it is given its [replicas](Self::replicated_to).
     pub fn new(host: &Host, catalog: Arc<dyn Catalog>) -> Self {
-        Self { host: host.clone(), catalog, replicas: None, refusal: Arc::default() }
+        Self { host: host.clone(), catalog, replicas: None, fallback: None }
     }
 
     /// Records a new run, and where its ranks can find it if they need to. Gives the generation of
@@ -151,10 +151,8 @@ impl Ledger {
         lease: Duration,
     ) -> Result<Opened, Failure> {
         // A draft is being written meanwhile, so a stale record of it would give wrong bytes.
-        let may_write = matches!(purpose, Purpose::Save(_) | Purpose::Draft);
-        if let Some(refusal) = self.refusal().filter(|_| may_write || file.draft_owner().is_some())
-        {
-            return Err(refusal.clone());
+        if matches!(purpose, Purpose::Save(_) | Purpose::Draft) || file.draft_owner().is_some() {
+            self.leave_memory(id.run).await?;
         }
         let needs =
             if matches!(purpose, Purpose::Load(_)) { Copies::Quorum } else { Copies::Durable };

@@ -7,26 +7,33 @@
 //! A run must never move to memory once the folder has a record of it that others act on. A rank
 //! would take an outcome from memory while the root commits another to the folder.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use sheaf_core::{Failure, RunId, Status};
 
 use super::Ledger;
-use super::transaction::FILES;
+use super::transaction::{FILES, Key};
 use crate::{Catalog, Item, Memory, Selector, Swap, Unknown};
 
 /// The folder's catalog, until it is told why that cannot be written.
-struct Fallback {
+pub(super) struct Fallback {
     folder: Arc<dyn Catalog>,
-    refusal: Arc<OnceLock<Failure>>,
+    refusal: Mutex<Option<Failure>>,
     memory: Memory,
+}
+
+impl Fallback {
+    fn refusal(&self) -> Option<Failure> {
+        self.refusal.lock().clone()
+    }
 }
 
 #[async_trait]
 impl Catalog for Fallback {
     async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
-        if self.refusal.get().is_none() {
+        if self.refusal().is_none() {
             return self.folder.read(selectors).await;
         }
         let (of_files, own): (Vec<_>, Vec<_>) =
@@ -41,9 +48,9 @@ impl Catalog for Fallback {
     }
 
     async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
-        let Some(refusal) = self.refusal.get() else { return self.folder.swap(swap).await };
+        let Some(refusal) = self.refusal() else { return self.folder.swap(swap).await };
         if swap.write.iter().any(|(key, _)| key.starts_with(FILES)) {
-            return Err(Unknown::Refused(refusal.clone()));
+            return Err(Unknown::Refused(refusal));
         }
         let mut own = swap.clone();
         own.expect.retain(|(key, _)| !key.starts_with(FILES));
@@ -63,7 +70,7 @@ impl Catalog for Fallback {
 
     async fn sync(&self) -> Result<(), Unknown> {
         // A read-only mount may refuse this too.
-        self.folder.sync().await.or_else(|why| self.refusal.get().map(drop).ok_or(why))
+        self.folder.sync().await.or_else(|why| self.refusal().map(drop).ok_or(why))
     }
 }
 
@@ -79,9 +86,15 @@ impl Ledger {
         if !self.catalog.is_in_folder() {
             return self.clone();
         }
-        let (folder, refusal) = (self.catalog.clone(), Arc::<OnceLock<_>>::default());
-        let fallback = Fallback { folder, refusal: refusal.clone(), memory: Memory::default() };
-        Self { catalog: Arc::new(fallback), refusal, ..self.clone() }
+        let (refusal, memory) = Default::default();
+        let fallback = Arc::new(Fallback { folder: self.catalog.clone(), refusal, memory });
+        Self { catalog: fallback.clone(), fallback: Some(fallback), ..self.clone() }
+    }
+
+    fn set_refusal(&self, refusal: Option<Failure>) {
+        if let Some(fallback) = &self.fallback {
+            *fallback.refusal.lock() = refusal;
+        }
     }
 
     /// Records a new run in a folder, unless there would be no room for its outcomes. A run would
@@ -95,8 +108,24 @@ impl Ledger {
 
     /// Starts a run that the folder has refused to record. The ledger must have a fallback.
     pub async fn run_in_memory(&self, job: &str, run: RunId, refusal: Failure) {
-        self.refusal.get_or_init(|| refusal);
+        self.set_refusal(Some(refusal));
         self.insist(|| self.start_run(job, run, None)).await;
+    }
+
+    /// Fails if `run` is in memory, unless that was for lack of space and it can be recorded now.
+    /// Such a run must have only one rank, and that rank must ask the folder if it loses its leader.
+    pub(super) async fn leave_memory(&self, run: RunId) -> Result<(), Failure> {
+        let (Some(fallback), Some(refusal)) = (&self.fallback, self.refusal()) else {
+            return Ok(());
+        };
+        let record = self.look(&[Key::run(run).into()]).await?.run(run)?;
+        if refusal.status != Status::NoSpace || record.fate.lost.is_some() {
+            return Err(refusal);
+        }
+        let folder = Self::new(&self.host, fallback.folder.clone());
+        folder.start_run_in_folder(&record.job, run).await?;
+        self.set_refusal(None);
+        Ok(())
     }
 
     /// This ledger if the folder can be written, and otherwise one that only reads.
@@ -117,12 +146,12 @@ impl Ledger {
     /// A ledger of the same folder that only reads, and answers any change with `refusal`.
     pub fn read_only(&self, refusal: Failure) -> Self {
         let ledger = self.with_fallback();
-        ledger.refusal.get_or_init(|| refusal);
+        ledger.set_refusal(Some(refusal));
         ledger
     }
 
     /// Why this ledger only reads, if it does.
-    pub fn refusal(&self) -> Option<&Failure> {
-        self.refusal.get()
+    pub fn refusal(&self) -> Option<Failure> {
+        self.fallback.as_ref()?.refusal()
     }
 }

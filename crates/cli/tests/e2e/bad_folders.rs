@@ -196,7 +196,9 @@ fn far_over_its_quota() {
 
         let mut setup = Setup::used(format);
         setup.over_quota_while(files_under(&setup.rig.store().join(".sheaf/data")).remove(0));
-        setup.assert_only_reads(6, "quota");
+        setup.assert_readable();
+        setup.assert_cannot_join(6, "quota");
+        mentions(&succeeds(&mut setup.sheaf("run -n 1 ./program")), &["from 1, save 6:", "quota"]);
         succeeds(&mut setup.sheaf("rm f"));
         assert_eq!(setup.run(3), "from 0, save 0: ");
     });
@@ -267,7 +269,11 @@ fn full_for_longer_than_the_reserve_lasts() {
             fill_disk(&rig);
             succeeds(&mut rig.sheaf("verify f"));
         }
-        refused(rig.save("f", 2, 4096, &layout), Status::NoSpace);
+        rig.job(1, |job, _| {
+            refused(write(job, "f", 2, 4096, &layout[0]), Status::NoSpace);
+            fs::remove_file(fill_disk(&rig)).unwrap();
+            write(job, "f", 2, 4096, &layout[0]).unwrap();
+        });
         succeeds(&mut rig.sheaf("rm f"));
     });
 }

@@ -252,7 +252,8 @@ impl Leader {
             _ => link.close(),
         });
         let run = self.own_run().await?;
-        Ok(Welcome { run, refusal: self.context.ledger.refusal().cloned() })
+        let refusal = self.context.ledger.refusal().filter(|why| !self.may_save_after(why));
+        Ok(Welcome { run, refusal })
     }
 
     pub(super) async fn enlist(

@@ -24,10 +24,10 @@ const SHORTEST_POLL: Duration = Duration::from_millis(5);
 const LONGEST_POLL: Duration = Duration::from_secs(4);
 
 /// What one leader knows of its job's file.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Meeting {
-    /// The file that the root has yet to write.
-    unpublished: Option<JobFile>,
+    /// What the root has to tell other nodes, if there may be any.
+    file: Option<JobFile>,
     /// The name of the file that the root has written, and has yet to remove.
     published: Option<String>,
     /// Why another leader could not reach the root whose file it last found.
@@ -44,17 +44,24 @@ impl Leader {
         if let Some(refusal) = refusal.clone() {
             ledger.run_in_memory(job, run, refusal).await;
         }
+        files.remove_old().await;
         if self.settings.size > 1 {
             let file = JobFile { run, address: self.tree_address.clone(), secret, refusal };
-            self.state.update(|state| state.meeting.unpublished = Some(file));
+            self.state.update(|state| state.meeting.file = Some(file));
             self.publish_in(files).await.ok();
         }
     }
 
+    /// Writes the root's file, unless it is there.
     async fn publish_in(&self, files: &JobFiles) -> Result<(), Failure> {
-        if let Some(file) = self.state.read(|state| state.meeting.unpublished.clone()) {
-            let published = Some(files.publish(&file).await?);
-            self.state.update(|state| state.meeting = Meeting { published, ..Meeting::default() });
+        let Meeting { file, published, .. } = self.state.read(|state| state.meeting.clone());
+        let is_missing = match published {
+            Some(name) => files.is_gone(&name).await,
+            None => true,
+        };
+        if let Some(file) = file.filter(|_| is_missing) {
+            let name = files.publish(&file).await?;
+            self.state.update(|state| state.meeting.published = Some(name));
         }
         Ok(())
     }
@@ -87,13 +94,21 @@ impl Leader {
     pub(super) async fn check_usable(&self) -> Result<(), Failure> {
         let ledger = &self.context.ledger;
         let Some(refusal) = ledger.refusal() else { return Ok(()) };
-        if !allows_reading(refusal)
+        // Space may be freed, and several ranks could not agree on when their run had left memory.
+        let would_never_save = refusal.status == Status::NoSpace && !self.may_save_after(&refusal);
+        if would_never_save
+            || !allows_reading(&refusal)
             || self.ask_catalog(|| ledger.snapshot()).await?.files.is_empty()
         {
-            return Err(refusal.clone());
+            return Err(refusal);
         }
         tracing::info!("this job can read but not save: {refusal}");
         Ok(())
+    }
+
+    /// Whether a run that is kept in memory because of `refusal` may yet be recorded, and save.
+    pub(super) fn may_save_after(&self, refusal: &Failure) -> bool {
+        refusal.status == Status::NoSpace && self.settings.size == 1
     }
 
     /// Gets a seat from the root, unless the folder is such that no root could be found.

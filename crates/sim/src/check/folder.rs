@@ -8,7 +8,7 @@ use std::time::Duration;
 use sheaf_catalog::Selector;
 use sheaf_core::AttemptId;
 use sheaf_core::folder::{
-    CATALOG_DIR, DATA_DIR, PROBE, attempt_dir, flat_image, object_path, staged_path,
+    CATALOG_DIR, DATA_DIR, JOBS_DIR, PROBE, attempt_dir, flat_image, object_path, staged_path,
 };
 use sheaf_net::{Budget, Host, parent_dir};
 use sheaf_store::Folder;
@@ -111,6 +111,7 @@ async fn examine_data(world: &World, host: &Host, files: &[File]) -> Result<(), 
     }
     let reader = Folder::of(host, world.cluster.stripe).ok_or("there is no folder")?.reader();
     let mut needed = BTreeSet::from([parent_dir(DATA_DIR).to_owned(), DATA_DIR.to_owned()]);
+    needed.insert(JOBS_DIR.to_owned());
     for name in files.iter().map(|file| &file.name) {
         needed.extend([
             name.clone(),
