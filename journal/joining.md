@@ -82,7 +82,9 @@ Trying real failures found three more things:
 - Giving those up one at a time hung a job. An entry that starts a generation needs three, and each failed try kept one.
 - A leader that found the folder missing failed before its own rank could greet it, and was started again for 20 s.
 
-Beyond a quota, freeing the reserve frees nothing. `sheaf rm` then deletes the data first, and the record afterwards.
+Beyond a quota, freeing the reserve frees nothing. I had `sheaf rm` delete the data first then, and the record afterwards.
+The simulator found the case where the second step is refused too: a removal that failed had left a listed file without
+its data. That is worse than asking the user to free something else, so it is gone.
 
 Full disks and missing inodes were tried on tmpfs, and read-only mounts and permissions for real. Quotas and the lack of
 hard links were tried only with a preloaded library that returns `EDQUOT` and `EPERM`.

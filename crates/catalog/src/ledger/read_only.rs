@@ -144,7 +144,7 @@ impl Ledger {
     }
 
     /// A ledger of the same folder that only reads, and answers any change with `refusal`.
-    pub fn read_only(&self, refusal: Failure) -> Self {
+    fn read_only(&self, refusal: Failure) -> Self {
         let ledger = self.with_fallback();
         ledger.set_refusal(Some(refusal));
         ledger

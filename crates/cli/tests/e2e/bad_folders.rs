@@ -195,12 +195,13 @@ fn far_over_its_quota() {
         setup.assert_cannot_join(6, "quota");
 
         let mut setup = Setup::used(format);
-        setup.over_quota_while(files_under(&setup.rig.store().join(".sheaf/data")).remove(0));
+        setup.over_quota_while(setup.rig.store());
         setup.assert_readable();
         setup.assert_cannot_join(6, "quota");
         mentions(&succeeds(&mut setup.sheaf("run -n 1 ./program")), &["from 1, save 6:", "quota"]);
-        succeeds(&mut setup.sheaf("rm f"));
-        assert_eq!(setup.run(3), "from 0, save 0: ");
+        mentions(&fails(&mut setup.sheaf("rm f")), &["quota"]);
+        setup.wrapper.clear();
+        assert_eq!(setup.run(3), "from 1, save 0: ");
     });
 }
 
@@ -263,18 +264,21 @@ fn full_for_longer_than_the_reserve_lasts() {
     on_tmpfs(96 * MIB, || {
         let (rig, layout) = (Rig::folder_keeping(Format::Segments, 0), whole(4096, 1));
         let image = rig.save_whole("f", 1, 4096);
+        rig.save_whole("g", 1, 4096);
         for _ in 0..100 {
             fill_disk(&rig);
             rig.load("f", None, &layout, &image).unwrap();
             fill_disk(&rig);
             succeeds(&mut rig.sheaf("verify f"));
         }
+        fill_disk(&rig);
+        succeeds(&mut rig.sheaf("rm g"));
+        fill_disk(&rig);
         rig.job(1, |job, _| {
             refused(write(job, "f", 2, 4096, &layout[0]), Status::NoSpace);
             fs::remove_file(fill_disk(&rig)).unwrap();
             write(job, "f", 2, 4096, &layout[0]).unwrap();
         });
-        succeeds(&mut rig.sheaf("rm f"));
     });
 }
 

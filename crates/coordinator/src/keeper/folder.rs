@@ -11,7 +11,7 @@ use sheaf_catalog::Snapshot;
 use sheaf_core::folder::{Format, flat_image};
 use sheaf_core::image::Part;
 use sheaf_core::records::File;
-use sheaf_core::{AttemptId, Epoch, Failure, FileName, Status};
+use sheaf_core::{AttemptId, Epoch, Failure, FileName};
 use sheaf_net::{Step, Watched};
 use sheaf_store::Folder;
 
@@ -133,32 +133,6 @@ impl Keeper {
             true => self.snapshot().await,
             false => Ok(snapshot),
         }
-    }
-
-    /// Removes a file when the folder is so `full` that not even the catalog's reserve helps, as
-    /// happens beyond a quota. Until its record has gone too, its readers get `Corrupt`.
-    pub(super) async fn remove_data_first(
-        &self,
-        folder: &Folder,
-        name: &FileName,
-        full: Failure,
-    ) -> Result<(), Failure> {
-        let reader = self.context.ledger.read_only(full);
-        let file = self.persistently(|| reader.file(name)).await?;
-        let absent = || Status::NotCommitted.because(format!("there is no file {name}"));
-        let newest = file.kept.last().ok_or_else(absent)?.attempt;
-        if file.format() == Format::Flat {
-            folder.unpublish(newest, name).await?;
-        }
-        for attempt in BTreeSet::from_iter(file.kept.iter().flat_map(|it| attempts_of(&it.root))) {
-            folder.delete_attempt(attempt).await?;
-        }
-        self.remove_from(folder, name, file).await.map_err(|Failure { status, message }| {
-            status.because(format!(
-                "{message}. The data of {name} is deleted, but it is still listed: free more \
-                 space, and remove it again"
-            ))
-        })
     }
 
     /// The ordinary file goes first. If a save gets in between, its checkpoint is removed as well.

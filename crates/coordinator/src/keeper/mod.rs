@@ -101,12 +101,7 @@ impl Keeper {
 
     /// Removes a file, and frees the space that no attempt in progress still needs.
     pub async fn remove(&self, name: &FileName) -> Result<(), Failure> {
-        let file = match (self.file(name).await, &self.context.folder) {
-            (Err(full), Some(folder)) if full.status == Status::NoSpace => {
-                return self.remove_data_first(folder, name, full).await;
-            }
-            (found, _) => found?,
-        };
+        let file = self.file(name).await?;
         if file.kept.is_empty() {
             if let Some(folder) = &self.context.folder {
                 // A job may have died in the file's first save.
