@@ -1,11 +1,14 @@
 //! The command line.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
+use sheaf::Location;
+use sheaf_core::Rank;
 use sheaf_core::cluster::{CatalogKind, Model};
+use sheaf_local::options::LocationOption;
 use sheaf_local::{Shape, Share, fresh_job_name, options};
 
 use crate::fault::Fault;
@@ -14,23 +17,27 @@ use crate::orders::Method;
 
 const EXAMPLES: &str = "\
 Examples:
+  SHEAF_FORMAT=flat sheaf bench --store /scratch/me/bench --method two-phase,plain
   sheaf bench --ranks 256 --nodes 16 --bytes 8GB
   sheaf bench --model pfs --bytes 64MB --method two-phase,independent,unaligned,plain
   sheaf bench --fault kill-aggregator,pause-server
   sheaf bench --update 2 --saves 101
   sheaf bench --job big --size 1024 --first-rank 48 --ranks 16 --node n3 --bytes 500GB";
+const AGGREGATORS: u16 = 8;
 const WHAT: &str = "What is saved";
 const HOW: &str = "How";
-const THROWAWAY: &str = "The throwaway cluster, if no other is given";
+const THROWAWAY: &str = "The throwaway cluster, if no folder and no other cluster is given";
 const SHARE: &str = "One machine's share of a larger job";
 
 /// Time a series of saves and a restart, with real rank processes, and check every byte
 #[derive(Debug, Clone, clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// The cluster file, or its folder [default: start a throwaway cluster]
-    #[arg(long, env = "SHEAF_CLUSTER", value_name = "FILE")]
-    pub(crate) cluster: Option<PathBuf>,
+    #[command(flatten)]
+    location: LocationOption,
+    /// The folder as each of this machine's nodes sees it, if each has a mount of its own
+    #[arg(long, value_name = "DIRS", value_delimiter = ',', conflicts_with = "cluster")]
+    mounts: Vec<PathBuf>,
     /// Print a line of JSON for each method
     #[arg(long)]
     pub(crate) json: bool,
@@ -51,7 +58,7 @@ pub struct Args {
     /// Ranks on this machine [default: 32, or the workload's]
     #[arg(long, short = 'n', value_parser = value_parser!(u32).range(1..), help_heading = WHAT)]
     ranks: Option<u32>,
-    /// Nodes that this machine plays [default: 8]
+    /// Nodes that this machine plays [default: 8, or one for each mount]
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = WHAT)]
     nodes: Option<u32>,
     /// Which rank takes which part of the pattern
@@ -90,8 +97,11 @@ pub struct Args {
     #[arg(long, help_heading = HOW)]
     same_grid: bool,
     /// Only restart, with any number of ranks, from what a run with the same pattern left behind
-    #[arg(long, requires = "cluster", conflicts_with_all = ["method", "fault"], help_heading = HOW)]
+    #[arg(long, conflicts_with_all = ["method", "fault"], help_heading = HOW)]
     pub(crate) read_only: bool,
+    /// A shell command that each machine runs before each restart, such as one that empties caches
+    #[arg(long, value_name = "COMMAND", help_heading = HOW)]
+    pub(crate) before_restart: Option<String>,
     /// After the series, one more save and restart for each of these. For local clusters
     #[arg(long, value_delimiter = ',', conflicts_with = "size", help_heading = HOW)]
     pub(crate) fault: Vec<Fault>,
@@ -103,25 +113,24 @@ pub struct Args {
     pub(crate) buffers: Option<PathBuf>,
 
     /// Storage servers
-    #[arg(long, default_value_t = 10, conflicts_with = "cluster", help_heading = THROWAWAY)]
+    #[arg(long, default_value_t = 10, help_heading = THROWAWAY)]
     servers: u16,
     /// Aggregators, on nodes n0, n1 and so on. With 0, the job runs its own
-    #[arg(long, default_value_t = 8, conflicts_with = "cluster", help_heading = THROWAWAY)]
+    #[arg(long, default_value_t = AGGREGATORS, help_heading = THROWAWAY)]
     aggregators: u16,
     /// The servers' cost model
-    #[arg(long, default_value = "none", value_parser = options::model())]
-    #[arg(conflicts_with = "cluster", help_heading = THROWAWAY)]
+    #[arg(long, default_value = "none", value_parser = options::model(), help_heading = THROWAWAY)]
     model: Model,
     /// One process, or three etcd members
     #[arg(long, default_value = "embedded", value_parser = options::catalog_kind())]
-    #[arg(conflicts_with = "cluster", help_heading = THROWAWAY)]
+    #[arg(help_heading = THROWAWAY)]
     catalog: CatalogKind,
     /// A folder on the disk to measure [default: the temporary folder]
-    #[arg(long, conflicts_with = "cluster", help_heading = THROWAWAY)]
+    #[arg(long, help_heading = THROWAWAY)]
     pub(crate) dir: Option<PathBuf>,
 
     /// Ranks on all machines together. Every machine runs equally many
-    #[arg(long, requires_all = ["cluster", "job", "ranks"], help_heading = SHARE)]
+    #[arg(long, requires_all = ["job", "ranks"], help_heading = SHARE)]
     size: Option<u32>,
     /// This machine's first rank. The machine that has rank 0 prints the results
     #[arg(long, default_value_t = 0, requires = "size", help_heading = SHARE)]
@@ -154,22 +163,57 @@ impl Args {
         Ok(Load { source, ranks, placement, seed, update, within, same_grid })
     }
 
+    /// The folder or the cluster that was named. Without one, a throwaway cluster is started.
+    pub(crate) fn location(&self) -> Result<Option<Location>> {
+        let location = self.location.location()?;
+        let is_folder = matches!(location, Some(Location::Folder(..)));
+        let advice = "needs --store or --cluster";
+        ensure!(location.is_some() || !self.read_only, "--read-only {advice}");
+        ensure!(location.is_some() || self.size.is_none(), "--size {advice}");
+        let usual = Shape { aggregators: AGGREGATORS, ..Shape::default() };
+        ensure!(
+            location.is_none() || (self.shape() == usual && self.dir.is_none()),
+            "the options of a throwaway cluster cannot be used with a folder or another cluster"
+        );
+        ensure!(is_folder || self.mounts.is_empty(), "--mounts needs --store");
+        for mount in &self.mounts {
+            ensure!(mount.is_dir(), "--mounts names {}, which is no folder", mount.display());
+        }
+        ensure!(!is_folder || self.fault.is_empty(), "--fault needs a cluster");
+        let needs_servers = |method| matches!(method, &Method::Independent | &Method::Unaligned);
+        ensure!(
+            !is_folder || !self.method.iter().any(needs_servers),
+            "in a folder the methods are two-phase and plain"
+        );
+        Ok(location)
+    }
+
+    /// Where `rank` of `share` saves to.
+    pub(crate) fn location_of(&self, share: &Share, rank: Rank) -> Location {
+        let node = share.nodes.iter().position(|node| node == share.node(rank)).unwrap_or(0);
+        match (share.settings(rank).location, self.mounts.iter().cycle().nth(node)) {
+            (Location::Folder(_, options), Some(mount)) => Location::Folder(mount.clone(), options),
+            (location, _) => location,
+        }
+    }
+
     pub(crate) fn shape(&self) -> Shape {
         let Self { servers, aggregators, model, catalog, .. } = *self;
         Shape { servers, aggregators, model, catalog, ..Shape::default() }
     }
 
     /// This machine's part of a job of `size` ranks.
-    pub(crate) fn share(&self, cluster: &Path, size: u32) -> Result<Share> {
+    pub(crate) fn share(&self, location: Location, size: u32) -> Result<Share> {
         let (first, ranks) = (self.first_rank, self.ranks.unwrap_or(size));
         ensure!(
             first < size && size.is_multiple_of(ranks) && first.is_multiple_of(ranks),
             "--size and --first-rank must be multiples of --ranks, and the first rank below the size"
         );
-        let (machine, nodes) = (first / ranks, self.nodes.unwrap_or(8).min(ranks));
+        let usual_nodes = if self.mounts.is_empty() { 8 } else { self.mounts.len() as u32 };
+        let (machine, nodes) = (first / ranks, self.nodes.unwrap_or(usual_nodes).min(ranks));
         let numbered = || Share::numbered_nodes(machine * nodes..(machine + 1) * nodes);
         Ok(Share {
-            location: Some(cluster.into()),
+            location: Some(location),
             job: self.job.clone().unwrap_or_else(fresh_job_name),
             size,
             ranks: first..first + ranks,

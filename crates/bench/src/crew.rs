@@ -6,6 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, anyhow};
+use sheaf::Location;
 use sheaf_core::Rank;
 use sheaf_local::{Ranks, Share};
 
@@ -21,11 +22,12 @@ pub struct Crew {
 
 impl Crew {
     /// Starts the ranks, which wait for their plans.
-    pub fn start(share: Share) -> Result<Self> {
+    pub fn start(share: Share, location_of: impl Fn(Rank) -> Location) -> Result<Self> {
         let (program, mut channels) = (std::env::current_exe()?, Vec::new());
-        let processes = share.start(|rank| {
+        let processes = Share { location: None, ..share.clone() }.start(|rank| {
             let mut command = Command::new(&program);
             command.args(["bench", "--as-rank"]).stdin(Stdio::null()).stdout(Stdio::null());
+            command.envs(location_of(rank).to_variables());
             channels.push(UnixStream::pair().map(|(ours, theirs)| {
                 command.stdin(OwnedFd::from(theirs));
                 (rank, Channel(ours))

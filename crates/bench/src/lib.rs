@@ -25,7 +25,6 @@ mod table;
 mod yardstick;
 
 use anyhow::{Result, ensure};
-use sheaf_local::options::cluster_file;
 use sheaf_local::{LocalCluster, Throwaway};
 use sheaf_net::os::Site;
 
@@ -49,8 +48,8 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(dir) = &args.emit {
         return load.emit(dir);
     }
-    if let Some(path) = &args.cluster {
-        return measure(&args, &load, &LocalCluster::at(Site::load(&cluster_file(path))?));
+    if let Some(location) = args.location()? {
+        return measure(&args, &load, &LocalCluster::at(Site::open(&location)?));
     }
     let parent = args.dir.clone().unwrap_or_else(std::env::temp_dir);
     let cluster = Throwaway::start(&parent, &std::env::current_exe()?, args.shape())?;

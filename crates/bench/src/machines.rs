@@ -3,13 +3,12 @@
 //! They are the ranks of a job of their own, and pass notes by saving and reading a small file.
 //! A driver that is alone makes no call at all.
 
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use sheaf::{Job, Settings};
+use sheaf::{Job, Location, Settings};
 use sheaf_core::{Checkpoint, Piece, Rank};
 use sheaf_local::Share;
 
@@ -33,7 +32,7 @@ pub struct Machines {
 
 impl Machines {
     /// Waits for the others.
-    pub fn join(cluster: &Path, share: &Share) -> Result<Self> {
+    pub fn join(location: Location, share: &Share) -> Result<Self> {
         let ranks = share.ranks.len() as u32;
         let (index, count) = (share.ranks.start / ranks, share.size / ranks);
         let settings = Settings {
@@ -41,7 +40,7 @@ impl Machines {
             silence: Duration::from_secs(60),
             // Another machine may still be in a save that this one had little part in.
             lateness: Duration::from_secs(3600),
-            ..Settings::new(cluster, &notes_file(share), Rank(index), count)
+            ..Settings::new(location, &notes_file(share), Rank(index), count)
         };
         let job = (count > 1).then(|| Job::join_with(&settings)).transpose()?;
         Ok(Self { job, file: settings.job, saved: Checkpoint(0), index, count })

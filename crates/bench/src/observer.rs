@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::{join_all, join3};
+use sheaf_core::folder::DATA_DIR;
 use sheaf_core::message::Identity;
 use sheaf_core::message::server::{Counters, Health};
 use sheaf_core::{Boot, Checkpoint, FileName, ServerId, Status};
@@ -108,9 +109,14 @@ impl Observer {
         Ok(self.client.runtime.block_on(self.client.keeper.reclaim()).map(drop)?)
     }
 
-    /// The space that the servers' folders take once reclaiming is done, if they are all here.
+    /// The space that the folder or the servers take once reclaiming is done, if all are here.
     pub fn stored(&self) -> Option<u64> {
         let site = &self.client.site;
+        if site.cluster.folder.is_some() {
+            self.reclaim().ok()?;
+            let attempts = fs::read_dir(site.path.join(DATA_DIR)).ok()?.flatten();
+            return Some(attempts.filter_map(|attempt| disk_usage(&attempt.path())).sum());
+        }
         let folders = site.cluster.servers.iter().map(|one| site.resolve(&one.dir));
         if !folders.clone().all(|folder| folder.is_dir()) {
             return None;

@@ -17,7 +17,7 @@ use sheaf_local::footprint::RankFootprint;
 
 use crate::load::Load;
 
-/// A way to get the bytes onto the servers.
+/// A way to get the bytes onto the servers, or into a folder.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 pub enum Method {
     /// Sheaf
@@ -26,7 +26,7 @@ pub enum Method {
     Independent,
     /// Yardstick: the writes of two-phase I/O, with domains and requests off the stripe boundaries
     Unaligned,
-    /// Yardstick: each node writes whole stripes with parity, and nothing is exchanged. The limit
+    /// Yardstick: each node writes whole stripes with parity, or one file in a folder. The limit
     Plain,
 }
 
@@ -41,7 +41,6 @@ impl fmt::Display for Method {
 pub struct Plan {
     pub method: Method,
     pub load: Load,
-    pub cluster: PathBuf,
     pub file: String,
     pub buffers: Option<PathBuf>,
     /// The run whose attempts a yardstick writes under.

@@ -9,7 +9,7 @@ use std::{fs, io, mem};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use memmap2::MmapMut;
-use sheaf::Job;
+use sheaf::{Job, Location};
 use sheaf_core::{ByteRange, Checkpoint, Piece, Report};
 use sheaf_local::footprint::{RankFootprint, Sizes};
 use sheaf_net::os::{Site, processor_time};
@@ -38,8 +38,9 @@ pub fn obey() -> Result<()> {
             Order::Leave => break,
         };
     }
-    if let Route::Library(job) = rank.route {
-        job.leave();
+    match rank.route {
+        Route::Library(job) => job.leave(),
+        Route::Yardstick(yardstick) => yardstick.discard(),
     }
     Ok(driver.send(&reply(Ok(None)))?)
 }
@@ -67,17 +68,20 @@ struct Application {
 
 impl Application {
     fn join(plan: Plan) -> Result<Self> {
-        let cluster = Site::load(&plan.cluster)?.cluster;
+        let site = Site::open(&Location::at_or_from_env(None)?)?;
         let route = match plan.method {
             Method::TwoPhase => Route::Library(Box::new(Job::join()?)),
-            _ => Route::Yardstick(Box::new(Yardstick::new(&plan)?)),
+            _ => Route::Yardstick(Box::new(Yardstick::new(&plan, &site)?)),
         };
         let (prepared, buffer) = (Sizes::now()?, Memory::new(0, None)?);
-        let carried = RankFootprint::of_joining(&prepared).using(&cluster);
+        let carried = RankFootprint::of_joining(&prepared).using(&site.cluster);
         Ok(Self { plan, route, pieces: PieceList::zeroed(0, 0)?, buffer, prepared, carried })
     }
 
     fn prepare(&mut self, call: Call) -> Result<()> {
+        if let (Route::Yardstick(yardstick), Call::Save(_)) = (&self.route, call) {
+            yardstick.discard();
+        }
         self.pieces = match &self.route {
             Route::Library(_) => PieceList::of_call(&self.plan, call)?,
             Route::Yardstick(yardstick) => {

@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use sheaf_core::cluster::Model;
+use sheaf_core::folder::Format;
 use sheaf_core::message::server::Counters;
 use sheaf_core::{Checkpoint, Report};
 use sheaf_local::footprint::NodeFootprint;
@@ -136,7 +137,7 @@ pub struct Timing {
     pub node_resident: Option<u64>,
     /// The fault that struck in this save, or that this restart had to work around.
     pub fault: Option<String>,
-    /// What the servers' folders then held, if they are on this machine. Only after a restart.
+    /// What the folder or the servers then held, if that is on this machine. Only after a restart.
     pub stored: Option<u64>,
 }
 
@@ -216,6 +217,8 @@ pub struct Series {
     pub method: String,
     /// What a yardstick is spared.
     pub note: Option<&'static str>,
+    /// If it was in a folder.
+    pub format: Option<Format>,
     pub load: String,
     pub update: Option<f64>,
     pub file_size: u64,

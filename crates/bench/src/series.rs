@@ -3,9 +3,12 @@
 //! Every machine goes through the same steps. The first also looks after the cluster, and is the
 //! only one that ends up with results.
 
+use std::io;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use sheaf::Format;
 use sheaf_core::{Checkpoint, Rank, RunId};
 use sheaf_local::{LocalCluster, Share};
 
@@ -40,11 +43,11 @@ struct Turn {
 
 impl<'a> Driver<'a> {
     pub fn join(args: &'a Args, load: &'a Load, cluster: &'a LocalCluster) -> Result<Self> {
-        let share = args.share(&cluster.site().path, load.ranks)?;
+        let share = args.share(cluster.site().location(), load.ranks)?;
         let observer =
             (share.ranks.start == 0).then(|| Observer::new(cluster.site())).transpose()?;
         observer.iter().try_for_each(|observer| observer.remove(&notes_file(&share)))?;
-        let machines = Machines::join(&cluster.site().path, &share)?;
+        let machines = Machines::join(cluster.site().location(), &share)?;
         Ok(Self { args, load, cluster, share, machines, observer })
     }
 
@@ -71,13 +74,17 @@ impl<'a> Driver<'a> {
         Ok(self.observer.as_ref().map(summarise))
     }
 
+    /// The format that is saved, if that is in a folder.
+    fn format(&self) -> Option<Format> {
+        self.cluster.site().cluster.folder.map(|options| options.format)
+    }
+
     /// Starts the ranks, and says how long they took to join.
     fn begin(&mut self, method: Method) -> Result<(Turn, Duration)> {
         let share = yardstick::writers(method, &self.share);
         let plan = Plan {
             method,
             load: self.load.clone(),
-            cluster: self.cluster.site().path.clone(),
             file: self.args.file.clone(),
             buffers: self.args.buffers.clone(),
             run: self.machines.broadcast(RunId(fastrand::u64(..)))?,
@@ -85,9 +92,10 @@ impl<'a> Driver<'a> {
             size: share.size,
             neighbours: share.ranks.len() as u32,
         };
-        let observer = self.observer.as_ref().filter(|_| method != Method::TwoPhase);
+        let needs_attempts = method != Method::TwoPhase && self.format().is_none();
+        let observer = self.observer.as_ref().filter(|_| needs_attempts);
         let attempts = observer.map(|observer| Attempts::begin(observer, &plan)).transpose()?;
-        let mut crew = Crew::start(share)?;
+        let mut crew = Crew::start(share.clone(), |rank| self.args.location_of(&share, rank))?;
         let started = Instant::now();
         crew.join(&plan)?;
         Ok((Turn { method, crew, attempts, calls: Vec::new() }, started.elapsed()))
@@ -129,6 +137,10 @@ impl<'a> Driver<'a> {
     }
 
     fn restart(&mut self, turn: &mut Turn, checkpoint: Checkpoint) -> Result<()> {
+        if let Some(command) = &self.args.before_restart {
+            let status = Command::new("sh").args(["-c", command]).stdout(io::stderr()).status()?;
+            ensure!(status.success(), "--before-restart ended with {status}");
+        }
         self.time(turn, Call::Restart(checkpoint), None)?;
         turn.crew.order(Order::Check(checkpoint))?;
         // A machine that found a wrong byte does not come, and so fails the others.
@@ -178,7 +190,8 @@ impl<'a> Driver<'a> {
         let node_resident = calls.iter().filter_map(|call| call.node_resident).max();
         Series {
             method: method.to_string(),
-            note: yardstick::note(method),
+            note: yardstick::note(method, self.format().is_some()),
+            format: self.format(),
             load: self.load.name(),
             update,
             file_size: self.load.file_size(),

@@ -13,18 +13,21 @@ const HEADER: [&str; 13] = [
     "call", "seconds", "MB/s", "bytes", "pieces", "plan", "transfer", "sync", "wire", "requests",
     "partial", "revoked", "syncs",
 ];
+/// The last columns are the servers' counters.
+const SERVER_COLUMNS: usize = 4;
 
 impl Display for Series {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let Self { method, load, ranks, nodes, servers, aggregators, join_seconds, .. } = self;
-        let aggregators = match aggregators {
-            0 => "aggregators inside the job".into(),
-            count => format!("{count} aggregators"),
+        let storage = match (self.format, aggregators) {
+            (Some(format), _) => format!("a folder, in the {format} format"),
+            (None, 0) => format!("{servers} servers, aggregators inside the job"),
+            (None, count) => format!("{servers} servers, {count} aggregators"),
         };
         writeln!(
             out,
             "{method}, {load}: {ranks} ranks on {nodes} nodes, joined in {join_seconds:.2} s; \
-             {servers} servers, {aggregators}"
+             {storage}"
         )?;
         let caveats = [
             self.note,
@@ -44,7 +47,9 @@ impl Display for Series {
 impl Series {
     fn table(&self) -> Table {
         let mut table = Table::new();
-        table.load_preset(presets::NOTHING).set_header(HEADER).add_rows(self.calls.iter().map(row));
+        let columns = HEADER.len() - if self.format.is_some() { SERVER_COLUMNS } else { 0 };
+        let rows = self.calls.iter().map(|timing| row(timing).into_iter().take(columns));
+        table.load_preset(presets::NOTHING).set_header(&HEADER[..columns]).add_rows(rows);
         for column in table.column_iter_mut().skip(1) {
             column.set_cell_alignment(CellAlignment::Right);
         }
@@ -71,7 +76,8 @@ impl Series {
                 writeln!(out, "Whatever the clocks say, {call} took {least:.3} to {most:.3} s")?;
             }
             if let Call::Restart(checkpoint) = call {
-                let stored = timing.stored.map(|bytes| format!("; the servers hold {}", si(bytes)));
+                let holder = if self.format.is_some() { "folder holds" } else { "servers hold" };
+                let stored = timing.stored.map(|bytes| format!("; the {holder} {}", si(bytes)));
                 let stored = stored.unwrap_or_default();
                 writeln!(out, "Every byte of checkpoint {checkpoint} is right{stored}")?;
             }

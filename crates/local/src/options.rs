@@ -38,7 +38,7 @@ impl ClusterOption {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(Debug, Clone, clap::Args)]
 #[allow(missing_docs, reason = "it would become the help of every command that has it")]
 pub struct LocationOption {
     /// The shared folder that checkpoints are in [env: SHEAF_STORE]

@@ -1,9 +1,10 @@
-//! Other ways to put the same bytes on the same servers, for Sheaf to be measured against.
+//! Other ways to put the same bytes on the same servers or folder, for Sheaf to be measured against.
 //!
-//! They speak to the servers directly, and are no part of the library. All of them sync what they
+//! They use the storage directly, and are no part of the library. All of them sync what they
 //! write, and read it back. None commits anything, or survives a failure.
 
 mod attempts;
+mod own_file;
 mod plain;
 mod shared_file;
 
@@ -19,6 +20,7 @@ use sheaf_net::retain_buffers;
 use sheaf_store::{Lacking, Servers};
 
 pub use self::attempts::Attempts;
+use self::own_file::OwnFile;
 use self::shared_file::SharedFile;
 use crate::load::even_share;
 use crate::orders::{Method, Plan};
@@ -27,7 +29,7 @@ use crate::orders::{Method, Plan};
 const RETAINED: u64 = 160;
 
 /// What a method is spared that Sheaf is not.
-pub fn note(method: Method) -> Option<&'static str> {
+pub fn note(method: Method, in_folder: bool) -> Option<&'static str> {
     match method {
         Method::TwoPhase => None,
         Method::Independent => Some("In its favour: no parity and no commit."),
@@ -35,6 +37,9 @@ pub fn note(method: Method) -> Option<&'static str> {
             "In its favour: NO EXCHANGE (each node starts out with its domain), no parity and no \
              commit.",
         ),
+        Method::Plain if in_folder => {
+            Some("The limit: one synced file for each node, no exchange, checksums or commit.")
+        }
         Method::Plain => Some("The limit: the same parity and syncs, no exchange and no commit."),
     }
 }
@@ -69,18 +74,25 @@ pub struct Yardstick {
     servers: Arc<Servers>,
     /// Where the last plain write went.
     placed: plain::Placed,
+    /// Set if it writes to a folder.
+    own_file: Option<OwnFile>,
     runtime: Runtime,
 }
 
 impl Yardstick {
-    pub fn new(plan: &Plan) -> Result<Self> {
-        let site = Site::load(&plan.cluster)?;
+    pub fn new(plan: &Plan, site: &Site) -> Result<Self> {
         let threads = available_parallelism()?.get().div_ceil(plan.neighbours as usize);
-        let (runtime, cluster) = (Runtime::new(&site, threads.min(8))?, site.cluster);
+        let (runtime, cluster) = (Runtime::new(site, threads.min(8))?, site.cluster.clone());
         retain_buffers((RETAINED * cluster.stripe) as usize);
         let (writer, writers) = (plan.rank.0 as usize, plan.size as usize);
         let servers = Servers::new(&runtime.host(), &cluster, writer, writers);
-        Ok(Self { plan: plan.clone(), cluster, servers, placed: Vec::new(), runtime })
+        let own_file = runtime.host().file_system().map(|files| OwnFile::new(files, plan));
+        Ok(Self { plan: plan.clone(), cluster, servers, placed: Vec::new(), own_file, runtime })
+    }
+
+    /// Removes what it last wrote to a folder. On servers the driver does that.
+    pub fn discard(&self) {
+        self.own_file.iter().for_each(|file| self.runtime.block_on(file.remove()));
     }
 
     /// What this rank writes, and later reads.
@@ -99,6 +111,9 @@ impl Yardstick {
 
     pub fn save(&mut self, checkpoint: Checkpoint, pieces: &[Piece], buffer: Bytes) -> Result<()> {
         let Plan { method, run, rank, .. } = self.plan;
+        if let Some(file) = &self.own_file {
+            return self.runtime.block_on(file.write(buffer));
+        }
         if method != Method::Plain {
             return self.runtime.block_on(self.shared_file(checkpoint).write(rank, pieces, buffer));
         }
@@ -110,6 +125,9 @@ impl Yardstick {
     }
 
     pub fn read(&self, checkpoint: Checkpoint, pieces: &[Piece], buffer: &mut [u8]) -> Result<()> {
+        if let Some(file) = &self.own_file {
+            return self.runtime.block_on(file.read(buffer));
+        }
         match self.plan.method {
             Method::Plain => {
                 self.runtime.block_on(plain::read(&self.servers, &self.placed, buffer))

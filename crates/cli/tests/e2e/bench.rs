@@ -1,10 +1,12 @@
 //! `sheaf bench`: that it measures what it says, and that it can fail.
 
-use std::thread;
+use std::os::unix::fs::symlink;
+use std::{fs, thread};
 
 use serde_json::Value;
 
 use crate::c_program::compile;
+use crate::folder::FORMATS;
 use crate::rig::{Rig, SCRATCH, fails, mentions, sheaf, succeeds};
 
 const SMALL: &str = "--ranks 6 --nodes 3 --saves 2";
@@ -86,6 +88,24 @@ fn yardsticks_pay_for_what_they_do() {
     }
     assert!(plain["bytes_written"].as_u64().unwrap() >= 3_000_000 / 8 * 9);
     assert!(plain["partial_stripe_writes"] == 0 && plain["syncs"] != 0);
+}
+
+#[test]
+fn a_folder_is_measured_through_a_mount_for_each_node() {
+    for rig in FORMATS.map(|format| Rig::folder_keeping(format, 0)) {
+        symlink("store", rig.dir().join("mount")).unwrap();
+        let load = format!("bench --pattern holes --bytes 3MB {SMALL} --mounts store,mount");
+        let series = rig.json(&format!("{load} --update 10 --before-restart pwd>>restarts"));
+        assert!(series["format"].is_string() && series["memory"]["node"]["holds"] == true);
+        assert_eq!(fs::read_to_string(rig.dir().join("restarts")).unwrap().lines().count(), 2);
+        let misread = format!("{load} --update 10 --read-only --seed 2");
+        mentions(&fails(&mut rig.sheaf(&misread)), &["WRONG BYTE"]);
+        mentions(&fails(&mut rig.sheaf(&format!("{load},absent"))), &["absent"]);
+
+        let plain = rig.json(&format!("{load} --method plain"));
+        assert_eq!(calls(&plain).len(), 3);
+        assert_eq!(fs::read_dir(rig.store()).unwrap().count(), 1, "only .sheaf is left");
+    }
 }
 
 #[test]
