@@ -55,7 +55,8 @@ class Load:
 
     def run(self, *command):
         """The output of a command. One that takes too long is asked to end, so that it clears up."""
-        environment = {key: value for key, value in os.environ.items() if key != "SHEAF_CLUSTER"}
+        environment = {key: value for key, value in os.environ.items()
+                       if key not in ["SHEAF_CLUSTER", "SHEAF_STORE"]}
         with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, env=environment,
                               stderr=subprocess.PIPE, stdin=subprocess.DEVNULL, text=True) as child:
             try:
@@ -87,16 +88,20 @@ def disk(load, saves, jobs, depth, fallocate):
     return {"bytes": load.bytes, "seconds": seconds}
 
 
-def mpi(load, saves, library, mode="new", mca=None, hints=None):
+def replay(load, saves, library, mode, paths, mca=None, hints=None):
     command = [f"mpiexec.{library}", "-n", load.ranks]
     if library == "openmpi":
         command += ["--oversubscribe"] + ["--allow-run-as-root"] * (os.geteuid() == 0)
         for name, value in {"mpi_yield_when_idle": int(load.crowded()), **mca}.items():
             command += ["--mca", name, value]
-    command += [load.scratch / library, load.scratch / "workload", load.scratch / "image", saves]
+    command += [load.scratch / library, load.scratch / "workload", ",".join(map(str, paths)), saves]
     command += [load.limit, mode] + [f"{name}={value}" for name, value in (hints or {}).items()]
+    return json.loads(load.run(*command).splitlines()[-1])
+
+
+def mpi(load, saves, library, mode="new", **options):
     try:
-        return json.loads(load.run(*command).splitlines()[-1])
+        return replay(load, saves, library, mode, [load.scratch / "image"], **options)
     finally:
         (load.scratch / "image").unlink(missing_ok=True)
 
@@ -222,6 +227,12 @@ def compare(contenders, args, scratch):
             shutil.rmtree(scratch / "workload")
 
 
+def build_replay(scratch):
+    for library in ["mpich", "openmpi"]:
+        subprocess.run([f"mpicc.{library}", "-O2", HERE / "mpiio_replay.c", "-o",
+                        Path(scratch, library)], check=True)
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -247,9 +258,7 @@ def main():
     if args.systems:
         contenders = {name: contenders[name] for name in ["disk", *args.systems.split(",")]}
     with tempfile.TemporaryDirectory(dir=args.dir.resolve()) as scratch:
-        for library in ["mpich", "openmpi"]:
-            subprocess.run([f"mpicc.{library}", "-O2", HERE / "mpiio_replay.c", "-o",
-                            Path(scratch, library)], check=True)
+        build_replay(scratch)
         compare(contenders, args, Path(scratch))
 
 

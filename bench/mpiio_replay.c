@@ -1,10 +1,12 @@
 /*
  * Saves a workload folder with standard MPI-IO, checks every byte, and prints one line of JSON.
  *
- *   mpiexec -n RANKS mpiio_replay WORKLOAD FILE SAVES LIMIT new|overwrite [HINT=VALUE ...]
+ *   mpiexec -n RANKS mpiio_replay WORKLOAD FILE[,FILE...] SAVES LIMIT MODE [HINT=VALUE ...]
  *
+ * Several FILEs are one file as different mounts show it. The ranks fill them in order. The MODE
  * "new" writes each checkpoint to a new file. "overwrite" writes over one that is already in the
- * page cache, which is faster and is not a safe checkpoint.
+ * page cache, which is faster and is not a safe checkpoint. "keep" is "new", but leaves the last
+ * file behind. "restart" saves nothing, and times MPI_File_read_all of the checkpoint that "keep" left.
  *
  * A save is timed as Sheaf's is, from the last rank's entry to the last rank's return. It covers
  * opening, setting the view, MPI_File_write_all, MPI_File_sync and closing. A view must ascend, so
@@ -164,6 +166,25 @@ static double save(const share *share, const char *path, uint64_t checkpoint, MP
     return latest(exit) - latest(entry);
 }
 
+static double restart(const share *share, const char *path, uint64_t checkpoint, MPI_Info hints,
+                      unsigned limit) {
+    memset(share->buffer, 0xa5, share->bytes);
+    MPI_Barrier(MPI_COMM_WORLD);
+    double entry = now();
+    alarm(limit);
+    MPI_File file = open_view(share, path, MPI_MODE_RDONLY, hints);
+    MPI_File_read_all(file, share->buffer, share->count > 0, share->in_buffer, MPI_STATUS_IGNORE);
+    MPI_File_close(&file);
+    double exit = now();
+    alarm(0);
+    double seconds = latest(exit) - latest(entry);
+    unsigned char *expected = allocate(share->bytes);
+    fill(share, checkpoint, expected);
+    require(memcmp(expected, share->buffer, share->bytes) == 0, "WRONG BYTE");
+    free(expected);
+    return seconds;
+}
+
 /* Reads past MPI, so that a library cannot hide a mistake by making it twice. */
 static void check(const share *share, const char *path) {
     FILE *file = fopen(path, "rb");
@@ -195,28 +216,45 @@ static void discard(const char *path, int rank) {
     if (rank == 0) remove(path);
 }
 
+/* This rank's among `paths`, which are separated by commas. */
+static const char *own_path(char *paths, int rank, int size) {
+    int count = 1;
+    for (const char *c = paths; *c; c++) count += *c == ',';
+    const char *path = strtok(paths, ",");
+    for (int skipped = 0; skipped < rank * count / size; skipped++) path = strtok(NULL, ",");
+    require(path != NULL, "a FILE is empty");
+    return path;
+}
+
 int main(int argc, char **argv) {
     int rank, size;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
     MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
-    require(argc >= 6, "usage: mpiio_replay WORKLOAD FILE SAVES LIMIT new|overwrite [HINT=VALUE ...]");
-    const char *path = argv[2];
-    int saves = atoi(argv[3]), limit = atoi(argv[4]), overwrite = strcmp(argv[5], "overwrite") == 0;
-    require(saves > 0 && limit > 0 && (overwrite || strcmp(argv[5], "new") == 0), "bad arguments");
+    require(argc >= 6, "usage: mpiio_replay WORKLOAD FILE SAVES LIMIT MODE [HINT=VALUE ...]");
+    const char *path = own_path(argv[2], rank, size), *mode = argv[5];
+    int saves = atoi(argv[3]), limit = atoi(argv[4]), overwrite = !strcmp(mode, "overwrite");
+    int keep = !strcmp(mode, "keep"), only_restart = !strcmp(mode, "restart");
+    require(saves > 0 && limit > 0, "SAVES and LIMIT must be positive");
+    require(overwrite || keep || only_restart || !strcmp(mode, "new"), "no such MODE");
     signal(SIGALRM, give_up);
     MPI_Info hints = parse_hints(argv + 6);
     share share = load(argv[1], rank, size);
 
     double *seconds = allocate((size_t)saves * sizeof(double));
-    if (overwrite) save(&share, path, 0, hints, 0);
-    for (int i = 0; i < saves; i++) {
-        if (!overwrite) discard(path, rank);
-        seconds[i] = save(&share, path, (uint64_t)i + 1, hints, (unsigned)limit);
+    if (only_restart) {
+        seconds[0] = restart(&share, path, (uint64_t)saves, hints, (unsigned)limit);
+        saves = 1;
+    } else {
+        if (overwrite) save(&share, path, 0, hints, 0);
+        for (int i = 0; i < saves; i++) {
+            if (!overwrite) discard(path, rank);
+            seconds[i] = save(&share, path, (uint64_t)i + 1, hints, (unsigned)limit);
+        }
+        check(&share, path);
+        if (!keep) discard(path, rank);
     }
-    check(&share, path);
-    discard(path, rank);
 
     uint64_t bytes;
     MPI_Reduce(&share.bytes, &bytes, 1, MPI_UINT64_T, MPI_SUM, 0, MPI_COMM_WORLD);
