@@ -4,8 +4,9 @@ export PATH := $(PATH):/usr/sbin:/sbin
 
 # Always built together: another choice of packages has other features, and compiles again.
 PRODUCTS = -p sheaf -p sheaf-cli -p sheaf-mpiio
+E2E = $(CARGO) test --workspace --exclude sheaf-python --test e2e
 
-.PHONY: build fuzz test lint tools clean
+.PHONY: build fuzz test test-ceph test-gluster lint tools clean
 
 # Leaves target/release/sheaf and target/release/libsheaf.so.
 build:
@@ -15,6 +16,12 @@ build:
 test: lint
 	$(CARGO) test --workspace --no-fail-fast
 	$(MAKE) test-mpiio test-bindings PRODUCTS="--workspace --exclude sheaf-python --all-targets"
+
+# Jobs on a distributed file system with a client for each node. These need root and FUSE. Each
+# installs, starts and stops its own file system.
+test-ceph test-gluster: test-%:
+	$(E2E) --no-run
+	scripts/with-file-system $*fs scripts/test-clients $(E2E)
 
 lint: tools
 	$(CARGO) fmt --all --check

@@ -10,6 +10,7 @@ mod bench;
 mod c_program;
 mod chaos;
 mod checkpoints;
+mod clients;
 mod cluster;
 mod commands;
 mod copies;

@@ -17,6 +17,7 @@ use sheaf_core::{Checkpoint, Failure, Outcome, Status};
 use sheaf_local::{LocalCluster, Process, Role, Shape, Share, Throwaway};
 use tempfile::TempDir;
 
+use crate::clients;
 use crate::image::{Image, Layout, content, same_bytes, whole};
 
 pub const SHEAF: &str = env!("CARGO_BIN_EXE_sheaf");
@@ -53,7 +54,7 @@ impl Rig {
     }
 
     pub fn folder_keeping(format: Format, keep: u32) -> Self {
-        let dir = TempDir::with_prefix_in("sheaf-", SCRATCH).unwrap();
+        let dir = TempDir::with_prefix_in("sheaf-", clients::scratch()).unwrap();
         ["store", "log"].into_iter().for_each(|it| fs::create_dir(dir.path().join(it)).unwrap());
         Self::Folder(dir, FolderOptions { format, keep: NonZero::new(keep) })
     }
@@ -178,7 +179,9 @@ pub fn files_under(dir: &Path) -> Vec<PathBuf> {
 
 /// Has every rank join, play its part and leave.
 pub fn play<T: Send>(share: &Share, part: impl Fn(&mut Job, usize) -> T + Sync) -> Vec<T> {
+    let first_client = fastrand::usize(..clients::COUNT);
     share.in_threads(|settings| {
+        let settings = clients::through_own_client(settings, first_client);
         let mut job = Job::join_with(&settings).unwrap();
         let played = part(&mut job, settings.rank.0 as usize);
         job.leave();
