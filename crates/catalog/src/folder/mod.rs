@@ -146,12 +146,16 @@ impl FolderCatalog {
     }
 
     /// Reads entries for as long as there are any, and says whether the replica may be built on.
-    /// It may not if the log has been compacted past it.
+    /// It may not if the log has been compacted past it, or the next entry cannot be read yet.
     async fn follow(&self, replica: &mut Replica) -> Result<bool, Unknown> {
         let unreadable = |error| self.unknown("read", &error);
         while let Some(file) = if_present(self.files.read_whole(&entry_path(replica.next)).await)
             .map_err(unreadable)?
         {
+            // For a moment after a file is linked, Gluster can show its new name as empty.
+            if file.is_empty() {
+                return Ok(false);
+            }
             match FolderLogEntry::from_file(&file) {
                 Ok(entry) if entry.number == replica.next => replica.apply(entry),
                 Ok(_) => return Err(self.damaged(replica.next, "it holds another entry")),
@@ -189,7 +193,10 @@ impl FolderCatalog {
             }
             // Only a try that began late enough counts: a client may have hung in the middle of one.
             if began > since + STALE_AT_MOST {
-                return Err(self.damaged(fresh.next, "it, or its staging directory, is missing"));
+                return Err(self.damaged(
+                    fresh.next,
+                    "it is empty, or it or its staging directory is missing",
+                ));
             }
             backoff.wait(&self.host).await;
         }

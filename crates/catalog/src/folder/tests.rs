@@ -73,6 +73,24 @@ fn a_client_that_has_fallen_behind_starts_afresh() {
 }
 
 #[test]
+fn an_entry_that_looks_empty_at_first_is_waited_for() {
+    in_folder(async |client| {
+        let (reader, writer) = (client(), client());
+        count_up(&reader, 2).await;
+        count_up(&writer, 1).await;
+        let path = writer.files.show(&entry_path(2));
+        let file = fs::read(&path).unwrap();
+        fs::write(&path, "").unwrap();
+        let appear = async {
+            writer.host.sleep(Duration::from_millis(300)).await;
+            fs::write(format!("{path}.whole"), file).unwrap();
+            fs::rename(format!("{path}.whole"), &path).unwrap();
+        };
+        assert_eq!(join(next_count(&reader), appear).await.0.0, 3);
+    });
+}
+
+#[test]
 fn a_damaged_entry_is_reported_and_not_skipped() {
     in_folder(async |client| {
         count_up(&client(), 5).await;
