@@ -47,6 +47,14 @@ pub fn through_own_client(mut settings: Settings, first: usize) -> Settings {
     settings
 }
 
+/// Waits until a program that is not Sheaf sees what other clients have done. Ceph's clients see
+/// that at once, and Gluster's trust their caches for a second.
+pub fn outwait_caches() {
+    if env::var("SHEAF_FS_SCRIPT").is_ok_and(|script| script.ends_with("glusterfs")) {
+        thread::sleep(Duration::from_millis(2500));
+    }
+}
+
 fn signal_victim(signal: Signal) {
     let dir = file_system().expect("run this with `make test-ceph`");
     let pid = fs::read_to_string(dir.join(format!("run/n{VICTIM}.pid"))).unwrap();
@@ -177,7 +185,7 @@ fn a_job_carries_on_after_other_clients_have_compacted_the_log() {
             image = image.updated(number, MIB, &layout);
         };
         save(&mut idle, 1);
-        (2..60).for_each(|number| save(&mut busy[number as usize % 3], number));
+        (2..60).for_each(|number| save(&mut busy[number as usize / 20], number));
         assert!(!rig.store().join(".sheaf/catalog/000000000010").exists());
         save(&mut idle, 60);
         busy.into_iter().chain([idle]).for_each(Job::leave);

@@ -112,6 +112,7 @@ impl Rig {
         let report = self.load(file, None, &whole(image.size, 5), image).unwrap();
         assert_eq!((report.checkpoint, report.file_size), (Checkpoint(image.number), image.size));
         if let Self::Folder(_, FolderOptions { format: Format::Flat, .. }) = self {
+            clients::outwait_caches();
             same_bytes(&fs::read(self.store().join(file)).unwrap(), &image.bytes);
         }
     }
