@@ -24,6 +24,8 @@ const OVERDUE: f64 = 2.0;
 const GRACE: Duration = Duration::from_millis(150);
 /// Or after this long, while nothing has finished to compare it with.
 const BLIND_GRACE: Duration = Duration::from_secs(3);
+/// The most tasks that an aggregator has memory for at once.
+const MAX_DEPTH: u64 = 6;
 /// How far a worker looks into a queue for a task that needs no node which it cannot reach.
 const LOOKAHEAD: usize = 256;
 
@@ -92,7 +94,9 @@ impl Schedule {
         let work: Vec<_> = tallies.iter().map(|tally| tally.work().max(group / 2)).collect();
         let usual = work.iter().sum::<u64>() / work.len().max(1) as u64;
         // Enough tasks at once to fill an aggregator's windows, and to hide the start of each.
-        let depth = (8 * group).div_ceil(usual.max(1)).clamp(2, 6) as usize;
+        // In a folder each task ends by syncing its own file, and the others must fill that time.
+        let least = if cluster.folder.is_some() { MAX_DEPTH } else { 2 };
+        let depth = (8 * group).div_ceil(usual.max(1)).clamp(least, MAX_DEPTH) as usize;
         Self::new(&work, queues, depth, last_epoch)
     }
 
