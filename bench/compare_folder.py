@@ -104,10 +104,11 @@ def fio(load, saves, mounts, direct, depth):
 
 def systems(mounts, programs):
     """For each system, the function that runs it and the settings to try."""
-    romio = [{"library": "mpich", "in_turn": count == NODES,
+    libraries = [{"library": "openmpi", "mca": {"io": "romio321"}}, {"library": "mpich"}]
+    romio = [{**library, "in_turn": count == NODES,
               "hints": {"romio_cb_write": "enable", "romio_cb_read": "enable",
                         "cb_config_list": "*:*", "cb_nodes": count, "cb_buffer_size": size * MIB}}
-             for count, size in [(NODES, 16), (16, 16), (16, 4)]]
+             for library in libraries for count, size in [(NODES, 16), (16, 4)]]
     ompio = [{"library": "openmpi", "mca": {"io": "ompio", "fcoll": fcoll,
               "io_ompio_num_aggregators": count, "io_ompio_bytes_per_agg": size * MIB}}
              for fcoll, count, size in [("two_phase", 16, 8), ("vulcan", NODES, 32), ("vulcan", 16, 8)]]
