@@ -191,9 +191,12 @@ impl<'a> Conduct<'a> {
             Some(base) => self.attempt.manifest(&base.root).await?.cut_to(ByteRange::new(0, size)),
             None => Manifest::default(),
         };
-        let SavePlan { chores, old, folds, fingerprint } = match self.attempt.format() {
-            Format::Segments => self.planner().save(demand.sketch, size, old, *self.checked).await,
-            Format::Flat => self.planner().save_flat(demand.sketch, size, old).await,
+        let SavePlan { chores, old, folds, fingerprint } = match self.attempt.flat_folder() {
+            None => self.planner().save(demand.sketch, size, old, *self.checked).await,
+            Some(folder) => {
+                let stripe = folder.image_stripe(self.attempt.id).await;
+                self.planner().save_flat(demand.sketch, size, old, stripe).await
+            }
         };
         let done = self.transfer(&chores).await?;
         *self.checked = fingerprint;

@@ -80,9 +80,16 @@ impl Planner<'_> {
     }
 
     /// Plans a save to a new flat file, into which all that is inherited from `old` is copied too.
-    pub async fn save_flat(&self, sketch: Sketch, size: u64, old: Manifest) -> SavePlan {
+    /// `stripe` is the file system's.
+    pub async fn save_flat(
+        &self,
+        sketch: Sketch,
+        size: u64,
+        old: Manifest,
+        stripe: u64,
+    ) -> SavePlan {
         let cells = plan::cut(self.cluster, sketch, &old, size);
-        let (cells, _) = self.count(plan::whole_stripes(self.cluster, &cells)).await;
+        let (cells, _) = self.count(plan::whole_stripes(stripe, &cells)).await;
         let save = |(range, mut tally): (ByteRange, Tally)| {
             let is_covered = tally.bytes == range.len();
             let inherited = if is_covered { Manifest::default() } else { old.cut_to(range) };

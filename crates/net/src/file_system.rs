@@ -64,6 +64,10 @@ pub trait FileSystem: Send + Sync {
     }
     /// What is at `path`.
     async fn kind(&self, path: &str) -> io::Result<FileKind>;
+    /// The unit in which a file is spread over servers and locked. Writers should not share one.
+    async fn stripe(&self, _path: &str) -> io::Result<u64> {
+        Ok(1)
+    }
     /// The names in a directory.
     async fn list(&self, dir: &str) -> io::Result<Vec<String>>;
     /// Gives a file a second name, which must be new.
@@ -83,7 +87,9 @@ pub trait FileSystem: Send + Sync {
 /// An open file. It stays the same file, whatever becomes of its names.
 #[async_trait]
 pub trait OpenFile: Send + Sync {
-    /// Writes `bytes`, which lie back to back, to their `places`. No other byte is touched.
+    /// Writes `bytes`, which lie back to back, to their `places`. The gaps between those must
+    /// be holes that nobody writes, since short ones may be filled with zeros. No byte before the
+    /// first place or after the last is touched.
     async fn write(&self, places: Extents, bytes: Bytes) -> io::Result<()>;
     /// Fills `buffer` from `places`, or fails with `UnexpectedEof`.
     async fn read(&self, places: Extents, buffer: Buffer) -> io::Result<Buffer>;
@@ -169,6 +175,16 @@ impl dyn FileSystem {
 
     /// Removes the files in `dir`, and then `dir` itself. It is no error if it is gone already.
     pub async fn remove_with_files(&self, dir: &str) -> io::Result<()> {
+        match self.remove_listed(dir).await {
+            // The listing was stale, and the next may not be.
+            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {
+                self.remove_listed(dir).await
+            }
+            result => result,
+        }
+    }
+
+    async fn remove_listed(&self, dir: &str) -> io::Result<()> {
         /// Freeing a large file is slow, and a parallel file system can free many at once.
         const AT_ONCE: usize = 8;
         let remove = async |name: String| if_present(self.remove(&format!("{dir}/{name}")).await);

@@ -69,8 +69,8 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
 }
 
 /// The same cells, each moved back to start at a stripe, so that no two writers share one.
-pub fn whole_stripes(cluster: &Cluster, cells: &[ByteRange]) -> Vec<ByteRange> {
-    let starts = cells.iter().map(|cell| cell.start / cluster.stripe * cluster.stripe);
+pub fn whole_stripes(stripe: u64, cells: &[ByteRange]) -> Vec<ByteRange> {
+    let starts = cells.iter().map(|cell| cell.start / stripe * stripe);
     let mut cuts: Vec<_> = starts.chain(cells.last().map(|last| last.end)).collect();
     cuts.dedup();
     cuts.windows(2).map(|pair| ByteRange::new(pair[0], pair[1])).collect()

@@ -1,10 +1,8 @@
 //! A real folder. Every system call runs on a blocking thread, closing a file included.
-//!
-//! Large aligned transfers bypass the page cache on the file systems where that is faster.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,18 +10,13 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC, fstatfs};
 use sheaf_core::extents::Extents;
 
+use super::file_io::FileIo;
 use super::flush::flushing;
 use super::presence::Presence;
 use crate::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode};
 
-/// Direct I/O needs addresses, offsets and lengths that are multiples of this.
-const PAGE: usize = 4096;
-/// A shorter transfer goes through the page cache, which gathers it with its neighbours.
-const LEAST_DIRECT: usize = 256 << 10;
-const PREFER_DIRECT: [FsType; 2] = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC];
 /// A call that takes longer is logged.
 const LOG_AFTER: Duration = Duration::from_secs(10);
 const LOG_AT_LEAST_EVERY: Duration = Duration::from_secs(300);
@@ -73,9 +66,9 @@ impl FileSystem for OsFolder {
     }
 
     async fn open(&self, path: &str, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
-        let descriptors = self.at(path, move |path| Descriptors::open(path, mode)).await?;
+        let file = self.at(path, move |path| open(path, mode)).await?;
         let (host, path) = (self.host.clone(), self.root.join(path));
-        Ok(Arc::new(OsFile { host, path, descriptors: Some(Arc::new(descriptors)) }))
+        Ok(Arc::new(OsFile { host, path, file: Some(Arc::new(file)) }))
     }
 
     async fn write_new(&self, path: &str, contents: Vec<u8>) -> io::Result<()> {
@@ -104,6 +97,10 @@ impl FileSystem for OsFolder {
         Ok(if found.is_dir() { FileKind::Directory } else { FileKind::File(found.len()) })
     }
 
+    async fn stripe(&self, path: &str) -> io::Result<u64> {
+        Ok(self.at(path, |path| fs::metadata(path)).await?.blksize())
+    }
+
     async fn list(&self, dir: &str) -> io::Result<Vec<String>> {
         let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().display().to_string());
         self.at(dir, move |dir| fs::read_dir(dir)?.map(name).collect()).await
@@ -128,7 +125,15 @@ impl FileSystem for OsFolder {
     }
 
     async fn remove_dir(&self, dir: &str) -> io::Result<()> {
-        self.at(dir, |dir| flushing(dir, || fs::remove_dir(dir))).await
+        let remove = |dir: &Path| {
+            let is_not_empty = |error: &io::Error| error.kind() == ErrorKind::DirectoryNotEmpty;
+            let removed = flushing(dir, || fs::remove_dir(dir));
+            if removed.as_ref().is_err_and(is_not_empty) {
+                refresh(dir);
+            }
+            removed
+        };
+        self.at(dir, remove).await
     }
 
     async fn sync_dir(&self, dir: &str) -> io::Result<()> {
@@ -137,6 +142,28 @@ impl FileSystem for OsFolder {
             Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(()),
             result => result,
         }
+    }
+}
+
+/// Makes this client ask its server for the names in `dir` again, by changing them and listing them.
+///
+/// When ceph-fuse renames a file over a hard link, it takes the replaced file's other names to be
+/// gone too, for as long as their directory does not change. Every flat file is replaced that way.
+fn refresh(dir: &Path) {
+    let probe = dir.join("refresh");
+    File::create(&probe).ok();
+    fs::remove_file(&probe).ok();
+    fs::read_dir(dir).into_iter().flatten().take_while(Result::is_ok).for_each(drop);
+}
+
+/// Does not take this client's first word for it that a file is missing.
+fn open(path: &Path, mode: OpenMode) -> io::Result<FileIo> {
+    match (FileIo::open(path, mode), path.parent()) {
+        (Err(error), Some(dir)) if error.kind() == ErrorKind::NotFound => {
+            refresh(dir);
+            FileIo::open(path, mode)
+        }
+        (opened, _) => opened,
     }
 }
 
@@ -150,71 +177,17 @@ fn hard_link(from: &Path, to: &Path) -> io::Result<()> {
     })
 }
 
-/// One file, open through the page cache and, if that is worth it, past it.
-struct Descriptors {
-    cached: File,
-    direct: Option<File>,
-}
-
-impl Descriptors {
-    fn open(path: &Path, mode: OpenMode) -> io::Result<Self> {
-        let mut options = File::options();
-        options.read(mode == OpenMode::Read).write(mode != OpenMode::Read);
-        let is_new = matches!(mode, OpenMode::Create | OpenMode::CreateShared);
-        let cached = options.clone().create_new(is_new).open(path)?;
-        let prefers_direct =
-            fstatfs(&cached).is_ok_and(|found| PREFER_DIRECT.contains(&found.filesystem_type()));
-        let direct = prefers_direct.then(|| options.custom_flags(libc::O_DIRECT).open(path).ok());
-        Ok(Self { cached, direct: direct.flatten() })
-    }
-
-    /// The descriptor for the start of a transfer of `bytes` at `offset`, and how many it takes.
-    fn choose(&self, bytes: &[u8], offset: u64) -> (&File, usize) {
-        let is_aligned = (bytes.as_ptr().addr() | offset as usize).is_multiple_of(PAGE);
-        match &self.direct {
-            Some(direct) if is_aligned && bytes.len() >= LEAST_DIRECT => {
-                (direct, bytes.len() / PAGE * PAGE)
-            }
-            _ => (&self.cached, bytes.len()),
-        }
-    }
-
-    fn write(&self, places: &Extents, mut bytes: &[u8]) -> io::Result<()> {
-        for place in places.iter() {
-            let piece = bytes.split_off(..place.len() as usize).ok_or(ErrorKind::InvalidInput)?;
-            let (file, length) = self.choose(piece, place.start);
-            file.write_all_at(&piece[..length], place.start)?;
-            self.cached.write_all_at(&piece[length..], place.start + length as u64)?;
-        }
-        Ok(())
-    }
-
-    fn read(&self, places: &Extents, mut buffer: &mut [u8]) -> io::Result<()> {
-        for place in places.iter() {
-            let piece =
-                buffer.split_off_mut(..place.len() as usize).ok_or(ErrorKind::InvalidInput)?;
-            let (file, length) = self.choose(piece, place.start);
-            file.read_exact_at(&mut piece[..length], place.start)?;
-            self.cached.read_exact_at(&mut piece[length..], place.start + length as u64)?;
-        }
-        Ok(())
-    }
-}
-
 struct OsFile {
     host: Host,
     path: PathBuf,
     /// Taken only when this is dropped.
-    descriptors: Option<Arc<Descriptors>>,
+    file: Option<Arc<FileIo>>,
 }
 
 impl OsFile {
-    async fn with<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&Descriptors) -> T + Send + 'static,
-    ) -> T {
-        let descriptors = self.descriptors.clone().expect("the file has not been dropped");
-        wait_for(&self.host, &self.path, move || work(&descriptors)).await
+    async fn with<T: Send + 'static>(&self, work: impl FnOnce(&FileIo) -> T + Send + 'static) -> T {
+        let file = self.file.clone().expect("the file has not been dropped");
+        wait_for(&self.host, &self.path, move || work(&file)).await
     }
 }
 
@@ -229,18 +202,18 @@ impl OpenFile for OsFile {
     }
 
     async fn set_length(&self, length: u64) -> io::Result<()> {
-        self.with(move |file| file.cached.set_len(length)).await
+        self.with(move |file| file.set_length(length)).await
     }
 
     async fn sync(&self) -> io::Result<()> {
-        self.with(|file| file.cached.sync_all()).await
+        self.with(|file| file.sync()).await
     }
 }
 
 impl Drop for OsFile {
     fn drop(&mut self) {
         // On a network file system, closing waits for the server.
-        let descriptors = self.descriptors.take();
-        self.host.spawn_blocking(Box::new(move || drop(descriptors)));
+        let file = self.file.take();
+        self.host.spawn_blocking(Box::new(move || drop(file)));
     }
 }

@@ -7,6 +7,7 @@ mod address;
 mod cluster_file;
 mod credentials;
 mod descriptors;
+mod file_io;
 mod flush;
 mod folder;
 mod frame;

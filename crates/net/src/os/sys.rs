@@ -2,11 +2,13 @@
 
 #![allow(unsafe_code)]
 
+use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::{io, ptr};
 
 use libc::c_int;
 use nix::sys::signal::SigSet;
+use sheaf_core::ByteRange;
 use socket2::Socket;
 use tokio::io::unix::AsyncFd;
 
@@ -31,4 +33,48 @@ pub fn discard_pending(signals: &SigSet) {
     let at_once = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: The call only reads the set and the time.
     unsafe { libc::sigtimedwait(signals.as_ref(), ptr::null_mut(), &at_once) };
+}
+
+/// Has the kernel start writing the dirty pages in `range` of `file`, and does not wait for them.
+pub fn start_writeback(file: &File, range: ByteRange) {
+    let (start, length) = (range.start.cast_signed(), range.len().cast_signed());
+    // SAFETY: The call takes no pointer. An error in writing is reported by the next `fsync`.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), start, length, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
+/// The flags with which Lustre creates a file that has no layout yet: `O_LOV_DELAY_CREATE`.
+pub const LUSTRE_DELAY_LAYOUT: i32 = libc::O_NOCTTY | libc::O_ASYNC;
+
+/// Asks Lustre to spread a file that has no layout over all its targets, in stripes of `size` bytes.
+/// If Lustre refuses, the file gets its directory's layout when it is next opened for writing.
+pub fn stripe_widely(file: &File, size: u32) {
+    /// `struct lov_user_md_v1` of `lustre_user.h`, with no list of targets.
+    #[repr(C)]
+    struct Layout {
+        magic: u32,
+        pattern: u32,
+        object: [u64; 2],
+        stripe_size: u32,
+        stripe_count: u16,
+        first_target: u16,
+        /// Some versions read as much as a `lov_user_md_v3` has, which adds the name of a pool.
+        pool: [u8; 16],
+    }
+    const _: () = assert!(std::mem::offset_of!(Layout, pool) == 32);
+    const MAGIC_V1: u32 = 0x0BD1_0BD0;
+    const RAID0: u32 = 1;
+    let mut layout = Layout {
+        magic: MAGIC_V1,
+        pattern: RAID0,
+        object: [0; 2],
+        stripe_size: size,
+        // All ones mean every target, and a first target of Lustre's choice.
+        stripe_count: u16::MAX,
+        first_target: u16::MAX,
+        pool: [0; 16],
+    };
+    let set_stripe = nix::request_code_write!(b'f', 154, size_of::<libc::c_long>());
+    // SAFETY: `LL_IOC_LOV_SETSTRIPE` reads `layout`. Old versions also write the layout back, but
+    // only after setting the count to zero, and so with no list of targets.
+    unsafe { libc::ioctl(file.as_raw_fd(), set_stripe, &raw mut layout) };
 }

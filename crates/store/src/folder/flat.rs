@@ -74,6 +74,14 @@ impl Folder {
         Ok(link)
     }
 
+    /// The boundaries on which to divide the image of `attempt` among writers. They only affect speed.
+    pub async fn image_stripe(&self, attempt: AttemptId) -> u64 {
+        /// Some file systems report far more, which would leave a file to too few writers.
+        const MOST_STRIPES: u64 = 16;
+        let stripe = self.files.stripe(&object_path(flat_image(attempt))).await.unwrap_or(1);
+        stripe.clamp(self.stripe, MOST_STRIPES * self.stripe)
+    }
+
     /// A name that exists counts as linked, since the request may have been sent twice.
     async fn link_once(&self, from: &str, to: &str) -> io::Result<()> {
         match self.files.link(from, to).await {

@@ -1,0 +1,230 @@
+//! Moving bytes to and from one file of a folder, in the way that suits its file system.
+//!
+//! - Large aligned transfers bypass the page cache on local disks.
+//! - Places that lie close together are moved in one request, gaps included.
+//! - What goes through the page cache starts for the disk at once, so that little is left to sync.
+//!
+//! journal/folder-speed.md has the measurements.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, IoSlice};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use nix::errno::Errno;
+use nix::sys::statfs::{EXT4_SUPER_MAGIC, FsType, XFS_SUPER_MAGIC, fstatfs, statfs};
+use nix::sys::uio::pwritev;
+use sheaf_core::ByteRange;
+use sheaf_core::extents::Extents;
+
+use super::sys;
+use crate::{Buffer, OpenMode};
+
+/// Direct I/O needs addresses, offsets and lengths that are multiples of this.
+const PAGE: usize = 4096;
+/// A shorter transfer goes through the page cache, which gathers it with its neighbours.
+const LEAST_DIRECT: usize = 256 << 10;
+const PREFER_DIRECT: [FsType; 2] = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC];
+const LUSTRE: FsType = FsType(0x0BD0_0BD0);
+/// The stripe that is asked of Lustre, which is also the largest request that it sends by default.
+const LUSTRE_STRIPE: u32 = 4 << 20;
+/// A hole of this size stays a hole, even if the file system reports larger blocks. Distributed
+/// ones report their stripe, and allocate far less at a time.
+const LARGEST_BLOCK: u64 = 64 << 10;
+/// Enough for any gap that has no whole block.
+static ZEROS: [u8; 2 * LARGEST_BLOCK as usize] = [0; _];
+/// With their gaps, these are as many buffers as one system call takes.
+const PLACES_A_WRITE: usize = 512;
+/// The most that is read at once for several places. Each thread that reads takes this much memory.
+const JOINED_READ: u64 = 256 << 10;
+
+/// One file, open through the page cache and, if that is worth it, past it.
+pub struct FileIo {
+    cached: File,
+    direct: Option<File>,
+    /// The size of the smallest hole that must stay one.
+    block: u64,
+}
+
+/// Creates a file that many nodes will write. Lustre's default may be to put it on one target.
+fn create_shared(path: &Path) -> io::Result<()> {
+    let is_lustre = |dir| statfs(dir).is_ok_and(|found| found.filesystem_type() == LUSTRE);
+    let mut options = File::options();
+    options.write(true).create_new(true);
+    if !path.parent().is_some_and(is_lustre) {
+        return options.open(path).map(drop);
+    }
+    let file = options.custom_flags(sys::LUSTRE_DELAY_LAYOUT).open(path)?;
+    sys::stripe_widely(&file, LUSTRE_STRIPE);
+    Ok(())
+}
+
+/// Calls `transfer` for each run of `places`. A run goes on while the next place `joins` it.
+fn for_each_run(
+    places: &Extents,
+    joins: impl Fn(&[ByteRange], ByteRange) -> bool,
+    mut transfer: impl FnMut(&[ByteRange]) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut run = Vec::new();
+    for place in places.iter() {
+        if !run.is_empty() && !joins(&run, place) {
+            transfer(&run)?;
+            run.clear();
+        }
+        run.push(place);
+    }
+    if run.is_empty() { Ok(()) } else { transfer(&run) }
+}
+
+fn hull(run: &[ByteRange]) -> ByteRange {
+    ByteRange::new(run[0].start, run[run.len() - 1].end)
+}
+
+fn bytes_in(run: &[ByteRange]) -> usize {
+    run.iter().map(|place| place.len() as usize).sum()
+}
+
+impl FileIo {
+    pub fn open(path: &Path, mode: OpenMode) -> io::Result<Self> {
+        if mode == OpenMode::CreateShared {
+            create_shared(path)?;
+        }
+        let mut options = File::options();
+        options.read(mode == OpenMode::Read).write(mode != OpenMode::Read);
+        let cached = options.clone().create_new(mode == OpenMode::Create).open(path)?;
+        let prefers_direct =
+            fstatfs(&cached).is_ok_and(|found| PREFER_DIRECT.contains(&found.filesystem_type()));
+        let direct = prefers_direct.then(|| options.custom_flags(libc::O_DIRECT).open(path).ok());
+        let block = cached.metadata()?.blksize().clamp(1, LARGEST_BLOCK);
+        Ok(Self { cached, direct: direct.flatten(), block })
+    }
+
+    /// The descriptor for the start of a transfer of `bytes` at `offset`, and how many it takes.
+    fn choose(&self, bytes: &[u8], offset: u64) -> (&File, usize) {
+        let is_aligned = (bytes.as_ptr().addr() | offset as usize).is_multiple_of(PAGE);
+        match &self.direct {
+            Some(direct) if is_aligned && bytes.len() >= LEAST_DIRECT => {
+                (direct, bytes.len() / PAGE * PAGE)
+            }
+            _ => (&self.cached, bytes.len()),
+        }
+    }
+
+    pub fn write(&self, places: &Extents, mut bytes: &[u8]) -> io::Result<()> {
+        let joins = |run: &[ByteRange], next: ByteRange| {
+            let first_block_end = hull(run).end.next_multiple_of(self.block) + self.block;
+            run.len() < PLACES_A_WRITE && next.start < first_block_end
+        };
+        for_each_run(places, joins, |run| {
+            let bytes = bytes.split_off(..bytes_in(run)).ok_or(ErrorKind::InvalidInput)?;
+            match run {
+                [place] => self.write_one(place.start, bytes),
+                _ => self.write_with_gaps(run, bytes),
+            }
+        })?;
+        sys::start_writeback(&self.cached, places.hull());
+        Ok(())
+    }
+
+    fn write_one(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (file, length) = self.choose(bytes, offset);
+        file.write_all_at(&bytes[..length], offset)?;
+        self.cached.write_all_at(&bytes[length..], offset + length as u64)
+    }
+
+    fn write_with_gaps(&self, run: &[ByteRange], mut bytes: &[u8]) -> io::Result<()> {
+        let (mut buffers, mut end) = (Vec::with_capacity(2 * run.len()), run[0].start);
+        for place in run {
+            let (own, rest) = bytes.split_at(place.len() as usize);
+            buffers.extend([&ZEROS[..(place.start - end) as usize], own].map(IoSlice::new));
+            (bytes, end) = (rest, place.end);
+        }
+        let (mut unwritten, mut offset) = (&mut buffers[..], run[0].start);
+        while offset < end {
+            let written = match pwritev(&self.cached, unwritten, offset.cast_signed()) {
+                Ok(0) => return Err(ErrorKind::WriteZero.into()),
+                Err(Errno::EINTR) => 0,
+                written => written?,
+            };
+            IoSlice::advance_slices(&mut unwritten, written);
+            offset += written as u64;
+        }
+        Ok(())
+    }
+
+    pub fn read(&self, places: &Extents, mut buffer: &mut [u8]) -> io::Result<()> {
+        let joins = |run: &[ByteRange], next: ByteRange| next.end - run[0].start <= JOINED_READ;
+        for_each_run(places, joins, |run| {
+            let buffer = buffer.split_off_mut(..bytes_in(run)).ok_or(ErrorKind::InvalidInput)?;
+            match run {
+                [place] => self.read_one(place.start, buffer),
+                _ => self.read_with_gaps(run, buffer),
+            }
+        })
+    }
+
+    fn read_one(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let (file, length) = self.choose(buffer, offset);
+        file.read_exact_at(&mut buffer[..length], offset)?;
+        self.cached.read_exact_at(&mut buffer[length..], offset + length as u64)
+    }
+
+    fn read_with_gaps(&self, run: &[ByteRange], mut buffer: &mut [u8]) -> io::Result<()> {
+        let hull = hull(run);
+        let mut whole = Buffer::new(hull.len() as usize);
+        self.cached.read_exact_at(&mut whole, hull.start)?;
+        for place in run {
+            let (own, rest) = buffer.split_at_mut(place.len() as usize);
+            own.copy_from_slice(&whole[place.relative_to(hull.start).indices()]);
+            buffer = rest;
+        }
+        Ok(())
+    }
+
+    pub fn set_length(&self, length: u64) -> io::Result<()> {
+        self.cached.set_len(length)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.cached.sync_all()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Writes `count` places of `length` bytes with gaps of `gap`, inside a file of other bytes.
+    fn round_trip(count: u64, length: u64, gap: u64) -> Vec<u8> {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("file");
+        std::fs::write(&path, vec![0xff; (count * (length + gap) + 7) as usize]).unwrap();
+        let place = |index| ByteRange::at(7 + index * (length + gap), length);
+        let places: Extents = (0..count).map(place).collect();
+        let bytes: Vec<_> = (0..places.bytes()).map(|at| (at % 251) as u8 + 1).collect();
+        let open = |mode| FileIo { block: 4096, ..FileIo::open(&path, mode).unwrap() };
+        open(OpenMode::Write).write(&places, &bytes).unwrap();
+
+        let mut read = vec![0; bytes.len()];
+        open(OpenMode::Read).read(&places, &mut read).unwrap();
+        let file = std::fs::read(path).unwrap();
+        assert!(read == bytes);
+        assert!(places.iter().flat_map(|place| &file[place.indices()]).eq(&bytes));
+        let hull = places.hull().indices();
+        assert!(file[..hull.start].iter().chain(&file[hull.end..]).all(|byte| *byte == 0xff));
+        file
+    }
+
+    #[test]
+    fn short_gaps_are_filled_and_nothing_outside_the_places_is() {
+        assert!(round_trip(3000, 100, 50).contains(&0));
+        assert!(round_trip(3, 300_000, 4000).contains(&0));
+    }
+
+    #[test]
+    fn a_gap_with_a_whole_block_is_not_written() {
+        assert!(!round_trip(50, 100, 8191).contains(&0));
+        assert!(!round_trip(2, 4096 - 7, 4096).contains(&0));
+        assert!(round_trip(2, 4096 - 7, 4095).contains(&0));
+    }
+}
