@@ -12,7 +12,7 @@ use sheaf_local::options::LocationOption;
 use sheaf_local::{Shape, Share, fresh_job_name, options};
 
 use crate::fault::Fault;
-use crate::load::{Load, Pattern, Placement, Source, Workload};
+use crate::load::{Load, Pattern, Placement, Source, Tile, Workload};
 use crate::orders::Method;
 
 const EXAMPLES: &str = "\
@@ -49,6 +49,10 @@ pub struct Args {
     /// A built-in pattern
     #[arg(long, default_value = "cirrus", help_heading = WHAT)]
     pattern: Pattern,
+    /// Bytes in each piece of the pattern `records`
+    #[arg(long, default_value_t = Tile::USUAL_RECORD, value_parser = value_parser!(u64).range(1..1 << 32))]
+    #[arg(value_name = "N", help_heading = WHAT)]
+    record_bytes: u64,
     /// Replay a workload folder instead
     #[arg(long, value_name = "DIR", conflicts_with_all = ["pattern", "bytes"], help_heading = WHAT)]
     workload: Option<PathBuf>,
@@ -159,8 +163,8 @@ impl Args {
         let is_percentage = [0.0, self.update.unwrap_or(0.0), self.within, 100.0].is_sorted();
         ensure!(is_percentage, "--update must be between 0 and --within, which is at most 100");
         ensure!((0.0..=1.0).contains(&self.fault_after), "--fault-after must be between 0 and 1");
-        let Self { placement, seed, update, within, same_grid, .. } = *self;
-        Ok(Load { source, ranks, placement, seed, update, within, same_grid })
+        let Self { placement, seed, record_bytes: record, update, within, same_grid, .. } = *self;
+        Ok(Load { source, ranks, placement, seed, record, update, within, same_grid })
     }
 
     /// The folder or the cluster that was named. Without one, a throwaway cluster is started.

@@ -172,7 +172,13 @@ impl Job {
         let first = |node| (u64::from(node) * u64::from(self.ranks) / u64::from(self.nodes)) as u32;
         (first(node)..first(node + 1)).map(|rank| {
             let (place, file_size) = (places[rank as usize], self.size());
-            let tile = Tile { file_size, place, places: self.ranks.into(), seed: 1 };
+            let tile = Tile {
+                file_size,
+                place,
+                places: self.ranks.into(),
+                seed: 1,
+                record: Tile::USUAL_RECORD,
+            };
             let piece = |range: ByteRange| Piece { offset: range.start, length: range.len() };
             let pieces: Vec<_> = self.pattern.pieces(tile).into_iter().map(piece).collect();
             let table = Table::of_buffer(&pieces, file_size, Overlaps::Refuse);

@@ -51,6 +51,8 @@ pub struct Load {
     pub ranks: u32,
     pub placement: Placement,
     pub seed: u64,
+    /// The bytes in a piece of [`Pattern::Records`].
+    pub record: u64,
     /// The percentage that each checkpoint after the first rewrites, if not all.
     pub update: Option<f64>,
     /// The percentage of the file, in one stretch, that such an update keeps to.
@@ -181,7 +183,13 @@ impl Load {
     }
 
     fn tile(&self, place: u32, seed: u64) -> Tile {
-        Tile { file_size: self.file_size(), place: place.into(), places: self.ranks.into(), seed }
+        Tile {
+            file_size: self.file_size(),
+            place: place.into(),
+            places: self.ranks.into(),
+            seed,
+            record: self.record,
+        }
     }
 
     fn place(&self, rank: Rank) -> u32 {

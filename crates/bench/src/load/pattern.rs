@@ -16,7 +16,7 @@ use super::cuts::{Cuts, draw, shuffle};
 pub enum Pattern {
     /// Cirrus-9: uneven 3D blocks of 32 variables, in pieces of 4 to 64 KB with a mean of 8.1 KB
     Cirrus,
-    /// Records of 47,008 bytes, dealt to the ranks in turn
+    /// Records of --record-bytes, dealt to the ranks in turn
     Records,
     /// Pieces of 4 to 16 bytes, unsorted
     Tiny,
@@ -49,6 +49,13 @@ pub struct Tile {
     pub places: u64,
     /// Chooses the tiling.
     pub seed: u64,
+    /// The bytes in a piece of [`Pattern::Records`].
+    pub record: u64,
+}
+
+impl Tile {
+    /// The record of the IO500 benchmark's hard case.
+    pub const USUAL_RECORD: u64 = 47_008;
 }
 
 impl Pattern {
@@ -61,7 +68,7 @@ impl Pattern {
         let even = |mean| Cuts { mean, spread: 0, seed: 0 };
         let mut pieces = match self {
             Self::Cirrus => cirrus::pieces(tile.file_size, tile.place, tile.places, tile.seed),
-            Self::Records => tile.deal(even(47_008), Hand::even(tile), false).collect(),
+            Self::Records => tile.deal(even(tile.record), Hand::even(tile), false).collect(),
             Self::Tiny8 => tile.deal(even(8), Hand::even(tile), false).collect(),
             Self::Tiny => tile.deal(TINY, Hand::even(tile), true).collect(),
             Self::Holes => tile.deal(CELLS, Hand::even(tile), true).collect(),

@@ -11,6 +11,7 @@ fn load(pattern: Pattern, bytes: u64, ranks: u32) -> Load {
         ranks,
         placement: Placement::Ordered,
         seed: 7,
+        record: Tile::USUAL_RECORD,
         update: None,
         within: 100.0,
         same_grid: false,
