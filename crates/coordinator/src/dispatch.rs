@@ -241,6 +241,8 @@ impl Round<'_, '_> {
         let now = self.attempt.context.host.now();
         let Some(rivals) = self.schedule.finished(grant.epoch, now) else { return };
         if let Ok(done) = &result {
+            let node = self.chores[grant.task].tally.sole_holder();
+            events::task_done(self.attempt.id, grant, node, done.bytes, self.started..now);
             self.attempt.report.traffic += done.traffic;
             let (bytes, last) = self.output.entry(grant.worker).or_default();
             (*bytes, *last) = (*bytes + done.bytes, now);

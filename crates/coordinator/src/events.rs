@@ -1,7 +1,11 @@
 //! The log's account of a call. Programs read these fields: `docs/watching.md` lists them.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use sheaf_core::message::aggregator::Trouble;
-use sheaf_core::{AggregatorId, AttemptId, Epoch, Failure, FileName, Report, RunId};
+use sheaf_core::plan::Grant;
+use sheaf_core::{AggregatorId, AttemptId, Epoch, Failure, FileName, NodeId, Report, RunId};
 use tracing::field::display;
 
 /// What is saved to a draft is no checkpoint yet, and so has an event of its own.
@@ -34,6 +38,26 @@ fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) 
         slowest_node = slowest.as_ref().map(|(node, _)| node.as_str()),
         slowest_rate = slowest.as_ref().map(|(_, rate)| rate),
         "the call succeeded"
+    );
+}
+
+/// One line of a call's timeline. The `round` has lasted until now.
+pub fn task_done(
+    attempt: AttemptId,
+    grant: Grant,
+    node: Option<NodeId>,
+    bytes: u64,
+    round: Range<Duration>,
+) {
+    tracing::debug!(
+        event = "task",
+        %attempt,
+        worker = grant.worker,
+        node = node.map(|node| node.0),
+        bytes,
+        from_seconds = (grant.since - round.start).as_secs_f64(),
+        to_seconds = (round.end - round.start).as_secs_f64(),
+        "a task is done"
     );
 }
 

@@ -87,6 +87,11 @@ impl Tally {
         super::work(self.bytes, self.pieces)
     }
 
+    /// The node that has all its bytes, if one does.
+    pub fn sole_holder(&self) -> Option<NodeId> {
+        self.top.first().filter(|(_, bytes)| *bytes == self.bytes).map(|(node, _)| *node)
+    }
+
     /// Adds other nodes' bytes, or other bytes of the same nodes.
     pub(crate) fn merge(&mut self, other: Self) {
         self.bytes = self.bytes.saturating_add(other.bytes);
