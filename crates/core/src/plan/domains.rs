@@ -44,7 +44,8 @@ impl FromStr for Domains {
 /// Deals `cells` to aggregators in equal shares of work, each as far as possible to one that runs
 /// where its bytes are. `homes` has each aggregator's node, if that is a node of the job.
 ///
-/// Gives the numbers of each aggregator's cells, those that it has least claim to last.
+/// Gives the numbers of each aggregator's cells, those that it has least claim to last, unless
+/// each cell has only one node's bytes.
 pub fn deal(domains: Domains, cells: &[&Tally], homes: &[Option<NodeId>]) -> Vec<Vec<usize>> {
     let runs = match domains {
         Domains::Contiguous => equal_runs(cells, homes.len()),
@@ -68,13 +69,26 @@ pub fn deal(domains: Domains, cells: &[&Tally], homes: &[Option<NodeId>]) -> Vec
             domain.extend(run);
         }
     }
-    for run in undealt.into_values() {
-        let lightest =
-            dealt.iter_mut().zip(homes).min_by_key(|((load, _), home)| (*load, home.is_none()));
-        if let Some(((load, domain), _)) = lightest {
-            *load += work_of(&run);
-            domain.extend(run);
-        }
+    // The cells of one node go to as few aggregators as can be. If all aggregators pulled from the
+    // same few nodes at once, the other nodes would be idle.
+    let holder_of = |run: &Range<usize>| cells[run.start].sole_holder().filter(|_| run.len() == 1);
+    let mut rest: Vec<_> = undealt.into_values().collect();
+    rest.sort_by_key(holder_of);
+    let mut last = None;
+    for run in rest {
+        let (holder, work) = (holder_of(&run), work_of(&run));
+        let lightest = || (0..homes.len()).min_by_key(|it| (dealt[*it].0, homes[*it].is_none()));
+        let same = last.filter(|&(before, aggregator): &(_, usize)| {
+            holder.is_some() && before == holder && has_room(dealt[aggregator].0, work)
+        });
+        let Some(aggregator) = same.map(|(_, it)| it).or_else(lightest) else { break };
+        dealt[aggregator].0 += work;
+        dealt[aggregator].1.extend(run);
+        last = Some((holder, aggregator));
+    }
+    // In file order, an aggregator takes gathered cells from each of its nodes in turn.
+    if cells.iter().all(|cell| cell.bytes == 0 || cell.sole_holder().is_some()) {
+        dealt.iter_mut().for_each(|(_, domain)| domain.sort_unstable());
     }
     dealt.into_iter().map(|(_, domain)| domain).collect()
 }
@@ -133,6 +147,15 @@ mod tests {
     fn contiguous_domains_are_equal_in_work_and_go_where_their_bytes_are() {
         let dealt = deal_held(Domains::Contiguous, &[(1, 30), (0, 10), (1, 10), (0, 10)]);
         assert_eq!(dealt, [vec![1, 2, 3], vec![0]]);
+    }
+
+    #[test]
+    fn an_aggregator_takes_turns_between_its_own_node_and_one_other() {
+        let bands = [[0, 1, 2, 3]; 3].concat();
+        let cells: Vec<_> = bands.iter().map(|node| (*node, 10)).collect();
+        let nodes_of = |domain: &Vec<usize>| Vec::from_iter(domain.iter().map(|cell| bands[*cell]));
+        let dealt: Vec<_> = deal_held(Domains::Local, &cells).iter().map(nodes_of).collect();
+        assert_eq!(dealt, [[0, 2, 0, 2, 0, 2], [1, 3, 1, 3, 1, 3]]);
     }
 
     #[test]
