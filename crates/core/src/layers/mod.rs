@@ -160,6 +160,9 @@ fn due_plots(
     let (backbone, coverage) = (Backbone::of(old), Coverage::of(old));
     let with_staleness = |range| {
         let (stack, live) = (Stack::new(old, range), backbone.bytes_within(range));
+        // The backbone spreads a band evenly, but its nodes' bytes may lie in different parts of it.
+        let bytes = |(_, slices): &(_, Vec<Slice>)| slices.iter().map(Slice::estimated_bytes).sum();
+        let live = stack.layers.iter().map(bytes).fold(live, u64::max);
         let slices = stack.layers.iter().flat_map(|(_, slices)| slices);
         let stale = slices.map(|slice| coverage.pinned_by(slice)).sum::<u64>().saturating_sub(live);
         (stale.saturating_mul(100) / live.max(1), stack)

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::NodeId;
+use crate::fingerprint::Fingerprint;
 use crate::plan::NodeSet;
 use crate::testing::{cluster, segment};
 
@@ -101,6 +102,18 @@ fn a_thin_layer_has_few_segments() {
 fn neighbours_in_different_layers_are_not_stale() {
     let half = |number| segment(number, ByteRange::at(u64::from(number) * MIB, MIB), MIB);
     let image = Manifest { layers: [0, 1].map(|number| vec![Slice::whole(half(number))]).into() };
+    assert_eq!(plan_folds(&cluster(10, 8), &image, &[]), []);
+}
+
+#[test]
+fn a_band_whose_nodes_lie_unevenly_is_not_stale() {
+    let range = ByteRange::at(0, 64 * MIB);
+    let slice = |(number, length): (u32, u64)| Slice {
+        range,
+        segment: segment(number, ByteRange::at(0, length), 16 * MIB),
+        owner: Some(Fingerprint([number as u8; 16])),
+    };
+    let image = Manifest { layers: vec![[(0, 32 * MIB), (1, 64 * MIB)].map(slice).into()] };
     assert_eq!(plan_folds(&cluster(10, 8), &image, &[]), []);
 }
 
