@@ -14,5 +14,10 @@ class Memory(test_memory.Memory):
         self.stays_within_the_limit(48, 1, "touch")
 
 
+class WideMemory(Memory):
+    # Enough servers for groups of 16+2, whose windows are twice as large.
+    server_count, aggregators = 20, 0
+
+
 class Promises(test_promises.Promises):
     aggregators = 0

@@ -40,7 +40,8 @@ pub struct Args {
     /// How many checkpoints of each file to keep
     #[arg(long, default_value_t = Cluster::default().keep, value_name = "N")]
     keep: u32,
-    /// Parity stripes in a group: 1 or 2 [default: 1]
+    /// Parity stripes in a group: 1 or 2
+    /// [default: 2 with at least 19 failure domains, and otherwise 1]
     #[arg(long, value_name = "N")]
     parity: Option<u8>,
 }

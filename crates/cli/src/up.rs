@@ -38,7 +38,8 @@ pub struct Up {
     /// How many checkpoints of each file to keep [default: 2]
     #[arg(long, value_name = "N")]
     keep: Option<u32>,
-    /// Parity stripes in a group, and so how many servers may be lost at once: 1 or 2 [default: 1]
+    /// Parity stripes in a group, and so how many servers may be lost at once: 1 or 2
+    /// [default: 2 with at least 19 failure domains, and otherwise 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=2))]
     parity: Option<u8>,
 }

@@ -195,10 +195,9 @@ impl Cluster {
     pub const NARROW_WIDTH: usize = 8;
 
     /// The parity of a new cluster with this many failure domains, unless its maker chooses one.
+    /// It is two where there is room for the widest groups, since that takes no more space than one.
     pub fn default_parity(domains: usize) -> u8 {
-        /// For clusters with room for the widest groups, in which two cost no more space than one.
-        const IF_LARGE: u8 = 1;
-        if Self::width_among(domains, 2) == Self::MAX_WIDTH { IF_LARGE } else { 1 }
+        if Self::width_among(domains, 2) == Self::MAX_WIDTH { 2 } else { 1 }
     }
 
     /// Reads and checks the text of a cluster file.
