@@ -249,8 +249,7 @@ impl<'a> Conduct<'a> {
 
     fn planner(&self) -> Planner<'_> {
         let Self { attempt, tree, domains, .. } = self;
-        let (cluster, nodes) = (&*attempt.context.cluster, attempt.crew.node_count());
-        Planner { cluster, tree: *tree, domains: *domains, nodes }
+        Planner { cluster: &attempt.context.cluster, tree: *tree, domains: *domains }
     }
 
     /// Has the chores done, and checks that what was moved adds up to what was declared.

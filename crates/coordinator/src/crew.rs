@@ -54,11 +54,6 @@ impl Crew {
         Self { workers, introduction: Introduce(nodes), introducing }
     }
 
-    /// How many nodes the run has.
-    pub fn node_count(&self) -> usize {
-        self.introduction.0.len()
-    }
-
     /// The nodes of the run.
     pub fn nodes(&self) -> Vec<Node> {
         self.introduction.0.clone()

@@ -18,8 +18,6 @@ pub struct Planner<'a> {
     pub cluster: &'a Cluster,
     pub tree: &'a dyn Surveyor,
     pub domains: Domains,
-    /// How many nodes the run has.
-    pub nodes: usize,
 }
 
 /// What a save does.
@@ -58,8 +56,7 @@ impl Planner<'_> {
         let was_saved = fingerprint.is_some_and(|pieces| old.drop_layer_of(pieces));
         // Folding merges old layers with the pieces of all nodes, which only the exchange does.
         if old.layers.is_empty()
-            && let Some(gathered) =
-                gather::gather(self.cluster, self.domains, self.nodes, &cells, &holdings)
+            && let Some(gathered) = gather::gather(self.cluster, self.domains, &cells, &holdings)
         {
             let tiles_the_file = fingerprint == Some(Fingerprint::of(ByteRange::new(0, size)));
             let checks = match tiles_the_file || was_saved || fingerprint == checked {

@@ -90,7 +90,7 @@ pub fn plans(dice: &mut Dice) {
     let tallies: Vec<_> =
         (0..cells.len() as u32).map(|at| census.cells.remove(&at).unwrap_or_default()).collect();
     let declared: Vec<_> = cells.iter().copied().zip(tallies.clone()).collect();
-    gather::gather(&small_cluster(1), Domains::Gather, 3, &declared, &census.holdings);
+    gather::gather(&small_cluster(1), Domains::Gather, &declared, &census.holdings);
     gather::checks(&small_cluster(1), &declared);
     gather::coarsen(&small_cluster(1), &declared);
     let folds = plan_folds(&small_cluster(1), &old, &declared);

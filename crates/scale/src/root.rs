@@ -89,7 +89,7 @@ impl Plan {
             receive(censuses).for_each(|part| census.merge(part));
             let holdings = std::mem::take(&mut census.holdings);
             let cells = plan::settle(cluster, &cells, &stretches, census);
-            let cells = match gather(cluster, job.domains, job.nodes as usize, &cells, &holdings) {
+            let cells = match gather(cluster, job.domains, &cells, &holdings) {
                 Some(cells) => {
                     cells.into_iter().map(|it| (it.range, it.tally, Some(it.owner))).collect()
                 }

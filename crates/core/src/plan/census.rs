@@ -18,7 +18,7 @@ const TOP_HOLDERS: usize = 3;
 const MAX_WORK: u128 = 1 << 56;
 /// Pieces that are smaller than a stripe by this factor, on average, are never gathered. Each would
 /// need a line in an index, and a restart on another grid would handle it twice.
-const STRIPE_TO_LEAST_GATHERED: u64 = 1024;
+const STRIPE_TO_LEAST_GATHERED: u64 = 4096;
 
 /// A set of nodes, at about a bit each where they are dense and ten bytes where they are not.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,8 +23,6 @@ const CELLS_A_NODE: u64 = 8;
 const MAX_CELLS: u64 = 1 << 14;
 /// The most nodes that may interleave in a band. A reader on another grid opens an index for each.
 const MAX_INTERLEAVED: usize = 1024;
-/// A node that has more than this many times the mean is relieved by the exchange.
-const MAX_SKEW: u64 = 2;
 /// A restart mirrors the save only if that reads at most one byte in this many in vain.
 const MAX_WASTE: u64 = 4;
 
@@ -47,26 +45,24 @@ pub fn fingerprint(holdings: &Holdings) -> Option<Fingerprint> {
     holdings.values().map(|holding| holding.fingerprint).sum()
 }
 
-/// Whether gathering beats the exchange: the nodes are about equally full, and none is nearly empty
-/// on average. `nodes` counts those with no pieces too.
-fn is_worthwhile(cluster: &Cluster, holdings: &Holdings, nodes: usize) -> bool {
-    let bytes = || holdings.values().map(|holding| holding.bytes);
-    let mean = bytes().fold(0, u64::saturating_add) / nodes.max(1) as u64;
-    mean >= cluster.group_bytes() && bytes().all(|bytes| bytes / MAX_SKEW <= mean)
+/// Whether gathering is worth its price, which is a slower restart on another grid. A save gains
+/// at any size and skew, but little unless the nodes that have pieces have a group each on average.
+fn is_worthwhile(cluster: &Cluster, holdings: &Holdings) -> bool {
+    let bytes = holdings.values().map(|holding| holding.bytes).fold(0, u64::saturating_add);
+    bytes / holdings.len().max(1) as u64 >= cluster.group_bytes()
 }
 
-/// The cells of a save by a run on this many `nodes`, given the `cells` that the exchange would use.
+/// The cells of a save, given the `cells` that the exchange would use.
 /// There are none if it cannot be gathered, or had better not be.
 pub fn gather(
     cluster: &Cluster,
     domains: Domains,
-    nodes: usize,
     cells: &[(ByteRange, Tally)],
     holdings: &Holdings,
 ) -> Option<Vec<NodeCell>> {
     match domains {
         Domains::Gather => {}
-        Domains::Local if is_worthwhile(cluster, holdings, nodes) => {}
+        Domains::Local if is_worthwhile(cluster, holdings) => {}
         _ => return None,
     }
     let total: u64 = cells.iter().map(|(_, tally)| tally.bytes).sum();
@@ -200,7 +196,7 @@ mod tests {
         let Census { cells, holdings } = dealt(nodes, &ranges);
         let cells: Vec<_> = ranges.into_iter().zip(cells.into_values()).collect();
         let cluster = cluster(10, nodes as u16);
-        let cells = gather(&cluster, Domains::Local, nodes as usize, &cells, &holdings).unwrap();
+        let cells = gather(&cluster, Domains::Local, &cells, &holdings).unwrap();
         let slice = |(serial, cell): (u32, &NodeCell)| Slice {
             range: cell.range,
             segment: segment(serial, cell.range, cell.tally.bytes),
@@ -230,15 +226,15 @@ mod tests {
     }
 
     #[test]
-    fn small_and_uneven_saves_are_left_to_the_exchange() {
+    fn only_small_saves_are_left_to_the_exchange() {
         let worthwhile = |sizes: &[u64]| {
             let holding = |bytes: &u64| Holding { bytes: bytes * MIB, fingerprint: None };
             let holdings = (0..).map(NodeId).zip(sizes.iter().map(holding)).collect();
-            is_worthwhile(&cluster(10, 4), &holdings, 4)
+            is_worthwhile(&cluster(10, 4), &holdings)
         };
         assert!(worthwhile(&[100, 150, 80, 120]));
         assert!(!worthwhile(&[1, 1, 1, 1]));
-        assert!(!worthwhile(&[800, 50, 50, 50]));
-        assert!(!worthwhile(&[400]));
+        assert!(worthwhile(&[800, 50, 50, 50]));
+        assert!(worthwhile(&[400]));
     }
 }
