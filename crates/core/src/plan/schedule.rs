@@ -22,7 +22,10 @@ const LONGEST_REST: Duration = Duration::from_secs(2);
 /// A grant is overdue after this many times what its work usually takes, plus [`GRACE`].
 const OVERDUE: f64 = 2.0;
 const GRACE: Duration = Duration::from_millis(150);
-/// Or after this long, while nothing has finished to compare it with.
+/// A pinned grant gets this many times as long. Its rival would have to fetch the same bytes from the
+/// same node, which slows that node further unless it is only its way to the servers that is slow.
+const PINNED_PATIENCE: u32 = 4;
+/// A grant is also overdue after this long, while nothing has finished to compare it with.
 const BLIND_GRACE: Duration = Duration::from_secs(3);
 /// The most tasks that an aggregator has memory for at once.
 const MAX_DEPTH: u64 = 6;
@@ -223,10 +226,11 @@ impl Schedule {
 
     /// When a grant should get a rival. Each further rival takes four times as long to come.
     fn due(&self, grant: &Grant) -> Duration {
-        let TaskState { work, running, .. } = self.tasks[grant.task];
+        let TaskState { work, running, is_pinned, .. } = self.tasks[grant.task];
         let usual = self.paces.get(self.paces.len() / 2).map(|pace| pace * work as f64);
         let wait =
             usual.map_or(BLIND_GRACE, |usual| Duration::from_secs_f64(usual * OVERDUE) + GRACE);
+        let wait = if is_pinned { wait * PINNED_PATIENCE } else { wait };
         grant.since + wait * 4u32.pow((running - 1).min(8))
     }
 
@@ -343,10 +347,11 @@ mod tests {
         assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 2, 2)]);
         schedule.finished(Epoch(2), at(100));
         assert_eq!(grants(&mut schedule, at(100)), []);
-        assert_eq!(grants(&mut schedule, at(350)), [(1, 0, 3)]);
-        schedule.finished(Epoch(3), at(450));
-        schedule.distrust(0, at(450));
-        assert_eq!(grants(&mut schedule, at(450)), [(1, 1, 4)]);
+        assert_eq!(grants(&mut schedule, at(1399)), []);
+        assert_eq!(grants(&mut schedule, at(1400)), [(1, 0, 3)]);
+        schedule.finished(Epoch(3), at(1500));
+        schedule.distrust(0, at(1500));
+        assert_eq!(grants(&mut schedule, at(1500)), [(1, 1, 4)]);
     }
 
     #[test]
