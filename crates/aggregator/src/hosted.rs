@@ -110,7 +110,7 @@ impl Hosted {
                 }
             }
         });
-        let memory = Memory::of(self.size, self.cluster.stripe);
+        let memory = Memory::of(self.size, &self.cluster);
         let (home, meter) = (self.home.clone(), self.meter.clone());
         Aggregator::new(&self.host, self.cluster.clone(), home, writer, memory, meter)
     }

@@ -59,7 +59,7 @@ pub async fn run(
             .because(format!("aggregator {id} cannot listen on {}: {error}", settings.address))
     })?;
     let home = Home { name: settings.node.clone(), local: None };
-    let memory = Memory::within(settings.memory_mb, cluster.stripe);
+    let memory = Memory::within(settings.memory_mb, &cluster);
     let writer = (position, cluster.aggregators.len());
     let aggregator = Aggregator::new(host, cluster.clone(), home, writer, memory, Meter::new(host));
     let service = Router::new(Arc::new(aggregator))

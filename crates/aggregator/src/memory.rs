@@ -2,6 +2,7 @@
 //!
 //! Room is always taken in the order of the fields, so no two tasks can wait for each other.
 
+use sheaf_core::Cluster;
 use sheaf_core::cluster::Aggregator;
 use sheaf_net::Budget;
 
@@ -27,18 +28,22 @@ pub struct Memory {
 }
 
 impl Memory {
-    pub fn of(size: Size, stripe: u64) -> Self {
+    pub fn of(size: Size, cluster: &Cluster) -> Self {
+        let stripe = cluster.stripe;
         match size {
-            Size::Full => Self::within(Aggregator::default_memory_mb(), stripe),
+            Size::Full => Self::within(Aggregator::default_memory_mb(), cluster),
             // Three windows with their parity, or two groups that are being rebuilt.
             Size::Small => Self::with(2, [32, 8, 0].map(|stripes| stripes * stripe as usize)),
         }
     }
 
-    pub fn within(limit_mb: u64, stripe: u64) -> Self {
+    pub fn within(limit_mb: u64, cluster: &Cluster) -> Self {
         // The shares are those of the default 256 MB, of which 64 are for the program and slack.
         let scaled = |share: u64| (share * (limit_mb - 64) / 192) as usize;
-        Self::with(scaled(6), [76, 52, 20].map(|share| scaled(share) * stripe as usize))
+        // Eight narrow windows fit with their parity, or five of the widest.
+        let windows = if cluster.width() > Cluster::NARROW_WIDTH { 94 } else { 76 };
+        let shares = [windows, 128 - windows, 20];
+        Self::with(scaled(6), shares.map(|share| scaled(share) * cluster.stripe as usize))
     }
 
     fn with(tasks: usize, [windows, transit, listings]: [usize; 3]) -> Self {

@@ -22,8 +22,8 @@ use crate::Settings;
 const OWN_ROOM: u64 = 80;
 /// The same, for an aggregator of [`sheaf_aggregator::Size::Small`].
 const SMALL_OWN_ROOM: u64 = 24;
-/// Stripes' worth of windows on their way to or from other aggregators.
-const GUEST_ROOM: u64 = 32;
+/// Windows on their way to or from other aggregators. Two are too few to keep one of them busy.
+const GUEST_WINDOWS: u64 = 4;
 
 /// Other aggregators wait for slots, and this node's own may be waiting for their nodes. So the two
 /// have different slots.
@@ -37,7 +37,8 @@ impl Arenas {
         let size = cluster.group_bytes();
         let arena = |room| Arena::new(host, (room * cluster.stripe / size) as usize, size as usize);
         let own = if settings.memory_group.is_some() { SMALL_OWN_ROOM } else { OWN_ROOM };
-        let arenas = Self { own: arena(own), guests: arena(GUEST_ROOM) };
+        let arenas =
+            Self { own: arena(own), guests: arena(GUEST_WINDOWS * cluster.width() as u64) };
         if settings.memory_group.is_some() {
             // Several leaders then share the node's 128 MB, which leaves no room for these.
             arenas.guests.close();
