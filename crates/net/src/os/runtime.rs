@@ -30,7 +30,7 @@ use crate::{Address, FileSystem, Host, Interface, Listener, Machine, Pipe, Secre
 
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
-const MAX_WIDE_THREADS: usize = 4;
+const WIDE_THREADS: usize = 4;
 const FILE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Owns the threads. Dropping it stops every task, and waits for blocking work that has begun.
@@ -121,7 +121,9 @@ struct Os {
 impl Os {
     /// The wider set of threads, which is started when it is first asked for.
     fn wide_handle(&self) -> Option<Handle> {
-        let workers = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_WIDE_THREADS);
+        // More than there are cores, so that a long merge of lists holds up no answer to another node.
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let workers = if cores > 1 { WIDE_THREADS } else { 1 };
         let (stopped, mut wide) = (self.shared.stopped.read(), self.shared.wide.lock());
         if wide.is_none() && workers > 1 && !*stopped {
             let complain = |error: &_| tracing::warn!("carrying on with few threads: {error}");
