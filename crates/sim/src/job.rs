@@ -228,7 +228,8 @@ impl Job {
         tracing::info!("call {} returns {outcome:?}", call.attempt);
         let is_first_success = outcome.is_ok() && call.status().is_none();
         world.history.returned(world, &call, rank, &outcome, &loan.end());
-        self.check_time(&call, entered);
+        let has_saved = outcome.as_ref().is_ok_and(|it| it.saved_by == Some(call.attempt));
+        self.check_time(&call, entered, has_saved);
         if is_first_success && matches!(plan.verb, Verb::Save { .. }) {
             let processes = self.processes.lock().clone();
             let sealed = processes.iter().map(|process| *process.sealed_at.lock()).max();
@@ -237,13 +238,15 @@ impl Job {
         }
     }
 
-    /// Judges how long a rank that `entered` a call has had to wait.
-    fn check_time(&self, call: &Call, entered: Duration) {
+    /// Judges how long a rank that `entered` a call has had to wait. If the call `has_saved`,
+    /// promise 8 forbids saying so without a quorum of servers, and no other answer would be true.
+    fn check_time(&self, call: &Call, entered: Duration, has_saved: bool) {
         let (world, now, span) = (&self.world, self.world.now(), call.span);
         let death = self.roll.read(|roll| roll.first_death);
         if let Some(death) = death.filter(|_| world.harms.has_only_deaths(span)) {
             world.count("deaths timed");
-            if now > death.max(entered) + VERDICT_ON_DEATH {
+            let quorum = world.harms.last_without_quorum(now).filter(|_| has_saved);
+            if now > death.max(entered).max(quorum.unwrap_or_default()) + VERDICT_ON_DEATH {
                 world.violate(
                     Promise::Progress,
                     format!("a rank died at {death:?}, long before this"),

@@ -14,6 +14,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use sheaf_core::quorum::{Copies, Quorums};
 use sheaf_core::{Failure, Status};
 
 use super::{Effect, Harm, Harms, Span};
@@ -90,6 +91,22 @@ impl Harms {
     pub fn has_only_deaths(&self, span: Span) -> bool {
         let is_death = |harm: &Harm| harm.effect == Effect::Fatal && harm.from > span.job_began;
         !self.any(|harm| span.is_near(harm.site) && harm.is_felt(span.job_began) && !is_death(harm))
+    }
+
+    /// The last moment, up to `now`, at which too few servers were in order to copy a commit.
+    pub fn last_without_quorum(&self, now: Duration) -> Option<Duration> {
+        let quorums = Quorums::new(&self.cluster, self.cluster.parity);
+        let is_missing = |moment: &Duration| {
+            let is_out = |harm: &Harm| {
+                matches!(harm.effect, Effect::Paused | Effect::Impaired | Effect::Full)
+                    && harm.lane.is_none()
+                    && (harm.from..=harm.until).contains(moment)
+            };
+            let is_up = |id: &_| !self.any(|harm| harm.site == Site::Server(*id) && is_out(harm));
+            quorums.copies(&quorums.servers().filter(is_up).collect()) < Copies::Durable
+        };
+        let ends: Vec<_> = self.all.lock().iter().map(|harm| harm.until.min(now)).collect();
+        ends.into_iter().filter(is_missing).max().filter(|_| self.cluster.folder.is_none())
     }
 
     fn may_lose_run(&self, span: Span) -> bool {
