@@ -60,7 +60,8 @@ catalog. In `flat` it costs 1.0 to 1.25 times a full save, since the whole file 
 | the catalog's appends | a save of 1 MiB takes 10 ms locally and 100 ms on CephFS | left. It is the likely reason that small `flat` restarts trail ROMIO's there |
 
 A gap is filled only if it has no whole block, which is `st_blksize` but at most 64 KiB. That is safe because the image is new, and a
-window has every byte that belongs between its ends. The simulator fills short gaps too, so it would notice if that stopped being true.
+window has every byte that belongs between its ends. The filling is below the seam that the simulator replaces, so only the end-to-end tests cover it.
+The simulator was tried with it, and its check of flat files failed, since that allows no write at all to a hole, not even of zeros.
 
 **Why one shared file is slow on ceph-fuse.** Once two clients have it open for writing, each write waits for the OSD, and the kernel
 sends one request of 128 KiB at a time. More tasks and direct I/O changed little. One client alone keeps its cache, and writes 484 MB/s. So a

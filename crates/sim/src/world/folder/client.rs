@@ -19,9 +19,6 @@ use super::tree::{Edit, Inode, Tree};
 use super::{Room, Trouble};
 use crate::world::{Condition, Cue, Process, Site, World};
 
-/// The longest gap between the places of one write that is filled with zeros.
-const SHORT_GAP: u64 = 64;
-
 /// The latest that a call reaches the server, unless its client hangs.
 pub const LONGEST_DELAY: Duration = Duration::from_secs(40);
 
@@ -342,13 +339,8 @@ impl OpenFile for Handle {
             if client.has(Trouble::FailingData) {
                 return broken();
             }
-            let (mut rest, mut end) = (Bytes::copy_from_slice(&bytes), places.hull().start);
+            let mut rest = Bytes::copy_from_slice(&bytes);
             for place in places.iter() {
-                // A real folder fills short gaps, which would spoil any bytes that belonged there.
-                if let gap @ 1..=SHORT_GAP = place.start - end {
-                    file.edit(Edit::Write(end, vec![0; gap as usize].into()));
-                }
-                end = place.end;
                 client.find_room(file.inode, place.len() as usize)?;
                 file.edit(Edit::Write(place.start, rest.split_to(place.len() as usize)));
             }
