@@ -77,3 +77,9 @@ is ignored. The constants are from `lustre_user.h`. **This code has never run.**
   space was not freed. Touching the directory cured it only if another client had looked there. Creating and removing a file, and then
   listing, always did, and Sheaf now does that before it believes that a data file is missing. `rm -r` on such a client can fail once for the same reason.
 - **Gluster shows a new link as an empty file**, for a moment. The log took such an entry for damage. It is now waited for, like a missing one.
+
+## Not solved
+
+While several jobs took turns on one folder on CephFS, some small `flat` saves waited about 4 s in opening their image, just after it had been
+linked and renamed. That looks like the wait for the metadata server's journal that `net/os/flush.rs` ends for the catalog. Syncing the attempt's
+directory after staging may end it too, and has not been tried. The benchmark, with one job at a time, did not show it.
