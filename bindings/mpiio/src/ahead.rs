@@ -10,9 +10,10 @@ use sheaf::drafts::Span;
 use sheaf::{Memory, Piece};
 
 use crate::budget;
+use crate::contents::Contents;
 use crate::error::Result;
 use crate::mapped::Mapped;
-use crate::team::Team;
+use crate::mpi::Comm;
 
 /// How many bytes are read at a time. With many files open it is less, so that each keeps a block.
 pub const BLOCK: u64 = 1 << 18;
@@ -27,18 +28,23 @@ pub struct Ahead {
 
 impl Ahead {
     /// Reads as much of a span as lies within the file, and says how many bytes that was.
-    pub fn read(&mut self, alone: &mut Team, span: Span, memory: Arc<dyn Memory>) -> Result<u64> {
+    pub fn read(
+        &mut self,
+        contents: &mut dyn Contents,
+        span: Span,
+        memory: Arc<dyn Memory>,
+    ) -> Result<u64> {
         let ((Piece { offset, length }, address), mut moved) = (span, 0);
         let block_size = 1 << budget::equal_part().clamp(LEAST_BLOCK, BLOCK).ilog2();
         if block_size != self.block_size {
             *self = Self { blocks: VecDeque::new(), block_size };
         }
         if length > block_size {
-            return alone.read([span].into_iter(), memory);
+            return contents.read(Comm::ALONE, &span, memory);
         }
         while moved < length {
             let within = (offset + moved) % block_size;
-            let block = self.block(alone, offset + moved - within)?;
+            let block = self.block(contents, offset + moved - within)?;
             let rest = block.get(within as usize..).unwrap_or_default();
             let bytes = &rest[..rest.len().min((length - moved) as usize)];
             if bytes.is_empty() {
@@ -50,30 +56,30 @@ impl Ahead {
         Ok(moved)
     }
 
-    fn block(&mut self, alone: &mut Team, offset: u64) -> Result<&[u8]> {
+    fn block(&mut self, contents: &mut dyn Contents, offset: u64) -> Result<&[u8]> {
         let kept = self.blocks.iter().position(|(start, _)| *start == offset);
         let block = match kept.and_then(|index| self.blocks.remove(index)) {
             Some(block) => block,
             None => {
                 // A read needs one block, whether or not the budget has room.
-                while !self.reserve_another(alone) && self.blocks.pop_front().is_some() {}
-                (offset, fetch(alone, Piece { offset, length: self.block_size })?)
+                while !self.reserve_another(contents) && self.blocks.pop_front().is_some() {}
+                (offset, fetch(contents, Piece { offset, length: self.block_size })?)
             }
         };
         self.blocks.push_back(block);
         Ok(&self.blocks[self.blocks.len() - 1].1)
     }
 
-    fn reserve_another(&self, alone: &Team) -> bool {
+    fn reserve_another(&self, contents: &dyn Contents) -> bool {
         let bytes = (self.blocks.len() as u64 + 1) * self.block_size;
-        bytes <= budget::equal_part().max(self.block_size) && budget::reserve(alone.draft, bytes)
+        bytes <= budget::equal_part().max(self.block_size) && budget::reserve(contents.id(), bytes)
     }
 }
 
-fn fetch(alone: &mut Team, piece: Piece) -> Result<Mapped> {
+fn fetch(contents: &mut dyn Contents, piece: Piece) -> Result<Mapped> {
     let landing = Arc::new(Landing(Mutex::default()));
     landing.0.lock().resize(piece.length as usize);
-    let length = alone.read([(piece, 0)].into_iter(), landing.clone())?;
+    let length = contents.read(Comm::ALONE, &(piece, 0), landing.clone())?;
     let mut bytes = std::mem::take(&mut *landing.0.lock());
     bytes.resize(length as usize);
     Ok(bytes)

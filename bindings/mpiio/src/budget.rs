@@ -10,13 +10,11 @@ use parking_lot::Mutex;
 use sheaf::drafts::RunId;
 
 use crate::share::Share;
-use crate::team::Team;
 
 /// Promise 6 allows a rank 4 MB, of which parcels, threads and connections take about 2.5.
 pub const BUDGET: u64 = 1 << 20;
 
-/// A process's share of a draft, and the team that is this process alone.
-pub type State = Mutex<(Share, Team)>;
+pub type State = Mutex<Share>;
 
 struct Account {
     state: Weak<State>,
@@ -71,9 +69,7 @@ pub fn reserve(draft: RunId, bytes: u64) -> bool {
 }
 
 fn empty(state: &State) {
-    if let Some(mut state) = state.try_lock() {
-        let (share, alone) = &mut *state;
-        share.empty(alone);
-        alone.return_member();
+    if let Some(mut share) = state.try_lock() {
+        share.empty();
     }
 }

@@ -14,9 +14,10 @@ use parking_lot::Mutex;
 use sheaf::Memory;
 use sheaf::drafts::FileName;
 
+use crate::contents;
 use crate::datatype::Element;
 use crate::error::{Class, Result};
-use crate::file::{self, File, Mode, Transfer};
+use crate::file::{File, Mode, Transfer};
 use crate::mpi::{Comm, Datatype};
 use crate::view::View;
 
@@ -81,7 +82,7 @@ extern "C" fn core_draft(file: &Handle) -> u64 {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn core_delete(name: *const c_char) -> c_int {
     // SAFETY: MPI requires a terminated string.
-    guarded(|| file::delete(&unsafe { file_name(name) }?))
+    guarded(|| contents::delete(&unsafe { file_name(name) }?))
 }
 
 #[unsafe(no_mangle)]

@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf::Memory;
-use sheaf::drafts::{Draft, FileName, MAX_FILE_SIZE, Opening, RunId};
+use sheaf::drafts::{FileName, MAX_FILE_SIZE, RunId};
 
 use crate::budget::{self, State};
+use crate::contents::{self, Contents};
 use crate::error::{Class, Error, Result};
 use crate::layout::Layout;
 use crate::mpi::Comm;
-use crate::session;
 use crate::share::Share;
-use crate::team::{Team, leave_idle_jobs};
+use crate::team::leave_idle_jobs;
 use crate::view::View;
 
 /// The drafts that this process is writing, the oldest first.
@@ -53,12 +53,10 @@ struct Common {
 
 pub struct File {
     mode: Mode,
-    team: Team,
+    comm: Comm,
     common: Arc<Common>,
     /// Whether this handle began the draft, and so ends it.
     is_first: bool,
-    /// On rank zero of such a handle.
-    owned: Option<Draft>,
     pub view: View,
     /// The individual file pointer, as an offset of the view.
     pub position: i64,
@@ -67,24 +65,19 @@ pub struct File {
 impl File {
     pub fn open(comm: Comm, name: Result<FileName>, mode: Mode) -> Result<Self> {
         let valid = Class::MODE.unless(mode.is_valid, "the mode is contradictory, or sequential");
-        let name = comm.agree(valid.and(session()).and(name))?;
+        let name = comm.agree(valid.and(name))?;
         let is_same =
             comm.all_have(xxhash_rust::xxh3::xxh3_64(format!("{name}{mode:?}").as_bytes()));
         comm.agree(Class::ARGUMENT.unless(is_same, "ranks disagree on the name or the mode"))?;
 
-        let (mut owned, shared) = (None, already_writing(comm, &name, mode));
+        let shared = already_writing(comm, &name, mode);
         let is_first = shared.is_none();
         let common = match shared {
             Some(_) if mode.exclusive => return Err(Class::FILE_EXISTS.quietly()),
             Some(common) => common,
-            None => {
-                let draft = comm.lead(|| Ok(owned.insert(begin(&name, mode)?).owner().0))?;
-                Common::new(name, RunId(draft), mode)
-            }
+            None => Common::new(contents::open(comm, &name, mode)?, name, mode),
         };
-        let team = Team::new(comm, common.draft);
-        let mut file =
-            Self { mode, team, common, is_first, owned, view: View::whole(), position: 0 };
+        let mut file = Self { mode, comm, common, is_first, view: View::whole(), position: 0 };
         if mode.truncate && !is_first {
             file.resize(0, false)?;
         }
@@ -96,22 +89,24 @@ impl File {
 
     /// Commits what was written, unless any rank has lost a write.
     pub fn close(mut self) -> Result<()> {
-        let (comm, synced, session) = (self.team.comm, self.sync(), session()?);
-        let declared = comm.sum(self.common.state.lock().0.declared);
-        let (is_kept, owned) = (!self.mode.delete_on_close, self.owned.take());
+        let (synced, is_kept, is_first) = (self.sync(), !self.mode.delete_on_close, self.is_first);
         self.withdraw();
-        self.common.state.lock().0.is_unsynced = false;
-        let ended = comm.lead(|| {
-            match owned {
-                Some(draft) if synced.is_ok() && is_kept => session.wait(draft.commit(declared))?,
-                Some(draft) => session.wait(draft.discard()),
-                None => {}
+        let mut ended = self.with(true, |share, comm| {
+            share.is_unsynced = false;
+            if is_first && is_kept && synced.is_ok() {
+                return share.contents.commit(comm, comm.sum(share.declared));
             }
-            match if is_kept { Ok(()) } else { delete(&self.common.name) } {
+            if is_first {
+                share.contents.abandon(comm);
+            }
+            Ok(())
+        });
+        if !is_kept {
+            ended = self.comm.lead(|| match contents::delete(&self.common.name) {
                 Err(never_committed) if never_committed.class == Class::NO_SUCH_FILE => Ok(()),
                 result => result,
-            }
-        });
+            });
+        }
         synced.and(ended)
     }
 
@@ -153,38 +148,33 @@ impl File {
     }
 
     pub fn comm(&self) -> Comm {
-        self.team.comm
+        self.comm
     }
 
     /// Saves what is pending on all ranks. Fails if any of them has ever lost a write.
     pub fn sync(&mut self) -> Result<()> {
-        self.with(true, |share, team| {
-            team.comm.agree(share.check())?;
-            share.flush(team).inspect(|()| share.is_unsynced = false)
-        })
+        self.with(true, Share::sync)
     }
 
     /// Saves what is pending, ahead of a barrier. A failure is kept for the next call on the file.
     /// If another thread is at work on the draft, that saves what came before it.
     pub fn settle(&mut self, together: bool) {
         if together || !self.common.state.is_locked() {
-            self.with(together, |share, team| share.flush(team)).ok();
+            self.with(together, Share::publish).ok();
         }
     }
 
     pub fn size(&mut self) -> Result<u64> {
-        self.with(false, |share, team| share.size(team))
+        self.with(false, |share, _| share.size())
     }
 
     /// Sets the size or, if the file `only_grows`, the least size.
     pub fn resize(&mut self, size: i64, only_grows: bool) -> Result<()> {
-        let (comm, size) = (self.team.comm, size as u64);
+        let (comm, size) = (self.comm, size as u64);
         let is_valid = comm.all_have(size) && size <= MAX_FILE_SIZE;
         let valid = Class::ARGUMENT.unless(is_valid, "ranks must give one size, from 0 to 2^60");
         comm.agree(self.permit(true).and(valid))?;
-        self.with(true, |share, team| {
-            share.resize(team, |old| if only_grows { old.max(size) } else { size })
-        })
+        self.with(true, |share, comm| share.resize(comm, size, only_grows))
     }
 
     /// Sets how many bytes may be pending, if `wanted`, and says how many may.
@@ -205,12 +195,12 @@ impl File {
     ) -> Result<u64> {
         let start = offset.unwrap_or(self.position);
         let access = self.permit(writes).and(buffer).and_then(|it| self.view.access(start, it));
-        let moved = self.with(together, |share, team| {
-            let access = team.comm.agree(share.check().and(access))?;
+        let moved = self.with(together, |share, comm| {
+            let access = comm.agree(share.check().and(access))?;
             if writes {
-                share.write(team, &access, memory)
+                share.write(comm, &access, memory)
             } else {
-                share.read(team, &access, memory)
+                share.read(comm, &access, memory)
             }
         })?;
         if offset.is_none() {
@@ -226,24 +216,23 @@ impl File {
         }
     }
 
-    fn with<T>(&mut self, together: bool, work: impl FnOnce(&mut Share, &mut Team) -> T) -> T {
-        let (share, alone) = &mut *self.common.state.lock();
-        let team = if together && self.team.comm.size > 1 { &mut self.team } else { &mut *alone };
-        let result = work(share, team);
-        alone.return_member();
-        result
+    fn with<T>(&mut self, together: bool, work: impl FnOnce(&mut Share, Comm) -> T) -> T {
+        let comm = if together && self.comm.size > 1 { self.comm } else { Comm::ALONE };
+        work(&mut self.common.state.lock(), comm)
     }
 }
 
 impl Drop for File {
     fn drop(&mut self) {
         self.withdraw();
+        self.with(true, |share, comm| share.contents.release(comm));
     }
 }
 
 impl Common {
-    fn new(name: FileName, draft: RunId, mode: Mode) -> Arc<Self> {
-        let state = Arc::new(Mutex::new((Share::new(mode), Team::new(Comm::ALONE, draft))));
+    fn new(contents: Box<dyn Contents>, name: FileName, mode: Mode) -> Arc<Self> {
+        let draft = contents.id();
+        let state = Arc::new(Mutex::new(Share::new(contents, mode)));
         budget::open(draft, Arc::downgrade(&state));
         let common = Arc::new(Self { name, draft, state });
         WRITING.lock().extend(mode.writes.then(|| common.clone()));
@@ -264,19 +253,4 @@ fn already_writing(comm: Comm, name: &FileName, mode: Mode) -> Option<Arc<Common
     let mine = WRITING.lock().iter().rfind(|common| mode.writes && common.name == *name).cloned();
     let is_common = comm.all_have(mine.as_ref().map_or(0, |common| common.draft.0));
     mine.filter(|_| is_common)
-}
-
-fn begin(name: &FileName, Mode { create, exclusive, truncate, .. }: Mode) -> Result<Draft> {
-    let session = session()?;
-    let draft = session.wait(session.keeper().draft(name, Opening { create, exclusive, truncate }));
-    draft.map_err(|failure| match Error::from(failure) {
-        exists if exists.class == Class::FILE_IN_USE => Class::FILE_EXISTS.quietly(),
-        error => error,
-    })
-}
-
-/// Removes a file, with all its checkpoints.
-pub fn delete(name: &FileName) -> Result<()> {
-    let session = session()?;
-    Ok(session.wait(session.keeper().remove(name))?)
 }

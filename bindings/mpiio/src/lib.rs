@@ -5,13 +5,15 @@
 //!
 //! The path of a write: [`datatype`] turns its types into [`layout`]s, and the [`view`] pairs them
 //! into spans. A small independent write waits in [`pending`], within the process's [`share`] of
-//! the draft. Everything else is saved at once by a [`team`]. [`file`](mod@file) ties those together.
+//! the draft. Everything else goes at once to the [`contents`]. [`file`](mod@file) ties those together.
 //! A read takes the same path, but a small one may be answered from [`ahead`].
 //! All files share one [`budget`] for those two buffers.
 
 mod ahead;
 mod budget;
+mod contents;
 mod datatype;
+mod draft;
 mod error;
 mod ffi;
 mod file;

@@ -24,7 +24,7 @@ unsafe extern "C" {
 
 /// A communicator. Every method is collective.
 #[repr(C)]
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Comm {
     handle: c_int,
     pub rank: u32,

@@ -9,13 +9,15 @@ use sheaf::Memory;
 
 use crate::ahead::{Ahead, BLOCK};
 use crate::budget::{self, BUDGET};
+use crate::contents::Contents;
 use crate::error::{Error, Result};
 use crate::file::Mode;
+use crate::mpi::Comm;
 use crate::pending::Pending;
-use crate::team::Team;
 use crate::view::Access;
 
 pub struct Share {
+    pub contents: Box<dyn Contents>,
     pending: Pending,
     /// If the file is open for reading only.
     ahead: Option<Ahead>,
@@ -29,8 +31,9 @@ pub struct Share {
 }
 
 impl Share {
-    pub fn new(mode: Mode) -> Self {
+    pub fn new(contents: Box<dyn Contents>, mode: Mode) -> Self {
         Self {
+            contents,
             pending: Pending::default(),
             ahead: (!mode.writes).then(Ahead::default),
             capacity: BUDGET,
@@ -46,84 +49,89 @@ impl Share {
     }
 
     /// The size of the file, as this process knows it.
-    pub fn size(&self, team: &Team) -> Result<u64> {
-        Ok(team.size()?.max(self.pending.end()))
+    pub fn size(&mut self) -> Result<u64> {
+        Ok(self.contents.size()?.max(self.pending.end()))
     }
 
-    /// Saves what is pending on all of the `team`.
-    pub fn flush(&mut self, team: &mut Team) -> Result<()> {
+    /// Saves what is pending on all the ranks of `comm`.
+    pub fn flush(&mut self, comm: Comm) -> Result<()> {
         let pending = Arc::new(std::mem::take(&mut self.pending));
-        let saved = team.write(pending.spans(), pending.clone());
+        let saved = self.contents.write(comm, &*pending, pending.clone());
         if self.ahead.is_none() {
-            budget::release(team.draft);
+            budget::release(self.contents.id());
         }
         self.or_lose(saved)
     }
 
+    /// Lets other processes see what the ranks of `comm` have written.
+    pub fn publish(&mut self, comm: Comm) -> Result<()> {
+        let published = self.flush(comm).and_then(|()| self.contents.publish(comm));
+        self.or_lose(published)
+    }
+
+    /// Fails if any rank of `comm` has ever lost a write.
+    pub fn sync(&mut self, comm: Comm) -> Result<()> {
+        comm.agree(self.check())?;
+        let synced = self.flush(comm).and_then(|()| self.contents.sync(comm));
+        self.or_lose(synced).inspect(|()| self.is_unsynced = false)
+    }
+
     /// Gives up all its memory. A failure to save is kept for the next call on the file.
-    pub fn empty(&mut self, alone: &mut Team) {
+    pub fn empty(&mut self) {
         self.ahead = self.ahead.take().map(|_| Ahead::default());
-        self.flush(alone).ok();
-        budget::release(alone.draft);
+        self.flush(Comm::ALONE).ok();
+        budget::release(self.contents.id());
     }
 
-    pub fn resize(&mut self, team: &mut Team, resize: impl Fn(u64) -> u64) -> Result<()> {
+    pub fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
         self.is_unsynced = true;
-        self.flush(team)?;
-        self.or_lose(team.resize(resize))
+        self.flush(comm)?;
+        let resized = self.contents.resize(comm, size, only_grows);
+        self.or_lose(resized)
     }
 
-    pub fn read(
-        &mut self,
-        team: &mut Team,
-        access: &Access,
-        memory: Arc<dyn Memory>,
-    ) -> Result<u64> {
-        let is_small = team.comm.size == 1 && access.length < BLOCK;
+    pub fn read(&mut self, comm: Comm, access: &Access, memory: Arc<dyn Memory>) -> Result<u64> {
+        let is_small = comm.size == 1 && access.length < BLOCK;
         let whole = access.spans().next().filter(|(piece, _)| piece.length == access.length);
         if let Some((ahead, span)) = self.ahead.as_mut().zip(whole).filter(|_| is_small) {
-            return ahead.read(team, span, memory);
+            return ahead.read(&mut *self.contents, span, memory);
         }
-        self.flush(team)?;
-        team.read(access.spans(), memory)
+        self.flush(comm)?;
+        self.contents.read(comm, access, memory)
     }
 
-    pub fn write(
-        &mut self,
-        team: &mut Team,
-        access: &Access,
-        memory: Arc<dyn Memory>,
-    ) -> Result<u64> {
+    pub fn write(&mut self, comm: Comm, access: &Access, memory: Arc<dyn Memory>) -> Result<u64> {
         self.declared += access.length;
         self.is_unsynced |= access.length > 0;
-        if team.comm.size == 1 && access.length <= self.capacity && self.make_room(team, access)? {
-            self.keep(team, access, &*memory)?;
+        if comm.size == 1 && access.length <= self.capacity && self.make_room(access)? {
+            self.keep(access, &*memory)?;
         } else {
-            self.flush(team)?;
-            self.or_lose(team.write(access.spans(), memory))?;
+            self.flush(comm)?;
+            let written = self.contents.write(comm, access, memory);
+            self.or_lose(written)?;
         }
         Ok(access.length)
     }
 
     /// Whether the budget has room for a write, if need be after saving what is pending.
-    fn make_room(&mut self, alone: &mut Team, access: &Access) -> Result<bool> {
-        if self.reserve(alone, access) {
+    fn make_room(&mut self, access: &Access) -> Result<bool> {
+        if self.reserve(access) {
             return Ok(true);
         }
-        self.flush(alone)?;
-        Ok(self.reserve(alone, access))
+        self.flush(Comm::ALONE)?;
+        Ok(self.reserve(access))
     }
 
-    fn reserve(&self, alone: &Team, access: &Access) -> bool {
+    fn reserve(&self, access: &Access) -> bool {
         self.capacity > BUDGET
-            || budget::reserve(alone.draft, self.pending.footprint() + access.length)
+            || budget::reserve(self.contents.id(), self.pending.footprint() + access.length)
     }
 
-    fn keep(&mut self, team: &mut Team, access: &Access, memory: &dyn Memory) -> Result<()> {
+    fn keep(&mut self, access: &Access, memory: &dyn Memory) -> Result<()> {
         for (piece, address) in access.spans() {
             if !self.pending.has_room(piece.length, self.capacity) {
-                self.flush(team)?;
-                self.reserve(team, access);
+                self.flush(Comm::ALONE)?;
+                self.reserve(access);
             }
             memory.read(address, self.pending.add(piece));
         }

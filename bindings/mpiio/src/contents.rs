@@ -1,0 +1,89 @@
+//! The bytes of a file that is open, and not yet committed.
+//!
+//! A process has one [`Contents`] for each such file, which all its handles on the file share.
+//! Buffers for small reads and writes are above this seam, in [`share`](crate::share).
+
+use std::sync::Arc;
+
+use sheaf::Memory;
+use sheaf::drafts::{FileName, RunId, Span};
+
+use crate::draft;
+use crate::error::Result;
+use crate::file::Mode;
+use crate::mpi::Comm;
+use crate::pending::Pending;
+use crate::view::Access;
+
+/// The runs of one access. Those of a write do not overlap each other.
+pub trait Runs: Sync {
+    /// Each run with its position in memory, in the order of the view.
+    fn spans(&self) -> Box<dyn Iterator<Item = Span> + '_>;
+}
+
+impl Runs for Span {
+    fn spans(&self) -> Box<dyn Iterator<Item = Span> + '_> {
+        Box::new(std::iter::once(*self))
+    }
+}
+
+impl Runs for Access {
+    fn spans(&self) -> Box<dyn Iterator<Item = Span> + '_> {
+        Box::new(self.spans())
+    }
+}
+
+impl Runs for Pending {
+    fn spans(&self) -> Box<dyn Iterator<Item = Span> + '_> {
+        Box::new(self.spans())
+    }
+}
+
+/// A method that takes a `comm` is collective over it, and fails on all its ranks or on none. The
+/// `comm` is either that of a handle on the file, or [`Comm::ALONE`].
+///
+/// A process always reads what it has written itself.
+pub trait Contents: Send {
+    /// A number above zero that is the same on all ranks of this open, and that no other open has.
+    fn id(&self) -> RunId;
+
+    /// The size of the file, as far as this process can see.
+    fn size(&mut self) -> Result<u64>;
+
+    /// Sets the size or, if the file `only_grows`, the least size. All ranks give the same.
+    fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()>;
+
+    /// Writes `runs`, and makes the file as long as that needs. Where the runs of several ranks
+    /// overlap, each byte is that of one of them.
+    fn write(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<()>;
+
+    /// Reads `runs` up to the end of the file, and says how many bytes that was.
+    fn read(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<u64>;
+
+    /// Lets other processes see what the ranks of `comm` have written, and lets those ranks see
+    /// what others have published. It need not be durable. Without this call a read may be stale.
+    fn publish(&mut self, comm: Comm) -> Result<()>;
+
+    /// As [`Self::publish`], for `MPI_File_sync`. It does not commit.
+    fn sync(&mut self, comm: Comm) -> Result<()>;
+
+    /// Makes the bytes durable, and replaces the file with them at one stroke. The `comm` is that
+    /// of the open. Its ranks have just synced, and have written `declared` bytes in all.
+    fn commit(&mut self, comm: Comm, declared: u64) -> Result<()>;
+
+    /// Ends the open, and leaves the file as it was before. The `comm` is that of the open.
+    fn abandon(&mut self, comm: Comm);
+
+    /// Drops whatever is kept for `comm`, since its handle is being closed. It is not collective.
+    fn release(&mut self, _comm: Comm) {}
+}
+
+/// Opens a file on all the ranks of `comm`.
+pub fn open(comm: Comm, name: &FileName, mode: Mode) -> Result<Box<dyn Contents>> {
+    Ok(Box::new(draft::DraftContents::open(comm, name, mode)?))
+}
+
+/// Removes a file, with all its checkpoints.
+pub fn delete(name: &FileName) -> Result<()> {
+    draft::delete(name)
+}
