@@ -7,6 +7,7 @@ mod import;
 mod init;
 mod logging;
 mod metrics;
+mod mount;
 mod output;
 mod recover;
 mod role;
@@ -65,6 +66,7 @@ enum Command {
     Keep(recover::Keep),
     Export(export::Args),
     Import(import::Args),
+    Mount(mount::Args),
     Bench(Box<sheaf_bench::Args>),
     Chaos(sheaf_chaos::Args),
     Init(init::Args),
@@ -95,6 +97,7 @@ impl Command {
             Self::Keep(args) => args.run(),
             Self::Export(args) => args.run(),
             Self::Import(args) => args.run(),
+            Self::Mount(args) => args.run(),
             Self::Bench(args) => sheaf_bench::run(*args),
             Self::Chaos(args) => sheaf_chaos::run(args),
             Self::Init(args) => args.run(),

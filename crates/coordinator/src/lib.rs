@@ -25,7 +25,7 @@ mod space;
 use std::sync::Arc;
 
 pub use call::{Coordinator, Surveyor};
-pub use keeper::{Backlog, Draft, Keeper, Opening, Recovered, Verdict};
+pub use keeper::{Backlog, Draft, Keeper, OpenCheckpoint, Opening, Recovered, Verdict};
 pub use proxies::Proxy;
 use sheaf_catalog::Ledger;
 use sheaf_core::records::Fate;

@@ -67,6 +67,16 @@ in_both_formats! {
         an_import_inherits_nothing,
         an_import_takes_more_pieces_than_can_be_mapped,
         an_import_finds_its_direction_and_its_number;
+    mount:
+        files_appear_under_their_names_as_they_are_saved_and_removed,
+        an_open_file_stays_its_checkpoint_until_it_is_closed,
+        readers_get_whole_checkpoints_that_are_new_enough_while_a_job_saves,
+        any_range_of_a_gathered_and_layered_checkpoint_is_read,
+        ncdump_and_h5dump_show_what_they_show_of_an_ordinary_file,
+        a_terabyte_of_holes_is_copied_as_holes,
+        a_signal_unmounts_it_and_frees_what_was_open;
+    mount_faults:
+        damage_is_an_error_and_never_wrong_bytes;
     patterns:
         random_checkpoints_match_a_plain_image,
         a_long_series_of_small_updates_stays_right_and_small,

@@ -29,7 +29,7 @@ fn update(rig: &Rig, image: &Image) -> Image {
 }
 
 /// Turns over one bit in every stripe that a server holds.
-fn rot(rig: &Rig, server: Process) {
+pub fn rot(rig: &Rig, server: Process) {
     for path in rig.files_of(server).filter(|path| path.extension() == Some("sealed".as_ref())) {
         let file = File::options().read(true).write(true).open(path).unwrap();
         for offset in (5..file.metadata().unwrap().len()).step_by(MIB as usize) {

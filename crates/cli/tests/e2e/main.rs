@@ -28,6 +28,8 @@ mod in_job;
 mod interfaces;
 mod joining;
 mod launcher;
+mod mount;
+mod mount_faults;
 mod old_files;
 mod operating;
 mod patterns;

@@ -9,6 +9,7 @@ mod duty;
 mod extents;
 mod folder;
 mod forget;
+mod open_checkpoint;
 mod reclaim;
 mod recover;
 mod repair;
@@ -21,6 +22,7 @@ use std::time::Duration;
 
 pub use draft::{Draft, Opening};
 pub use folder::Backlog;
+pub use open_checkpoint::OpenCheckpoint;
 pub use recover::Recovered;
 use sheaf_catalog::{Ledger, Snapshot, Unknown};
 use sheaf_core::catalog_log::Policy;

@@ -1,0 +1,280 @@
+//! The answers to the kernel's requests.
+
+use std::collections::HashMap;
+use std::ffi::{OsStr, OsString};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use fuser::asynchronous::{
+    AsyncFilesystem, AttrResponse, DirEntList, DirEntListBuilder, EntryResponse, OpenResponse,
+    ReadResponse, RequestContext, Result,
+};
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, FopenFlags, Forget, Generation, INodeNo, LockOwner,
+    OpenFlags, Whence,
+};
+use nix::unistd::{getgid, getuid};
+use parking_lot::Mutex;
+use sheaf_core::{ByteRange, Failure, Status};
+use sheaf_net::Host;
+
+use super::holes::{next_data, next_hole};
+use super::inodes::{Inodes, Node};
+use super::names::{Entry, join};
+use super::read_ahead::ReadAhead;
+use super::store::{NAMES_LIFETIME, Store};
+
+/// An inode's attributes never change, so the kernel may keep them for any time.
+const ATTRIBUTES_LIFETIME: Duration = Duration::from_secs(86_400);
+/// A signal ends a request only after it has waited this long. Few programs expect `EINTR` from a
+/// file, but one that waits for a store which hangs must be possible to kill.
+const UNINTERRUPTIBLE: Duration = Duration::from_secs(10);
+/// The kernel tries a failed read again page by page, which would flood the log.
+const LOG_EVERY: Duration = Duration::from_secs(1);
+/// What a listing gives as an inode's number, which is known only after a lookup.
+const UNKNOWN_INODE: INodeNo = INodeNo(0xffff_ffff);
+/// The extended attribute that has a file's checkpoint number.
+const NUMBER_ATTRIBUTE: &str = "user.sheaf.checkpoint";
+
+pub struct FileSystem {
+    host: Host,
+    store: Arc<Store>,
+    inodes: Arc<Inodes>,
+    read_ahead: ReadAhead,
+    /// The entries of each open directory, as they were when it was opened.
+    listings: Mutex<HashMap<FileHandle, Vec<(String, Entry)>>>,
+    last_listing: AtomicU64,
+    /// No error is logged before this time.
+    next_log: Mutex<Duration>,
+    started: SystemTime,
+}
+
+impl FileSystem {
+    pub fn new(host: &Host, store: Arc<Store>, inodes: Arc<Inodes>) -> Self {
+        let (read_ahead, started) = (ReadAhead::new(host), SystemTime::now());
+        let (listings, last_listing, next_log) = Default::default();
+        Self {
+            host: host.clone(),
+            store,
+            inodes,
+            read_ahead,
+            listings,
+            last_listing,
+            next_log,
+            started,
+        }
+    }
+
+    fn node(&self, inode: INodeNo) -> Result<Node> {
+        self.inodes.node(inode).ok_or(Errno::ESTALE)
+    }
+
+    fn directory(&self, inode: INodeNo) -> Result<String> {
+        let Node::Directory(path) = self.node(inode)? else { return Err(Errno::ENOTDIR) };
+        Ok(path)
+    }
+
+    /// Waits for `work`. A failure is logged, because an error number cannot say what went wrong.
+    async fn wait_for<T>(
+        &self,
+        request: &RequestContext,
+        work: impl Future<Output = std::result::Result<T, Failure>>,
+    ) -> Result<T> {
+        let mut work = pin!(work);
+        let result = match self.host.timeout(UNINTERRUPTIBLE, &mut work).await {
+            Some(result) => result,
+            None => request.interruptible(work).await?,
+        };
+        result.map_err(|failure| match failure.status {
+            // A checkpoint expired between a lookup and an open. The kernel does both again.
+            Status::Expired => Errno::ESTALE,
+            _ => {
+                self.log_error(request, &failure);
+                Errno::EIO
+            }
+        })
+    }
+
+    fn log_error(&self, request: &RequestContext, failure: &Failure) {
+        let (now, mut next_log) = (self.host.now(), self.next_log.lock());
+        if now >= *next_log {
+            *next_log = now + LOG_EVERY;
+            tracing::error!("process {} gets an I/O error: {failure}", request.pid());
+        }
+    }
+
+    fn attributes(&self, ino: INodeNo, node: &Node) -> FileAttr {
+        let (kind, perm, size, data, time) = match node {
+            Node::Directory(_) => (FileType::Directory, 0o755, 0, 0, self.started),
+            Node::File(saved) => {
+                let time = SystemTime::UNIX_EPOCH + Duration::from_secs(saved.time);
+                // `tar` takes a file of no blocks for one hole, but a save may inherit all its data.
+                let data = saved.declared.max(1).min(saved.size);
+                (FileType::RegularFile, 0o444, saved.size, data, time)
+            }
+        };
+        FileAttr {
+            ino,
+            size,
+            blocks: data.div_ceil(512),
+            atime: time,
+            mtime: time,
+            ctime: time,
+            crtime: time,
+            kind,
+            perm,
+            nlink: 1,
+            uid: getuid().as_raw(),
+            gid: getgid().as_raw(),
+            rdev: 0,
+            blksize: 0,
+            flags: 0,
+        }
+    }
+}
+
+impl AsyncFilesystem for FileSystem {
+    async fn lookup(
+        &self,
+        request: &RequestContext,
+        parent: INodeNo,
+        name: &OsStr,
+    ) -> Result<EntryResponse> {
+        let path = join(&self.directory(parent)?, name.to_str().ok_or(Errno::ENOENT)?);
+        let node = self.wait_for(request, self.store.find(&path)).await?.ok_or(Errno::ENOENT)?;
+        let lifetime = if matches!(node, Node::File(_)) { Duration::ZERO } else { NAMES_LIFETIME };
+        let attributes = self.attributes(self.inodes.remember(node.clone()), &node);
+        Ok(EntryResponse::new(ATTRIBUTES_LIFETIME, lifetime, attributes, Generation(0)))
+    }
+
+    async fn forget(&self, forgets: &[Forget]) {
+        forgets.iter().for_each(|forget| self.inodes.forget(forget.ino(), forget.nlookup()));
+    }
+
+    async fn getattr(
+        &self,
+        _: &RequestContext,
+        inode: INodeNo,
+        _: Option<FileHandle>,
+    ) -> Result<AttrResponse> {
+        Ok(AttrResponse::new(ATTRIBUTES_LIFETIME, self.attributes(inode, &self.node(inode)?)))
+    }
+
+    async fn open(
+        &self,
+        request: &RequestContext,
+        inode: INodeNo,
+        _: OpenFlags,
+        _: bool,
+    ) -> Result<OpenResponse> {
+        self.wait_for(request, self.inodes.open(inode, &self.store)).await?;
+        let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+        Ok(OpenResponse::new(FileHandle(0), flags))
+    }
+
+    async fn release(
+        &self,
+        inode: INodeNo,
+        _: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+    ) -> Result<()> {
+        if let Some(checkpoint) = self.inodes.release(inode).await {
+            self.read_ahead.forget(inode);
+            // The kernel allows only a few releases and read-aheads at once, so this must not wait.
+            let inodes = self.inodes.clone();
+            self.host.task(async move { inodes.close(&checkpoint).await }).detach();
+        }
+        Ok(())
+    }
+
+    async fn read(
+        &self,
+        request: &RequestContext,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        length: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+    ) -> Result<ReadResponse> {
+        let file = self.inodes.checkpoint(inode).ok_or(Errno::EBADF)?;
+        let asked = ByteRange::at(offset, length.into());
+        let Some(range) = asked.intersect(ByteRange::new(0, file.size())) else {
+            return Ok(ReadResponse::new([]));
+        };
+        self.wait_for(request, self.read_ahead.read(inode, &file, range))
+            .await
+            .map(ReadResponse::new)
+    }
+
+    async fn lseek(
+        &self,
+        request: &RequestContext,
+        inode: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        whence: Whence,
+    ) -> Result<u64> {
+        let file = self.inodes.checkpoint(inode).ok_or(Errno::EBADF)?;
+        let found = match whence {
+            Whence::Data => self.wait_for(request, next_data(&file, offset)).await,
+            Whence::Hole => self.wait_for(request, next_hole(&file, offset)).await,
+        };
+        found?.ok_or(Errno::ENXIO)
+    }
+
+    async fn opendir(
+        &self,
+        request: &RequestContext,
+        inode: INodeNo,
+        _: OpenFlags,
+    ) -> Result<OpenResponse> {
+        let names = self.wait_for(request, self.store.fresh_names()).await?;
+        let mut entries = [".", ".."].map(|name| (name.to_owned(), Entry::Directory)).to_vec();
+        entries.extend(names.list(&self.directory(inode)?));
+        let handle = FileHandle(self.last_listing.fetch_add(1, Relaxed));
+        self.listings.lock().insert(handle, entries);
+        Ok(OpenResponse::new(handle, FopenFlags::empty()))
+    }
+
+    async fn readdir(
+        &self,
+        _: &RequestContext,
+        _: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        mut reply: DirEntListBuilder,
+    ) -> Result<DirEntList> {
+        let listings = self.listings.lock();
+        let entries = listings.get(&handle).ok_or(Errno::EBADF)?;
+        for (index, (name, entry)) in entries.iter().enumerate().skip(offset as usize) {
+            let is_directory = *entry == Entry::Directory;
+            let kind = if is_directory { FileType::Directory } else { FileType::RegularFile };
+            if reply.add(index as u64 + 1, name, UNKNOWN_INODE, kind).is_err() {
+                break;
+            }
+        }
+        Ok(reply.build())
+    }
+
+    async fn releasedir(&self, _: INodeNo, handle: FileHandle, _: OpenFlags) -> Result<()> {
+        self.listings.lock().remove(&handle);
+        Ok(())
+    }
+
+    async fn getxattr(&self, _: &RequestContext, inode: INodeNo, name: &OsStr) -> Result<Vec<u8>> {
+        match self.node(inode)? {
+            Node::File(saved) if name == NUMBER_ATTRIBUTE => Ok(saved.number.to_string().into()),
+            _ => Err(Errno::ENODATA),
+        }
+    }
+
+    async fn listxattr(&self, _: &RequestContext, inode: INodeNo) -> Result<Vec<OsString>> {
+        let is_file = matches!(self.node(inode)?, Node::File(_));
+        Ok(Vec::from_iter(is_file.then(|| NUMBER_ATTRIBUTE.into())))
+    }
+}

@@ -1,0 +1,96 @@
+//! `sheaf mount`: each file's newest checkpoint, as a read-only file.
+//!
+//! Every checkpoint has an inode of its own, and the kernel asks again each time that a file's name
+//! is used. So a new checkpoint looks like a file that was renamed over the old one: whoever has the
+//! old one open keeps it, and the page cache cannot mix the two.
+
+mod file_system;
+mod holes;
+mod inodes;
+mod names;
+mod read_ahead;
+mod store;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, process, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use fuser::asynchronous::AsyncAdapter;
+use fuser::{Config, MountOption, Session};
+use sheaf_local::options::LocationOption;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use self::file_system::FileSystem;
+use self::inodes::Inodes;
+use self::store::Store;
+use crate::show;
+
+/// How long stopping waits for the catalog to record that the open files are closed. After that
+/// their leases are left to lapse.
+const CLOSING: Duration = Duration::from_secs(5);
+
+/// Show each file's newest checkpoint as the read-only file DIR/FILE, until stopped
+///
+/// An open file stays the checkpoint that it was. Stop it with Ctrl-C, SIGTERM or `fusermount3 -u`.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  sheaf mount /tmp/results &\n  ncdump -h /tmp/results/ocean.nc")]
+pub struct Args {
+    /// An existing directory to show the files in
+    #[arg(value_name = "DIR")]
+    dir: PathBuf,
+    #[command(flatten)]
+    location: LocationOption,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        crate::sys::return_freed_memory();
+        let client = self.location.connect()?;
+        let cannot = || format!("cannot mount on {}", self.dir.display());
+        let dir = mount_point(&self.dir, &client.site.path).with_context(cannot)?;
+        let (runtime, host) = (&client.runtime, client.runtime.host());
+        runtime.block_on(async { client.keeper.or_read_only().await.files().await })?;
+        let store = Arc::new(Store::new(&host, client.keeper.clone()));
+
+        let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
+        let inodes = Arc::new(Inodes::new());
+        let threads = runtime.block_on(async { tokio::runtime::Handle::current() });
+        let files = FileSystem::new(&host, store, inodes.clone());
+        let mut session = Session::new(AsyncAdapter::with_runtime(files, threads), &dir, &config())
+            .context("this needs /dev/fuse, and either root or fusermount3 (the package fuse3)")
+            .with_context(cannot)?;
+        let (mut unmounter, waiting) = (session.unmount_callable(), signals.handle());
+        thread::spawn(move || {
+            _ = session.run().inspect_err(|error| tracing::error!("cannot go on: {error}"));
+            waiting.close();
+        });
+        show::line(format_args!("Mounted on {}.", dir.display())).ok();
+
+        signals.forever().next();
+        unmounter.unmount().with_context(|| format!("cannot unmount {}", dir.display()))?;
+        runtime.block_on(host.timeout(CLOSING, inodes.close_all()));
+        // Dropping the runtime would wait for any read from a folder that hangs.
+        process::exit(0)
+    }
+}
+
+/// `dir` as an absolute path, unless a mount there would hide the `source`.
+fn mount_point(dir: &Path, source: &Path) -> Result<PathBuf> {
+    if dir.read_dir().is_err_and(|error| error.kind() == io::ErrorKind::NotConnected) {
+        bail!("an earlier mount was killed; run `fusermount3 -u {}` first", dir.display());
+    }
+    let dir = dir.canonicalize()?;
+    ensure!(dir.is_dir(), "it is not a directory");
+    ensure!(!source.canonicalize()?.starts_with(&dir), "that would hide {}", source.display());
+    Ok(dir)
+}
+
+fn config() -> Config {
+    use MountOption::{FSName, NoDev, NoSuid, RO, Subtype};
+    let mut config = Config::default();
+    config.mount_options = vec![RO, NoDev, NoSuid, FSName("sheaf".into()), Subtype("sheaf".into())];
+    config
+}

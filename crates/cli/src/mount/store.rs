@@ -1,0 +1,131 @@
+//! What the mount asks of the catalog.
+//!
+//! Which checkpoint of a file is the newest, and that a file is missing, is never taken from a cache.
+//! So a program that starts after a save has succeeded finds that checkpoint or a later one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sheaf_coordinator::{Keeper, OpenCheckpoint};
+use sheaf_core::records::Kept;
+use sheaf_core::{Failure, FileName, Status};
+use sheaf_net::{Backoff, Host};
+
+use super::inodes::{Node, Saved};
+use super::names::{Entry, Names};
+
+/// For how long the list of files is trusted to say that a path is a directory, or which file it is.
+pub const NAMES_LIFETIME: Duration = Duration::from_secs(1);
+/// How often the mount looks whether the cluster file has changed, or the folder has become full.
+const KEEPER_LIFETIME: Duration = Duration::from_secs(1);
+/// For how long a request waits for a catalog that does not answer. A job's call waits about as long.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Store {
+    host: Host,
+    /// With the cluster file as it last was.
+    keeper: Mutex<Keeper>,
+    /// The same, or one that only reads if the folder could not be written, and when it was chosen.
+    chosen: Mutex<Option<(Keeper, Duration)>>,
+    /// The last list of files, and when it was asked for.
+    names: Mutex<Option<(Arc<Names>, Duration)>>,
+    /// Lets the requests that wait for a list share the next one.
+    listing: tokio::sync::Mutex<()>,
+}
+
+impl Store {
+    pub fn new(host: &Host, keeper: Keeper) -> Self {
+        let (chosen, names, listing) = Default::default();
+        Self { host: host.clone(), keeper: Mutex::new(keeper), chosen, names, listing }
+    }
+
+    async fn keeper(&self) -> Keeper {
+        let (now, chosen) = (self.host.now(), self.chosen.lock().clone());
+        if let Some((keeper, _)) = chosen.filter(|(_, at)| now < *at + KEEPER_LIFETIME) {
+            return keeper;
+        }
+        let last = self.keeper.lock().clone();
+        let latest = last.up_to_date().await;
+        *self.keeper.lock() = latest.clone();
+        let keeper = latest.or_read_only().await;
+        self.chosen.lock().insert((keeper, now)).0.clone()
+    }
+
+    /// Any failure gets a second try, with a keeper that is chosen afresh.
+    async fn ask<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        question: impl Fn(Keeper) -> F,
+    ) -> Result<T, Failure> {
+        let (mut backoff, mut deadline) = (Backoff::up_to(Duration::from_secs(1)), None);
+        loop {
+            let failure = match question(self.keeper().await).await {
+                Err(failure) if failure.status != Status::Expired => failure,
+                result => return result,
+            };
+            let (now, may_pass) = (self.host.now(), failure.status == Status::Unavailable);
+            if deadline.is_some_and(|deadline| !may_pass || now > deadline) {
+                return Err(failure);
+            }
+            deadline.get_or_insert(now + PATIENCE);
+            self.chosen.lock().take();
+            backoff.wait(&self.host).await;
+        }
+    }
+
+    /// A list of files that was asked for no earlier than `earliest`.
+    async fn names_since(&self, earliest: Duration) -> Result<Arc<Names>, Failure> {
+        let cached = || self.names.lock().clone().filter(|(_, asked)| *asked >= earliest);
+        if let Some((names, _)) = cached() {
+            return Ok(names);
+        }
+        let _turn = self.listing.lock().await;
+        if let Some((names, _)) = cached() {
+            return Ok(names);
+        }
+        let asked = self.host.now();
+        let mut files = self.ask(|keeper| async move { keeper.files().await }).await?;
+        files.retain(|_, file| !file.kept.is_empty());
+        let names = Arc::new(Names::new(files.into_keys()));
+        *self.names.lock() = Some((names.clone(), asked));
+        Ok(names)
+    }
+
+    pub async fn fresh_names(&self) -> Result<Arc<Names>, Failure> {
+        self.names_since(self.host.now()).await
+    }
+
+    /// What `path` is now.
+    pub async fn find(&self, path: &str) -> Result<Option<Node>, Failure> {
+        let now = self.host.now();
+        for earliest in [now.saturating_sub(NAMES_LIFETIME), now] {
+            match self.names_since(earliest).await?.find(path) {
+                Some(Entry::Directory) => return Ok(Some(Node::Directory(path.to_owned()))),
+                Some(Entry::File(name)) => {
+                    if let Some(newest) = self.newest(&name).await? {
+                        return Ok(Some(Node::File(newest)));
+                    }
+                }
+                None => {}
+            }
+        }
+        Ok(None)
+    }
+
+    async fn newest(&self, name: &FileName) -> Result<Option<Saved>, Failure> {
+        let mut file = self.ask(|keeper| async move { keeper.file(name).await }).await?;
+        Ok(file.kept.pop().map(|Kept { number, attempt, size, declared, time, .. }| Saved {
+            file: name.clone(),
+            number,
+            attempt,
+            size,
+            declared,
+            time,
+        }))
+    }
+
+    pub async fn open(&self, saved: &Saved) -> Result<OpenCheckpoint, Failure> {
+        let Saved { file, number, attempt, .. } = saved;
+        self.ask(|keeper| async move { keeper.open(file, *number, *attempt).await }).await
+    }
+}

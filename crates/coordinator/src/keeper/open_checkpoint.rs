@@ -1,0 +1,228 @@
+//! One checkpoint, open for reading in this process, with no job and no aggregator.
+//!
+//! An attempt in the catalog holds it, so that it is not reclaimed when it expires or its file is
+//! removed. Right answers do not depend on that hold: the names of objects never recur, and every
+//! byte is checked. Without the hold a read can only fail.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use sheaf_core::records::{Kept, Purpose};
+use sheaf_core::{AttemptId, ByteRange, Checkpoint, Failure, FileName, Status};
+use sheaf_net::{Budget, Task};
+use sheaf_store::Image;
+use tokio::sync::OnceCell;
+
+use super::Keeper;
+use crate::Context;
+use crate::patience::{Patience, Tries};
+
+/// A checkpoint that is held until it is closed. If it is dropped instead, its lease lapses.
+pub struct OpenCheckpoint {
+    current: Arc<Mutex<Arc<Held>>>,
+    lease: Mutex<Option<Task<()>>>,
+}
+
+/// The checkpoint as it is stored now. This is replaced after a repair, or a lapse of the lease.
+struct Held {
+    keeper: Keeper,
+    holder: AttemptId,
+    file: FileName,
+    kept: Kept,
+    image: OnceCell<Image>,
+}
+
+impl Keeper {
+    /// Opens the checkpoint of `file` that has this `number`, and that `saved_by` saved.
+    ///
+    /// # Errors
+    /// [`Status::Expired`] if it is no longer kept, even if another has its number.
+    pub async fn open(
+        &self,
+        file: &FileName,
+        number: Checkpoint,
+        saved_by: AttemptId,
+    ) -> Result<OpenCheckpoint, Failure> {
+        let current = Arc::new(Mutex::new(Arc::new(self.hold(file, number, saved_by).await?)));
+        let lease = self.context.host.task(keep_holding(current.clone()));
+        Ok(OpenCheckpoint { current, lease: Mutex::new(Some(lease)) })
+    }
+
+    /// The same keeper if the folder can be written now, and otherwise one that can still read it.
+    pub async fn or_read_only(&self) -> Self {
+        let ledger = self.context.ledger.or_read_only().await;
+        Self { context: Context { ledger, ..self.context.clone() }, ..self.clone() }
+    }
+
+    async fn hold(
+        &self,
+        file: &FileName,
+        number: Checkpoint,
+        saved_by: AttemptId,
+    ) -> Result<Held, Failure> {
+        let gone = || Status::Expired.because(format!("checkpoint {number} of {file} was removed"));
+        let (holder, kept) = match self.begin(file, Purpose::Load(Some(number))).await {
+            Ok((attempt, mut holds)) => (attempt.id, holds.remove(0)),
+            Err(failure) if failure.status == Status::NotCommitted => return Err(gone()),
+            Err(failure) => return Err(failure),
+        };
+        if kept.attempt != saved_by {
+            return self.end(holder, Err(gone())).await;
+        }
+        Ok(Held { keeper: self.clone(), holder, file: file.clone(), kept, image: OnceCell::new() })
+    }
+}
+
+/// Renews the lease. If it has lapsed, as after a long pause, takes a new hold while that is possible.
+async fn keep_holding(current: Arc<Mutex<Arc<Held>>>) {
+    loop {
+        let (keeper, holder, file, kept) = {
+            let held = current.lock();
+            (held.keeper.clone(), held.holder, held.file.clone(), held.kept.clone())
+        };
+        let lease = keeper.resume(holder).lease_holder();
+        let by_proxy = keeper.context.renew_by_proxy(holder, lease.every, None);
+        let lapsed: Result<(), _> = lease.during(by_proxy.map(|never| match never {})).await;
+        keeper.end(holder, lapsed).await.ok();
+        match keeper.hold(&file, kept.number, kept.attempt).await {
+            Ok(held) => *current.lock() = Arc::new(held),
+            Err(failure) if failure.status == Status::Expired => {
+                return tracing::warn!("the hold on an open file has lapsed, and {failure}");
+            }
+            Err(failure) => tracing::warn!("cannot hold {file} again yet: {failure}"),
+        }
+    }
+}
+
+impl Held {
+    async fn image(&self) -> Result<&Image, Failure> {
+        let read = async {
+            let reader = self.keeper.context.reader();
+            let manifest = reader.manifest(&self.kept.root).await?;
+            Ok(Image::new(reader, manifest))
+        };
+        self.image.get_or_try_init(|| read).await
+    }
+
+    async fn read(&self, offset: u64, into: &mut [u8], memory: &Budget) -> Result<(), Failure> {
+        let wanted = [ByteRange::at(offset, into.len() as u64)].into_iter().collect();
+        self.image().await?.read(&wanted, into, memory).await
+    }
+
+    async fn list(&self, range: ByteRange, limit: usize) -> Result<(u64, Vec<ByteRange>), Failure> {
+        self.image().await?.list_all(range, limit).await
+    }
+
+    /// The checkpoint as the catalog has it now, if it is still kept.
+    async fn as_kept_now(&self) -> Result<Option<Kept>, Failure> {
+        let kept = self.keeper.file(&self.file).await?.kept;
+        Ok(kept.into_iter().find(|kept| kept.attempt == self.kept.attempt))
+    }
+
+    /// The same checkpoint, if it has been repaired or the cluster file has changed.
+    async fn renewed(&self) -> Option<Self> {
+        let Self { keeper, holder, file, kept, .. } = self;
+        let context = keeper.context.renewed().await;
+        let kept = match self.as_kept_now().await {
+            Ok(Some(now)) if now.root != kept.root => {
+                keeper.context.ledger.hold_anew(*holder, file, kept).await.unwrap_or(now)
+            }
+            _ if context.is_some() => kept.clone(),
+            _ => return None,
+        };
+        let keeper = context.map_or_else(|| keeper.clone(), Keeper::within);
+        Some(Self { keeper, holder: *holder, file: file.clone(), kept, image: OnceCell::new() })
+    }
+}
+
+impl OpenCheckpoint {
+    fn held(&self) -> Arc<Held> {
+        self.current.lock().clone()
+    }
+
+    /// The size of the file in it.
+    pub fn size(&self) -> u64 {
+        self.held().kept.size
+    }
+
+    /// As [`Self::read`], but fails at once if too few servers answer.
+    pub async fn try_read(
+        &self,
+        offset: u64,
+        into: &mut [u8],
+        memory: &Budget,
+    ) -> Result<(), Failure> {
+        self.held().read(offset, into, memory).await
+    }
+
+    /// Fills `into` with the bytes from `offset` on. Bytes in transit are charged to `memory`.
+    pub async fn read(&self, offset: u64, into: &mut [u8], memory: &Budget) -> Result<(), Failure> {
+        let keeper = self.held().keeper.clone();
+        let mut tries = tries(&keeper.context);
+        loop {
+            let held = self.held();
+            match held.read(offset, into, memory).await {
+                Ok(()) => return Ok(()),
+                Err(failure) => self.prepare_retry(&held, failure, &mut tries).await?,
+            }
+        }
+    }
+
+    /// About the first `limit` ranges within `range` that hold data, and up to where that is all.
+    pub async fn list(
+        &self,
+        range: ByteRange,
+        limit: usize,
+    ) -> Result<(u64, Vec<ByteRange>), Failure> {
+        let keeper = self.held().keeper.clone();
+        let mut tries = tries(&keeper.context);
+        loop {
+            let held = self.held();
+            match held.list(range, limit).await {
+                Ok(listed) => return Ok(listed),
+                Err(failure) => self.prepare_retry(&held, failure, &mut tries).await?,
+            }
+        }
+    }
+
+    /// Follows a repair, or waits for servers. Gives `failure` back if another try is pointless.
+    async fn prepare_retry(
+        &self,
+        failed: &Arc<Held>,
+        failure: Failure,
+        tries: &mut Tries<'_>,
+    ) -> Result<(), Failure> {
+        let renewed = failed.renewed().await;
+        {
+            let mut current = self.current.lock();
+            if let Some(renewed) = renewed.filter(|_| Arc::ptr_eq(&current, failed)) {
+                *current = Arc::new(renewed);
+            }
+            if !Arc::ptr_eq(&current, failed) {
+                return Ok(());
+            }
+        }
+        let Held { keeper, file, kept, .. } = &**failed;
+        let Failure { status, message } = keeper.context.servers.explain(failure);
+        tries.bear(status.because(format!("checkpoint {} of {file}: {message}", kept.number))).await
+    }
+
+    /// Ends the hold. In a folder, frees the checkpoint's space if only the hold has kept it.
+    pub async fn close(&self) {
+        self.lease.lock().take();
+        let held = self.held();
+        let context = &held.keeper.context;
+        held.keeper.end(held.holder, Ok(())).await.ok();
+        if let (Some(folder), None) = (&context.folder, context.ledger.refusal())
+            && held.as_kept_now().await == Ok(None)
+        {
+            held.keeper.reclaim_folder(folder, &[held.file.clone()].into()).await.ok();
+        }
+    }
+}
+
+/// A read waits for servers as long as a job's does.
+fn tries(context: &Context) -> Tries<'_> {
+    Patience::new(context, context.cluster.suspicion() * 5).tries(1)
+}
