@@ -125,8 +125,9 @@ so the count now starts again when the catalog gives another reason for being ou
 - An outcome that saves nothing is given without copies if no quorum can take one, since promise 7 wants it given. If the catalog then
   loses it, a rank that asks later may get another status. A job whose joining is lost in that way gets `SHEAF_PEER_LOST`.
 - With at most three failure domains for each parity stripe, a quorum has no slack for a disk that is *old* and not empty, nor for a server
-  that has been away since before the first save. It takes a lost catalog as well, and every other holder away, to lose a commit by that.
-- In such a cluster, a server that has never had a copy looks like one that lost its disk. If the catalog has files, restarts in that time, and another
+  that has never had a copy, nor for a backup of the catalog from the cluster's first second, before it knew of any copies. It takes a
+  catalog that is put back, a server that missed the commit, and every other holder away, to lose a commit by that.
+- In such a cluster, a server that has never had a copy looks like one that lost its disk. If the catalog has files or knows of copies, restarts in that time, and another
   server is down, calls are refused until that one returns. Four of 13,400 seeds failed in a cluster's first seconds, probably all by this. A
   new server now tries for its first copy at once, to keep that time short, and stops
   waiting for its peers once another has verified the catalog.

@@ -47,7 +47,8 @@ impl Ledger {
         let positions: BTreeMap<_, _> = answers.iter().map(|(id, at)| (*id, at.position)).collect();
         let keys = Key::log_at(&Vec::from_iter(positions.values().copied()));
         let mut keys = [keys, vec![Key::head().into()]].concat();
-        let is_young = head.trimmed == 0 && head.position.generation == 0;
+        // A backup can be without files too, so this must end as soon as anything has been durable.
+        let is_young = head.copied == 0 && head.position.generation == 0;
         keys.extend(is_young.then(Key::all_files));
         self.try_change(&keys, |transaction| {
             let is_unused = is_young && transaction.files()?.is_empty();

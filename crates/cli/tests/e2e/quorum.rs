@@ -2,9 +2,12 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
+use sheaf_catalog::Ledger;
 use sheaf_core::Status;
-use sheaf_local::{Process, Role, Shape};
+use sheaf_local::{Process, Role, Shape, Signal};
+use sheaf_net::os::Runtime;
 
 use crate::image::whole;
 use crate::rig::*;
@@ -79,5 +82,34 @@ fn a_recovery_waits_for_the_one_server_that_may_have_a_commit_unless_it_is_given
     put_back(&rig, backup);
     mentions(&fails(&mut rig.sheaf("recover")), &["--without"]);
     mentions(&succeeds(&mut rig.sheaf("recover --without 0,1")), &["copy on server 2"]);
+    rig.expect("f", &image);
+}
+
+#[test]
+fn an_emptied_server_does_not_vouch_for_a_backup_that_has_no_files() {
+    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let [emptied, faithful, lagging] = [0, 1, 2].map(|id| Role::Server.number(id));
+    rig.save_whole("trial", 1, MIB);
+    succeeds(&mut rig.sheaf("rm trial"));
+    let runtime = Runtime::new(rig.site(), 1).unwrap();
+    let ledger = Ledger::new(&runtime.host(), sheaf_catalog::connect(&runtime.host(), rig.site()));
+    eventually("the catalog knows of its copies", || {
+        runtime.block_on(ledger.snapshot()).is_ok_and(|snapshot| snapshot.head.copied > 0)
+    });
+    rig.kill(lagging).unwrap();
+    // The catalog is copied while it is paused, since a restart would begin a new generation.
+    let (catalog, backup) = (Role::Catalog.number(0), rig.dir().join("backup"));
+    rig.life(catalog).unwrap().signal(Signal::SIGSTOP).unwrap();
+    succeeds(Command::new("cp").arg("-a").args([&rig.folder(catalog), &backup]));
+    rig.life(catalog).unwrap().signal(Signal::SIGCONT).unwrap();
+    let image = rig.save_whole("f", 1, MIB);
+    rig.kill(faithful).unwrap();
+    rig.destroy(emptied);
+    put_back(&rig, backup);
+    rig.revive(&[emptied, lagging]).unwrap();
+
+    refused(rig.load("f", None, &whole(MIB, 2), &image), Status::Unavailable);
+    rig.up().unwrap();
+    succeeds(&mut rig.sheaf("recover"));
     rig.expect("f", &image);
 }
