@@ -242,6 +242,10 @@ fn waits_for_the_recovery_and_goes_on() {
 
 #[test]
 fn a_draft_neither_believes_a_rolled_back_catalog_nor_makes_it_seem_whole() {
+    in_own_process(draft_meets_a_rolled_back_catalog);
+}
+
+fn draft_meets_a_rolled_back_catalog() {
     let rig = Rig::new();
     rig.save_whole("f", 1, MIB);
     let Client { keeper, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
@@ -249,9 +253,8 @@ fn a_draft_neither_believes_a_rolled_back_catalog_nor_makes_it_seem_whole() {
     let draft = runtime.block_on(keeper.draft(&file, Opening::default())).unwrap();
     let lost = lose_a_commit(&rig);
     // For all that the draft's owner knows, the commit that was lost was a save to the draft.
-    let logger = worker_logger(&rig);
-    let commit = || tracing::subscriber::with_default(logger, || runtime.block_on(draft.commit(0)));
-    while_recovering(&rig, commit).unwrap_err();
+    tracing::subscriber::set_global_default(worker_logger(&rig)).unwrap();
+    while_recovering(&rig, || runtime.block_on(draft.commit(0))).unwrap_err();
     assert_eq!(checkpoints(&rig), [("f".into(), 1), ("lost".into(), 1)]);
     rig.expect("lost", &lost);
 }
