@@ -175,3 +175,46 @@ complains only that nothing was trimmed. `full_with_crashed_jobs 1000` **fails**
 After [the rule of quorums](recovery.md#one-rule-quorums-that-intersect) and [a larger reserve](full-disk.md#the-servers-copies-of-the-catalog),
 34 scenarios were run again, unchanged. `full_with_crashed_jobs 1000` now passes, and `outvoted 10 save` is refused. `moved_catalog` failed,
 which was fixed, and twelve were then run once more. `trimmed_copy full` still complains only that nothing was trimmed.
+
+## The third check
+
+This was of the rule of quorums and of reconnecting, by someone who wrote neither. They touch promises 1, 2, 3, 7 and 8. The new
+scenarios are in `quorums.py`. None of them cuts the network.
+
+**10. A backup without files lost a saved checkpoint** (`unused_backup 3`). One of three servers is down during a save. Then a backup of
+the catalog that has no files is put back, and one disk is lost. The emptied server and the one that was down verified that catalog,
+and a recovery with all three present chose their history. The rule that allowed it now ends once the catalog knows of any durable copy.
+**A backup from the cluster's first second still loses it** (`unused_backup 3 join 0`). Without the rule that is closed too, but then
+seed 7481 of `jobs` has a save refused, after one server dies and the catalog restarts in a new cluster. The two cases look the same.
+
+**11. On three servers, an old disk and an old catalog lose checkpoints** (`rollbacks 3 4 old`), if they start with a server that missed the
+saves. Reads gave older checkpoints as the newest. The authors knew of it, and the guarantees now say so. Four and ten servers passed. Not fixed.
+
+**12. A death has no outcome while a restarted catalog has no quorum** (`death 3 Written both`, `death 3 Decided both`). The catalog answers,
+so promise 7 wants one in 30 s. The right one came when the servers returned. The guarantees now say so. Not fixed.
+
+**13. A test hung** in 3 of 17 loaded runs: `a_draft_neither_believes_a_rolled_back_catalog...`. It waits for a line in its own thread's log.
+`tracing` had cached that line as disabled for the whole process, as a debugger showed in all three. The test now has its own process.
+
+| what passed | scenarios |
+| --- | --- |
+| the catalog restarts, with a server down, paused, emptied or old; no call may fail | `restarts` on 3, 4, 10 and 19 servers, the last with double parity |
+| it is put back or lost, and recoveries are tried as servers return | `rollbacks` on 3, 4, 10 and 19 servers with an emptied disk, and on 4 and 10 with an old one |
+| leaders are paused for 17 s each, with overlaps and resets | `outages`: all 12 saves succeeded |
+| a rank is killed or stopped | `dead_ranks`, at most 22.4 s; `death` with only the servers down, or only a restart |
+| as before | `storm` and `each_step` on both catalogs, `outvoted_under_load` on 3 and 10 servers |
+
+Only `unused_backup 3`, `restarts 3 7`, `rollbacks 3 8`, `outvoted_under_load 3` and those on 19 servers were run after the fix of finding 10.
+
+**Changes to tests**, which were read.
+
+- Looser than need be: `excuse_by_rollback` accepts a lost job if more servers than parity covers, or all aggregators, were out at any
+  moment of it. Only the lack of a quorum between its join and the rollback is a cause.
+- Looser than need be: `check_time` rightly waits for a quorum after a commit, but also if that commit was durable before the quorum was lost.
+  `death 3 Decided servers` checks that case.
+- A gap: `lost-server` takes its number of ranks from the aggregators, so it could not run without them. No seed now times a lost server
+  with aggregators in the job.
+- A gap: the tests of quorums try every set, but leave out old disks in small clusters (finding 11) and the rule of finding 10.
+- As strict or stricter: silence by node, cuts from the catalog in the simulator and in chaos, frames that have arrived, the peak before each
+  window, the time of a pinned task's rival, and the changes in `rollback.rs`, `operating.rs` and `ledger.rs`.
+- A writer's tolerance of "fenced" is safe. Each server still refuses by itself, and no checkpoint names what the others take.

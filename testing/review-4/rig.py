@@ -94,11 +94,11 @@ class Rig:
             return self.own[name].pid
         return int((self.dir / f"run/{name}.pid").read_text().split()[0])
 
-    def start(self, name, file=None, alias=None):
+    def start(self, name, file=None, alias=None, flags=()):
         role, number = name.split("-")
         log = open(self.top / f"{alias or name}.log", "a")
         self.own[alias or name] = subprocess.Popen(
-            [BUILD / "sheaf", role, "--id", number, "--cluster", file or self.file],
+            [BUILD / "sheaf", role, "--id", number, "--cluster", file or self.file, *flags],
             env=self.env, stdout=log, stderr=log)
 
     def signal(self, number, *names):
@@ -247,15 +247,15 @@ class Rig:
 
 
 class Job:
-    """Ranks on two nodes. A call that has no answer after `limit` seconds has hung."""
+    """Ranks on two nodes by default. A call that has no answer after `limit` seconds has hung."""
 
-    def __init__(self, rig, size, file=None, limit=100, between=lambda: None, **env):
+    def __init__(self, rig, size, file=None, limit=100, between=lambda: None, nodes=2, **env):
         self.rig, self.name, self.limit, self.ranks, self.usable = rig, f"j{next(rig.seeds)}", limit, [], True
         rig.jobs.append(self)
         t0 = rig.now()
         for rank in range(size):
             mine = {"SHEAF_CLUSTER": str(file or rig.file), "SHEAF_JOB": self.name, "SHEAF_RANK": str(rank),
-                    "SHEAF_SIZE": str(size), "SHEAF_NODE": f"n{rank % 2}"}
+                    "SHEAF_SIZE": str(size), "SHEAF_NODE": f"n{rank % nodes}"}
             self.ranks.append(subprocess.Popen(rig.top / "client", env={**rig.env, **mine, **env}, bufsize=0,
                                                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=rig.errors))
             rank or between()

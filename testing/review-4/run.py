@@ -1,11 +1,11 @@
 """Runs one scenario, such as `run.py storm etcd 2 1`, checks its record and writes a summary."""
 import traceback
 
-import catalog_loss, disks, in_job, old_files, others, follow_ups
+import catalog_loss, disks, in_job, old_files, others, follow_ups, quorums
 from rig import *
 
 name = "-".join(sys.argv[1:])
-scenario = next(getattr(m, sys.argv[1]) for m in (catalog_loss, disks, in_job, old_files, others, follow_ups) if hasattr(m, sys.argv[1]))
+scenario = next(getattr(m, sys.argv[1]) for m in (catalog_loss, disks, in_job, old_files, others, follow_ups, quorums) if hasattr(m, sys.argv[1]))
 rig, lines = Rig(name), []
 try:
     scenario(rig, *[int(arg) if arg.isdigit() else arg for arg in sys.argv[2:]])
