@@ -44,6 +44,8 @@ Neither the simulator nor the model has drafts yet. They are tested on real clus
 
 ## Nonblocking and split calls
 
+This is how they were in 0.2. [mpiio-rules.md](mpiio-rules.md) has what replaced it.
+
 These were refused at first. Now each does all its work in the call that starts it. The obvious way,
 to call the blocking twin, is allowed for split calls but wrong for `iwrite_all`: MPI says that starting
 one waits for no other rank, and a program may send a message between its start on one rank and on the

@@ -34,16 +34,21 @@ TAKE_OVER(get_info, (MPI_File handle, MPI_Info *info), (handle, info), get_info(
 
 /* Views. */
 
+static const char *const REPRESENTATIONS[] = {"native", "internal", "external32"};
+
 static int set_view(struct file *file, MPI_Offset displacement, MPI_Datatype elementary,
                     MPI_Datatype tile, const char *representation, MPI_Info info) {
-    bool is_native = representation && (strcasecmp(representation, "native") == 0 ||
-                                        strcasecmp(representation, "internal") == 0);
-    int outcome = core_set_view(file->core, displacement, MPI_Type_c2f(elementary),
-                                MPI_Type_c2f(tile), is_native);
+    int index = representation ? 0 : 3;
+    while (index < 3 && strcasecmp(representation, REPRESENTATIONS[index]) != 0) index++;
+    struct wanted_view wanted = {
+        displacement, displacement == MPI_DISPLACEMENT_CURRENT, MPI_Type_c2f(elementary),
+        MPI_Type_c2f(tile),
+        (enum representation[]){NATIVE_DATA, NATIVE_DATA, EXTERNAL32, UNKNOWN_REPRESENTATION}[index]};
+    int outcome = core_set_view(file->core, &wanted, (int64_t *)&file->displacement);
     if (outcome != 0) return mpi_class(outcome);
     drop_type(file->elementary);
     drop_type(file->tile);
-    file->displacement = displacement;
+    file->representation = REPRESENTATIONS[index];
     file->elementary = keep_type(elementary);
     file->tile = keep_type(tile);
     take_hints(file, info);
@@ -55,7 +60,7 @@ static int get_view(struct file *file, MPI_Offset *displacement, MPI_Datatype *e
     *displacement = file->displacement;
     *elementary = keep_type(file->elementary);
     *tile = keep_type(file->tile);
-    strcpy(representation, "native");
+    strcpy(representation, file->representation);
     return MPI_SUCCESS;
 }
 
@@ -70,19 +75,35 @@ TAKE_OVER(get_view,
           (handle, displacement, elementary, tile, representation),
           get_view(file, displacement, elementary, tile, representation))
 
-/* The file pointer. */
+static int get_type_extent(struct file *file, MPI_Datatype type, int64_t *extent) {
+    return mpi_class(core_type_extent(file->core, MPI_Type_c2f(type), extent));
+}
 
-static int seek(struct file *file, MPI_Offset offset, int whence) {
+_Static_assert(sizeof(MPI_Aint) == sizeof(int64_t), "addresses have 64 bits");
+TAKE_OVER(get_type_extent, (MPI_File handle, MPI_Datatype type, MPI_Aint *extent),
+          (handle, type, extent), get_type_extent(file, type, (int64_t *)extent))
+#if MPI_VERSION >= 4
+TAKE_OVER(get_type_extent_c, (MPI_File handle, MPI_Datatype type, MPI_Count *extent),
+          (handle, type, extent), get_type_extent(file, type, (int64_t *)extent))
+#endif
+
+/* The file pointers. */
+
+static enum whence whence_of(int whence) {
     switch (whence) {
-    case MPI_SEEK_SET: return mpi_class(core_seek(file->core, offset, FROM_START));
-    case MPI_SEEK_CUR: return mpi_class(core_seek(file->core, offset, FROM_POINTER));
-    case MPI_SEEK_END: return mpi_class(core_seek(file->core, offset, FROM_END));
-    default: return MPI_ERR_ARG;
+    case MPI_SEEK_SET: return FROM_START;
+    case MPI_SEEK_CUR: return FROM_POINTER;
+    case MPI_SEEK_END: return FROM_END;
+    default: return INVALID_WHENCE;
     }
 }
 
 TAKE_OVER(seek, (MPI_File handle, MPI_Offset offset, int whence), (handle, offset, whence),
-          seek(file, offset, whence))
+          mpi_class(core_seek(file->core, offset, whence_of(whence))))
+TAKE_OVER(seek_shared, (MPI_File handle, MPI_Offset offset, int whence), (handle, offset, whence),
+          mpi_class(core_seek_shared(file->core, offset, whence_of(whence))))
+TAKE_OVER(get_position_shared, (MPI_File handle, MPI_Offset *offset), (handle, offset),
+          mpi_class(core_shared_position(file->core, (int64_t *)offset)))
 TAKE_OVER(get_position, (MPI_File handle, MPI_Offset *offset), (handle, offset),
           (*offset = core_position(file->core), MPI_SUCCESS))
 TAKE_OVER(get_byte_offset, (MPI_File handle, MPI_Offset offset, MPI_Offset *byte),
@@ -101,5 +122,6 @@ TAKE_OVER(get_amode, (MPI_File handle, int *mode), (handle, mode),
 TAKE_OVER(get_group, (MPI_File handle, MPI_Group *group), (handle, group),
           PMPI_Comm_group(file->comm, group))
 TAKE_OVER(set_atomicity, (MPI_File handle, int is_atomic), (handle, is_atomic),
-          is_atomic ? refuse("atomic mode") : MPI_SUCCESS)
-/* The stand-in has the right answers to MPI_File_get_atomicity and MPI_File_get_type_extent. */
+          mpi_class(core_set_atomic(file->core, is_atomic)))
+TAKE_OVER(get_atomicity, (MPI_File handle, int *is_atomic), (handle, is_atomic),
+          (*is_atomic = core_is_atomic(file->core), MPI_SUCCESS))

@@ -1,4 +1,4 @@
-/* Where the shim and the Rust crate meet: src/ffi.rs, src/file.rs and src/mpi.rs must agree. */
+/* Where the shim and the Rust crate meet: src/ffi.rs and the types that it names must agree. */
 #ifndef SHEAF_MPIIO_CORE_H
 #define SHEAF_MPIIO_CORE_H
 
@@ -7,27 +7,57 @@
 #include <stdint.h>
 
 struct core_file;
+struct core_completion;
 
 /* Communicators and datatypes are passed as Fortran's handles. */
 struct comm {
     int handle;
     uint32_t rank, size;
+    bool is_without_mpi;
 };
 
 struct mode {
-    bool is_valid, reads, writes, create, exclusive, truncate, append, delete_on_close;
+    bool is_valid, reads, writes, create, exclusive, truncate, append, delete_on_close, sequential;
 };
 
 struct transfer {
     bool writes, together;
 };
 
-enum whence { FROM_START, FROM_POINTER, FROM_END };
+struct call {
+    struct transfer transfer;
+    /* Null for a file pointer. */
+    const int64_t *offset;
+    bool is_shared;
+    struct {
+        const void *address;
+        int64_t count;
+        int datatype;
+    } buffer;
+};
+
+enum representation { NATIVE_DATA, EXTERNAL32, UNKNOWN_REPRESENTATION };
+
+struct wanted_view {
+    int64_t displacement;
+    bool is_at_shared_pointer;
+    int elementary, tile;
+    enum representation representation;
+};
+
+enum whence { FROM_START, FROM_POINTER, FROM_END, INVALID_WHENCE };
+
+enum encoding { PLAIN, SIGNED, X87, UNKNOWN_ENCODING };
+
+struct number {
+    uint8_t encoding, native, external;
+};
 
 enum constructor {
     UNKNOWN,
     PREDEFINED,
-    SAME,
+    DUPLICATE,
+    RESIZED,
     CONTIGUOUS,
     VECTOR,
     BYTE_VECTOR,
@@ -47,6 +77,7 @@ struct description {
     size_t number_count;
     int *parts;
     size_t part_count;
+    struct number fields[2];
 };
 
 /* Those that return an int give zero, or what mpi_class() makes an error class of. */
@@ -55,11 +86,18 @@ int core_close(struct core_file *file);
 int core_finalize(struct core_file *file);
 uint64_t core_draft(struct core_file *file);
 int core_delete(const char *name);
-int core_transfer(struct core_file *file, struct transfer transfer, const int64_t *offset,
-                  const void *buffer, int64_t count, int datatype, uint64_t *moved);
-int core_set_view(struct core_file *file, int64_t displacement, int elementary, int tile,
-                  bool is_native);
+int core_transfer(struct core_file *file, const struct call *call, uint64_t *moved);
+int core_start(struct core_file *file, const struct call *call, struct core_completion **completion);
+bool core_has_ended(struct core_completion *completion);
+/* Frees the completion. */
+int core_result(struct core_completion *completion, uint64_t *moved);
+int core_set_view(struct core_file *file, const struct wanted_view *wanted, int64_t *displacement);
+int core_type_extent(struct core_file *file, int datatype, int64_t *extent);
+int core_set_atomic(struct core_file *file, bool is_atomic);
+bool core_is_atomic(struct core_file *file);
 int core_seek(struct core_file *file, int64_t offset, enum whence whence);
+int core_seek_shared(struct core_file *file, int64_t offset, enum whence whence);
+int core_shared_position(struct core_file *file, int64_t *position);
 int64_t core_position(struct core_file *file);
 int core_byte_offset(struct core_file *file, int64_t offset, int64_t *byte);
 int core_size(struct core_file *file, int64_t *size);

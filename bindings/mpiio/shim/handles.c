@@ -42,28 +42,6 @@ static void set_link(MPI_File handle, struct file *const *to) {
     pthread_rwlock_unlock(&files_lock);
 }
 
-int mpi_class(int outcome) {
-    /* In the order of src/error.rs. */
-    static const int classes[] = {
-        MPI_SUCCESS,         MPI_ERR_ARG,         MPI_ERR_COUNT,
-        MPI_ERR_TYPE,        MPI_ERR_AMODE,       MPI_ERR_BAD_FILE,
-        MPI_ERR_NO_SUCH_FILE, MPI_ERR_FILE_EXISTS, MPI_ERR_FILE_IN_USE,
-        MPI_ERR_ACCESS,      MPI_ERR_READ_ONLY,   MPI_ERR_NO_SPACE,
-        MPI_ERR_IO,          MPI_ERR_UNSUPPORTED_DATAREP, MPI_ERR_INTERN,
-    };
-    return classes[outcome];
-}
-
-int conclude(MPI_File handle, int class) {
-    if (class != MPI_SUCCESS && handle != MPI_FILE_NULL) PMPI_File_call_errhandler(handle, class);
-    return class;
-}
-
-int refuse(const char *function) {
-    fprintf(stderr, "sheaf: %s is not supported on a file in Sheaf\n", function);
-    return MPI_ERR_UNSUPPORTED_OPERATION;
-}
-
 /* Has the default error handler for files. Null if it cannot be made. */
 static MPI_File open_stand_in(void) {
     const char *folder = getenv("TMPDIR");
@@ -82,7 +60,7 @@ static MPI_File open_stand_in(void) {
 }
 
 static int conclude_and_close(MPI_File stand_in, int class) {
-    conclude(stand_in, class);
+    class = conclude(stand_in, class);
     if (stand_in != MPI_FILE_NULL) NATIVE(File_close)(&stand_in);
     return class;
 }
@@ -92,7 +70,7 @@ static struct mode read_mode(int bits) {
     bool is_valid = access == MPI_MODE_WRONLY || access == MPI_MODE_RDWR ||
                     (access == MPI_MODE_RDONLY && !(bits & (MPI_MODE_CREATE | MPI_MODE_EXCL)));
     return (struct mode){
-        .is_valid = is_valid && !(bits & MPI_MODE_SEQUENTIAL),
+        .is_valid = is_valid && !(access == MPI_MODE_RDWR && bits & MPI_MODE_SEQUENTIAL),
         .reads = access != MPI_MODE_WRONLY,
         .writes = access != MPI_MODE_RDONLY,
         .create = bits & MPI_MODE_CREATE,
@@ -100,6 +78,7 @@ static struct mode read_mode(int bits) {
         .truncate = next_creation == EMPTIED,
         .append = bits & MPI_MODE_APPEND,
         .delete_on_close = bits & MPI_MODE_DELETE_ON_CLOSE,
+        .sequential = bits & MPI_MODE_SEQUENTIAL,
     };
 }
 
@@ -115,7 +94,7 @@ static int open_core(struct file *file, const char *name) {
     PMPI_Comm_size(file->comm, &size);
     PMPI_Query_thread(&threads);
     file->is_orderly = on_all_ranks(file->comm, threads != MPI_THREAD_MULTIPLE);
-    struct comm comm = {MPI_Comm_c2f(file->comm), rank, size};
+    struct comm comm = {MPI_Comm_c2f(file->comm), rank, size, false};
     return mpi_class(core_open(comm, name, read_mode(file->mode), &file->core));
 }
 
@@ -129,6 +108,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     if (!sheaf_name(path)) return NATIVE(File_open)(comm, path, mode, info, handle);
     *handle = MPI_FILE_NULL;
     struct file opened = {.mode = mode, .elementary = MPI_BYTE, .tile = MPI_BYTE};
+    opened.representation = "native";
     opened.handle = open_stand_in();
     if (!is_intracommunicator(comm)) return conclude_and_close(opened.handle, MPI_ERR_COMM);
 
@@ -150,6 +130,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
 }
 
 static void free_handles(struct file *file) {
+    complete_requests();
     PMPI_Comm_free(&file->comm);
     drop_type(file->elementary);
     drop_type(file->tile);

@@ -2,7 +2,7 @@
  *
  * The handle of a file in Sheaf is a real one of MPI's, a stand-in that is open on an empty file.
  * So Fortran's handles and error handlers work as they are. Every other function that takes a
- * handle must be taken over, if only to refuse it, or it would act on the stand-in. */
+ * handle must be taken over, or it would act on the stand-in. */
 #ifndef SHEAF_MPIIO_SHIM_H
 #define SHEAF_MPIIO_SHIM_H
 
@@ -23,6 +23,7 @@ struct file {
     bool is_orderly;
     MPI_Offset displacement;
     MPI_Datatype elementary, tile;
+    const char *representation;
     /* The split collective call that has yet to be ended. */
     struct {
         bool has_begun;
@@ -44,8 +45,16 @@ void finalize_files(void);
 int mpi_class(int outcome);
 /* Has the error handler called, if `class` is an error, and gives it back. */
 int conclude(MPI_File handle, int class);
-/* Says on standard error that a function is not supported, and gives the class for that. */
-int refuse(const char *function);
+/* Fills in the status of a transfer, unless it is ignored. */
+void report(uint64_t moved, MPI_Status *status);
+/* Starts a nonblocking collective call. */
+int start_request(struct file *file, const struct call *call, MPI_Request *request);
+/* Completes the requests of the calls that have ended. */
+void complete_requests(void);
+/* The numbers in a predefined type. */
+void describe_fields(MPI_Datatype type, int combiner, int size, struct number fields[2]);
+/* Zeroed, and never null: as in MPI itself, finding no memory for so little is fatal. */
+void *allocate(size_t count, size_t size);
 void take_hints(struct file *file, MPI_Info info);
 /* A datatype that outlasts the application's, and how to be rid of it. */
 MPI_Datatype keep_type(MPI_Datatype datatype);
@@ -73,6 +82,10 @@ extern _Thread_local const char *being_created;
 #define EXPORT(name, parameters)                                                                  \
     int MPI_##name parameters __attribute__((alias("PMPI_" #name)));                              \
     int PMPI_##name parameters
+
+/* Defines both names of a function that takes no file. Each is passed on as itself,
+ * so that a profiler that comes later still sees the call. */
+#define BOTH_NAMES(define, name, ...) define(MPI_##name, __VA_ARGS__) define(PMPI_##name, __VA_ARGS__)
 
 /* Takes over a function with a `handle`. If that is Sheaf's, `action` is done with its `file`. */
 #define TAKE_OVER(name, parameters, arguments, action)                                            \

@@ -50,8 +50,8 @@ static enum constructor constructor_of(MPI_Datatype type) {
     case MPI_COMBINER_F90_INTEGER:
     case MPI_COMBINER_F90_REAL:
     case MPI_COMBINER_F90_COMPLEX: return PREDEFINED;
-    case MPI_COMBINER_DUP:
-    case MPI_COMBINER_RESIZED: return SAME;
+    case MPI_COMBINER_DUP: return DUPLICATE;
+    case MPI_COMBINER_RESIZED: return RESIZED;
     case MPI_COMBINER_CONTIGUOUS: return CONTIGUOUS;
     case MPI_COMBINER_VECTOR: return VECTOR;
     case MPI_COMBINER_HVECTOR: return BYTE_VECTOR;
@@ -75,8 +75,7 @@ void drop_type(MPI_Datatype type) {
     if (constructor_of(type) != PREDEFINED) PMPI_Type_free(&type);
 }
 
-/* Never null: like MPI's own, a constructor that finds no memory for its arguments is fatal. */
-static void *allocate(size_t count, size_t size) {
+void *allocate(size_t count, size_t size) {
     void *memory = calloc(count + 1, size);
     if (!memory) PMPI_Abort(MPI_COMM_WORLD, MPI_ERR_NO_MEM);
     return memory;
@@ -129,7 +128,10 @@ void shim_describe(int handle, struct description *into) {
                                  allocate(numbers, sizeof(int64_t)),
                                  numbers,
                                  allocate(has.types, sizeof(int)),
-                                 has.types};
+                                 has.types,
+                                 {{0}}};
+    if (constructor == PREDEFINED)
+        describe_fields(type, envelope_of(type).combiner, size, into->fields);
     if (is_derived) read_arguments(type, has, into);
 }
 

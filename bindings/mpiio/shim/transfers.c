@@ -1,40 +1,29 @@
-/* Reading and writing. Whatever its form, a transfer is over when the call that starts it returns.
+/* Reading and writing. Only a nonblocking collective call outlasts the function that starts it.
  *
- * MPI lets a split collective call wait for the other ranks, so it is the blocking one. It does not
- * let a nonblocking call wait for them, so that is independent even where it is named collective. */
+ * MPI lets a split collective call wait for the other ranks, so it is the blocking one. */
 #include "shim.h"
 
 #include <stdio.h>
 
-struct access {
-    struct transfer kind;
-    /* Null for the file pointer. */
-    const int64_t *offset;
-    const void *buffer;
-    MPI_Count count;
-    MPI_Datatype type;
-};
-
-static int move(struct file *file, struct access it, uint64_t *moved) {
+static int move(struct file *file, struct call call, uint64_t *moved) {
     *moved = 0;
-    return mpi_class(core_transfer(file->core, it.kind, it.offset, it.buffer, it.count,
-                                   MPI_Type_c2f(it.type), moved));
+    return mpi_class(core_transfer(file->core, &call, moved));
 }
 
-static void report(uint64_t moved, MPI_Status *status) {
+void report(uint64_t moved, MPI_Status *status) {
     if (!status || status == MPI_STATUS_IGNORE) return;
     PMPI_Status_set_elements_x(status, MPI_BYTE, moved);
     PMPI_Status_set_cancelled(status, false);
 }
 
-static int blocking(struct file *file, struct access access, MPI_Status *status) {
+static int blocking(struct file *file, struct call call, MPI_Status *status) {
     uint64_t moved;
-    int class = move(file, access, &moved);
+    int class = move(file, call, &moved);
     report(moved, status);
     return class;
 }
 
-/* A request's whole state is the number of bytes that were moved, in the place of a pointer. */
+/* An independent call's request has as its whole state the number of bytes that were moved. */
 
 static int query_request(void *moved, MPI_Status *status) {
     report((uintptr_t)moved, status);
@@ -49,10 +38,11 @@ static int cancel_request(void *moved __attribute__((unused)), int done __attrib
     return MPI_SUCCESS;
 }
 
-static int nonblocking(struct file *file, struct access access, MPI_Request *request) {
+static int nonblocking(struct file *file, struct call call, MPI_Request *request) {
     uint64_t moved;
     *request = MPI_REQUEST_NULL;
-    int class = move(file, access, &moved);
+    if (call.transfer.together) return start_request(file, &call, request);
+    int class = move(file, call, &moved);
     if (class != MPI_SUCCESS) return class;
     PMPI_Grequest_start(query_request, free_request, cancel_request, (void *)(uintptr_t)moved,
                         request);
@@ -64,9 +54,9 @@ static int out_of_turn(const char *why) {
     return MPI_ERR_IO;
 }
 
-static int begin_split(struct file *file, struct access access) {
+static int begin_split(struct file *file, struct call call) {
     if (file->split.has_begun) return out_of_turn("the last split call has not been ended");
-    int class = move(file, access, &file->split.moved);
+    int class = move(file, call, &file->split.moved);
     file->split.has_begun = class == MPI_SUCCESS;
     return class;
 }
@@ -78,41 +68,51 @@ static int end_split(struct file *file, MPI_Status *status) {
     return MPI_SUCCESS;
 }
 
-#define ACCESS(writes, together, offset)                                                           \
-    ((struct access){{writes, together}, offset, buffer, count, type})
+#define CALL(writes, together, offset, is_shared)                                                  \
+    ((struct call){{writes, together}, offset, is_shared, {buffer, count, MPI_Type_c2f(type)}})
 
-#define AT_POINTER(name, Count, Buffer, writes, together, form, Result)                            \
+#define AT_POINTER(name, Count, Buffer, writes, together, is_shared, form, Result)                 \
     TAKE_OVER(name,                                                                                \
               (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type, Result *result),    \
               (handle, buffer, count, type, result),                                               \
-              form(file, ACCESS(writes, together, NULL), result))
-#define AT_OFFSET(name, Count, Buffer, writes, together, form, Result)                             \
+              form(file, CALL(writes, together, NULL, is_shared), result))
+#define AT_OFFSET(name, Count, Buffer, writes, together, is_shared, form, Result)                  \
     TAKE_OVER(name,                                                                                \
               (MPI_File handle, MPI_Offset at, Buffer buffer, Count count, MPI_Datatype type,      \
                Result *result),                                                                    \
               (handle, at, buffer, count, type, result),                                           \
-              form(file, ACCESS(writes, together, &(int64_t){at}), result))
-#define BEGIN_AT_POINTER(name, Count, Buffer, writes)                                              \
+              form(file, CALL(writes, together, &(int64_t){at}, is_shared), result))
+#define BEGIN_AT_POINTER(name, Count, Buffer, writes, is_shared)                                   \
     TAKE_OVER(name, (MPI_File handle, Buffer buffer, Count count, MPI_Datatype type),              \
-              (handle, buffer, count, type), begin_split(file, ACCESS(writes, true, NULL)))
-#define BEGIN_AT_OFFSET(name, Count, Buffer, writes)                                               \
+              (handle, buffer, count, type),                                                       \
+              begin_split(file, CALL(writes, true, NULL, is_shared)))
+#define BEGIN_AT_OFFSET(name, Count, Buffer, writes, is_shared)                                    \
     TAKE_OVER(name,                                                                                \
               (MPI_File handle, MPI_Offset at, Buffer buffer, Count count, MPI_Datatype type),     \
               (handle, at, buffer, count, type),                                                   \
-              begin_split(file, ACCESS(writes, true, &(int64_t){at})))
+              begin_split(file, CALL(writes, true, &(int64_t){at}, is_shared)))
 #define END(name, Buffer)                                                                          \
     TAKE_OVER(name, (MPI_File handle, Buffer buffer, MPI_Status *status),                          \
               (handle, buffer, status), end_split(file, status))
 
 #define EVERY_FORM(name, place, Buffer, writes)                                                    \
-    COUNTED(place, name, Buffer, writes, false, blocking, MPI_Status)                              \
-    COUNTED(place, name##_all, Buffer, writes, true, blocking, MPI_Status)                         \
-    COUNTED(place, i##name, Buffer, writes, false, nonblocking, MPI_Request)                       \
-    COUNTED(place, i##name##_all, Buffer, writes, false, nonblocking, MPI_Request)                 \
-    COUNTED(BEGIN_##place, name##_all_begin, Buffer, writes)                                       \
+    COUNTED(place, name, Buffer, writes, false, false, blocking, MPI_Status)                       \
+    COUNTED(place, name##_all, Buffer, writes, true, false, blocking, MPI_Status)                  \
+    COUNTED(place, i##name, Buffer, writes, false, false, nonblocking, MPI_Request)                \
+    COUNTED(place, i##name##_all, Buffer, writes, true, false, nonblocking, MPI_Request)           \
+    COUNTED(BEGIN_##place, name##_all_begin, Buffer, writes, false)                                \
     END(name##_all_end, Buffer)
+
+#define EVERY_SHARED_FORM(name, Buffer, writes)                                                    \
+    COUNTED(AT_POINTER, name##_shared, Buffer, writes, false, true, blocking, MPI_Status)          \
+    COUNTED(AT_POINTER, name##_ordered, Buffer, writes, true, true, blocking, MPI_Status)          \
+    COUNTED(AT_POINTER, i##name##_shared, Buffer, writes, false, true, nonblocking, MPI_Request)   \
+    COUNTED(BEGIN_AT_POINTER, name##_ordered_begin, Buffer, writes, true)                          \
+    END(name##_ordered_end, Buffer)
 
 EVERY_FORM(read, AT_POINTER, void *, false)
 EVERY_FORM(read_at, AT_OFFSET, void *, false)
 EVERY_FORM(write, AT_POINTER, const void *, true)
 EVERY_FORM(write_at, AT_OFFSET, const void *, true)
+EVERY_SHARED_FORM(read, void *, false)
+EVERY_SHARED_FORM(write, const void *, true)

@@ -1,8 +1,19 @@
 //! From each of MPI's constructors to a [`Layout`].
 
 use crate::error::{Class, Result};
+use crate::external::Signature;
 use crate::layout::Layout;
 use crate::mpi::{self, Constructor, Datatype, Description};
+
+/// How data is stored in a file. `shim/core.h` has the same list.
+#[repr(C)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(dead_code, reason = "the shim makes these")]
+pub enum Representation {
+    Native,
+    External32,
+    Unknown,
+}
 
 /// A datatype's bytes, and how far apart MPI puts copies of it.
 #[derive(Clone)]
@@ -12,9 +23,18 @@ pub struct Element {
 }
 
 impl Element {
-    pub fn of(datatype: Datatype) -> Result<Self> {
+    pub fn of(datatype: Datatype, representation: Representation) -> Result<Self> {
+        match representation {
+            Representation::Native => Self::native(datatype),
+            Representation::External32 => Ok(External::of(datatype)?.element),
+            Representation::Unknown => Err(Class::DATA_REPRESENTATION
+                .because("the representations are native, internal and external32")),
+        }
+    }
+
+    fn native(datatype: Datatype) -> Result<Self> {
         let description = datatype.describe();
-        let parts = description.parts().iter().map(|part| Self::of(*part));
+        let parts = description.parts().iter().map(|part| Self::native(*part));
         let layout = construct(&description, &parts.collect::<Result<Vec<_>>>()?)?;
         Ok(Self { layout, extent: description.extent })
     }
@@ -29,6 +49,54 @@ impl Element {
     }
 }
 
+/// A datatype as it would be on a machine whose numbers had the sizes of `external32`, and needed no
+/// alignment. MPI cannot be asked for its bounds.
+struct External {
+    element: Element,
+    lower_bound: i64,
+    /// Whether its bounds were set. In a struct, those override the bounds of other parts.
+    is_resized: bool,
+}
+
+impl External {
+    fn of(datatype: Datatype) -> Result<Self> {
+        let description = datatype.describe();
+        if description.constructor == Constructor::Predefined {
+            let size = Signature::predefined(description.fields)?.external;
+            let element = Element { layout: Layout::dense(size), extent: size as i64 };
+            return Ok(Self { element, lower_bound: 0, is_resized: false });
+        }
+        let parts = description.parts().iter().map(|part| Self::of(*part));
+        let parts = parts.collect::<Result<Vec<_>>>()?;
+        let elements: Vec<_> = parts.iter().map(|part| part.element.clone()).collect();
+        let (layout, numbers) = (construct(&description, &elements)?, description.numbers());
+        let whole_array = |rank_at: usize| {
+            let sizes = &numbers[rank_at + 1..][..numbers[rank_at] as usize];
+            (0, sizes.iter().product::<i64>() * elements[0].extent, true)
+        };
+        let (lower_bound, extent, is_resized) = match description.constructor {
+            Constructor::Resized => (numbers[0], numbers[1], true),
+            Constructor::Subarray => whole_array(0),
+            Constructor::DistributedArray => whole_array(2),
+            _ => Self::bounds(&description, &parts)?,
+        };
+        Ok(Self { element: Element { layout, extent }, lower_bound, is_resized })
+    }
+
+    /// Those of the same constructor, given parts that have bytes from one bound to the other.
+    fn bounds(description: &Description, parts: &[Self]) -> Result<(i64, i64, bool)> {
+        let is_resized = parts.iter().any(|part| part.is_resized);
+        let filled =
+            |&Self { element: Element { extent, .. }, lower_bound, is_resized: counts }| {
+                let size = if counts == is_resized { extent.max(0) as u64 } else { 0 };
+                Element { layout: Layout::dense(size).shift(lower_bound), extent }
+            };
+        let outline =
+            construct(description, &parts.iter().map(filled).collect::<Vec<_>>())?.outline();
+        Ok(outline.map_or((0, 0, is_resized), |it| (it.low, it.high - it.low, is_resized)))
+    }
+}
+
 fn construct(description: &Description, parts: &[Element]) -> Result<Layout> {
     use Constructor::*;
     let (constructor, numbers) = (description.constructor, description.numbers());
@@ -37,7 +105,7 @@ fn construct(description: &Description, parts: &[Element]) -> Result<Layout> {
     Ok(match constructor {
         Unknown => return Err(Class::TYPE.because("a datatype is null, or of an unknown kind")),
         Predefined => predefined(description),
-        Same => parts[0].layout.clone(),
+        Duplicate | Resized => parts[0].layout.clone(),
         Contiguous => parts[0].times(numbers[0]),
         Vector | ByteVector => parts[0].times(numbers[1]).repeat(numbers[0], numbers[2] * unit),
         Indexed | ByteIndexed | Struct => {

@@ -1,10 +1,12 @@
 //! Why a call fails, in MPI's terms.
 
+use std::io::Write;
+
 use sheaf::{Failure, Status};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// An error class of MPI's. `shim/handles.c` has the number of each, in this order.
+/// An error class of MPI's. `shim/errors.c` has the number of each, in this order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Class(pub u8);
 
@@ -23,6 +25,7 @@ impl Class {
     pub const IO: Self = Self(12);
     pub const DATA_REPRESENTATION: Self = Self(13);
     pub const INTERNAL: Self = Self(14);
+    pub const UNSUPPORTED: Self = Self(15);
 
     pub fn because(self, message: impl Into<String>) -> Error {
         Error { class: self, message: Some(message.into()) }
@@ -42,6 +45,15 @@ impl Class {
 pub struct Error {
     pub class: Class,
     pub message: Option<String>,
+}
+
+impl Error {
+    /// Gives the reason on standard error, unless another rank does.
+    pub fn print(&self) {
+        if let Some(message) = &self.message {
+            std::io::stderr().write_all(format!("sheaf: {message}\n").as_bytes()).ok();
+        }
+    }
 }
 
 impl From<Failure> for Error {

@@ -5,39 +5,50 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::{CStr, c_char, c_int, c_void};
-use std::io::Write;
+use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf::Memory;
 use sheaf::drafts::FileName;
 
+use crate::background::Completion;
+use crate::buffer::Given;
 use crate::contents;
 use crate::datatype::Element;
 use crate::error::{Class, Result};
 use crate::file::{File, Mode, Transfer};
-use crate::mpi::{Comm, Datatype};
-use crate::view::View;
+use crate::handle::{self, Start, Whence};
+use crate::mpi::{Comm, Datatype, note_reason};
+use crate::view::Wanted;
 
-type Handle = Mutex<File>;
+type Handle = Mutex<handle::Handle>;
 
-/// What a seek counts from.
+/// A read or a write, as the application asked for it.
 #[repr(C)]
-#[allow(dead_code, reason = "the shim makes these")]
-enum Whence {
-    Start,
-    Pointer,
-    End,
+struct Call<'a> {
+    transfer: Transfer,
+    /// Without one, it starts at a file pointer.
+    offset: Option<&'a i64>,
+    is_shared: bool,
+    buffer: Given,
+}
+
+impl Call<'_> {
+    fn start(&self) -> Start {
+        match self.offset {
+            Some(offset) => Start::At(*offset),
+            None if self.is_shared => Start::Shared,
+            None => Start::Individual,
+        }
+    }
 }
 
 fn guarded(body: impl FnOnce() -> Result<()>) -> c_int {
     let result = catch_unwind(AssertUnwindSafe(body)).unwrap_or(Err(Class::INTERNAL.quietly()));
     let Err(error) = result else { return 0 };
-    if let Some(message) = error.message {
-        std::io::stderr().write_all(format!("sheaf: {message}\n").as_bytes()).ok();
-    }
+    error.print();
+    note_reason(&error);
     error.class.0.into()
 }
 
@@ -59,24 +70,25 @@ unsafe extern "C" fn core_open(
 ) -> c_int {
     guarded(|| {
         // SAFETY: MPI requires a terminated string.
-        *place = Some(Box::new(File::open(comm, unsafe { file_name(name) }, mode)?.into()));
+        let file = File::open(comm, unsafe { file_name(name) }, mode)?;
+        *place = Some(Box::new(handle::Handle::new(file)?.into()));
         Ok(())
     })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn core_close(file: Box<Handle>) -> c_int {
-    guarded(|| file.into_inner().close())
+    guarded(|| file.into_inner().end(File::close))
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn core_finalize(file: Box<Handle>) -> c_int {
-    guarded(|| file.into_inner().finalize())
+    guarded(|| file.into_inner().end(File::finalize))
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn core_draft(file: &Handle) -> u64 {
-    file.lock().draft().0
+    file.lock().file.draft().0
 }
 
 #[unsafe(no_mangle)]
@@ -86,62 +98,67 @@ unsafe extern "C" fn core_delete(name: *const c_char) -> c_int {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn core_transfer(
+unsafe extern "C" fn core_transfer(file: &Handle, call: &Call, moved: &mut u64) -> c_int {
+    guarded(|| file.lock().transfer(call.transfer, call.start(), call.buffer).map(|n| *moved = n))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn core_start(
     file: &Handle,
-    transfer: Transfer,
-    offset: Option<&i64>,
-    buffer: *const c_void,
-    count: i64,
-    datatype: Datatype,
-    moved: &mut u64,
+    call: &Call,
+    place: &mut Option<Box<Completion>>,
 ) -> c_int {
     guarded(|| {
-        let element =
-            Class::COUNT.unless(count >= 0, "a count is negative").and(Element::of(datatype));
-        let buffer = element.and_then(|element| {
-            let fits = element.layout.size().checked_mul(count as u64).is_some();
-            Class::COUNT.unless(fits, "a buffer is larger than any memory")?;
-            Ok(element.times(count).shift(buffer.expose_provenance() as i64))
-        });
-        *moved = file.lock().transfer(transfer, offset.copied(), buffer, Arc::new(Addresses))?;
+        *place = Some(file.lock().start(call.transfer.writes, call.start(), call.buffer)?.into());
         Ok(())
     })
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn core_set_view(
-    file: &Handle,
-    displacement: i64,
-    elementary: Datatype,
-    tile: Datatype,
-    is_native: bool,
-) -> c_int {
-    let view = || {
-        Class::DATA_REPRESENTATION
-            .unless(is_native, "only the native representation is supported")?;
-        View::new(displacement, &Element::of(elementary)?, &Element::of(tile)?)
-    };
-    guarded(|| {
-        let mut file = file.lock();
-        (file.view, file.position) = (file.comm().agree(view())?, 0);
-        Ok(())
-    })
+extern "C" fn core_has_ended(completion: &Completion) -> bool {
+    completion.get().is_some()
+}
+
+#[unsafe(no_mangle)]
+#[allow(clippy::redundant_allocation, reason = "the shim holds the box")]
+extern "C" fn core_result(completion: Box<Completion>, moved: &mut u64) -> c_int {
+    guarded(|| completion.wait().clone().map(|bytes| *moved = bytes))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn core_set_view(file: &Handle, wanted: &Wanted, displacement: &mut i64) -> c_int {
+    guarded(|| file.lock().set_view(wanted).map(|found| *displacement = found))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn core_type_extent(file: &Handle, datatype: Datatype, extent: &mut i64) -> c_int {
+    let representation = file.lock().view.representation;
+    guarded(|| Element::of(datatype, representation).map(|element| *extent = element.extent))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn core_set_atomic(file: &Handle, is_atomic: bool) -> c_int {
+    guarded(|| file.lock().set_atomic(is_atomic))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn core_is_atomic(file: &Handle) -> bool {
+    file.lock().is_atomic
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn core_seek(file: &Handle, offset: i64, whence: Whence) -> c_int {
-    guarded(|| {
-        let mut file = file.lock();
-        let from = match whence {
-            Whence::Start => 0,
-            Whence::Pointer => file.position,
-            Whence::End => file.size().map(|size| file.view.end(size))?,
-        };
-        let position = from.checked_add(offset).filter(|position| *position >= 0);
-        file.position =
-            position.ok_or_else(|| Class::ARGUMENT.because("a seek leaves the view"))?;
-        Ok(())
-    })
+    guarded(|| file.lock().seek(offset, whence))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn core_seek_shared(file: &Handle, offset: i64, whence: Whence) -> c_int {
+    guarded(|| file.lock().seek_shared(offset, whence))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn core_shared_position(file: &Handle, position: &mut i64) -> c_int {
+    guarded(|| file.lock().shared_position().map(|found| *position = found))
 }
 
 #[unsafe(no_mangle)]
@@ -156,25 +173,25 @@ extern "C" fn core_byte_offset(file: &Handle, offset: i64, byte: &mut i64) -> c_
 
 #[unsafe(no_mangle)]
 extern "C" fn core_size(file: &Handle, size: &mut i64) -> c_int {
-    guarded(|| file.lock().size().map(|found| *size = found as i64))
+    guarded(|| file.lock().file.size().map(|found| *size = found as i64))
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn core_resize(file: &Handle, size: i64, only_grows: bool) -> c_int {
-    guarded(|| file.lock().resize(size, only_grows))
+    guarded(|| file.lock().together().resize(size, only_grows))
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn core_sync(file: &Handle) -> c_int {
-    guarded(|| file.lock().sync())
+    guarded(|| file.lock().together().sync())
 }
 
 /// Waits for no other thread, since that may be in a collective call that waits for the barrier.
 #[unsafe(no_mangle)]
 extern "C" fn core_settle(file: &Handle, together: bool) -> c_int {
     guarded(|| {
-        if let Some(mut file) = file.try_lock() {
-            file.settle(together);
+        if let Some(mut handle) = file.try_lock() {
+            handle.file.settle(together);
         }
         Ok(())
     })
@@ -182,12 +199,13 @@ extern "C" fn core_settle(file: &Handle, together: bool) -> c_int {
 
 #[unsafe(no_mangle)]
 extern "C" fn core_capacity(file: &Handle, wanted: Option<&u64>) -> u64 {
-    file.lock().capacity(wanted.copied())
+    file.lock().file.capacity(wanted.copied())
 }
 
-/// The application's memory, in which positions are addresses. Only [`core_transfer`] makes one,
-/// and it is used only within that call, at the addresses that the call's arguments describe.
-struct Addresses;
+/// The application's memory, in which positions are addresses. Only a
+/// [`Buffer`](crate::buffer::Buffer) makes one. It is used only until the call that was given that
+/// buffer has ended, at the addresses that the call's arguments describe.
+pub struct Addresses;
 
 impl Memory for Addresses {
     fn read(&self, address: u64, into: &mut [u8]) {

@@ -13,11 +13,10 @@ use sheaf::drafts::{FileName, MAX_FILE_SIZE, RunId};
 use crate::budget::{self, State};
 use crate::contents::{self, Contents};
 use crate::error::{Class, Error, Result};
-use crate::layout::Layout;
 use crate::mpi::Comm;
 use crate::share::Share;
 use crate::team::leave_idle_jobs;
-use crate::view::View;
+use crate::view::Access;
 
 /// The drafts that this process is writing, the oldest first.
 static WRITING: Mutex<Vec<Arc<Common>>> = Mutex::new(Vec::new());
@@ -34,6 +33,7 @@ pub struct Mode {
     pub truncate: bool,
     pub append: bool,
     pub delete_on_close: bool,
+    pub sequential: bool,
 }
 
 /// Which ranks make a call, and which way its bytes go.
@@ -57,14 +57,11 @@ pub struct File {
     common: Arc<Common>,
     /// Whether this handle began the draft, and so ends it.
     is_first: bool,
-    pub view: View,
-    /// The individual file pointer, as an offset of the view.
-    pub position: i64,
 }
 
 impl File {
     pub fn open(comm: Comm, name: Result<FileName>, mode: Mode) -> Result<Self> {
-        let valid = Class::MODE.unless(mode.is_valid, "the mode is contradictory, or sequential");
+        let valid = Class::MODE.unless(mode.is_valid, "the mode is contradictory");
         let name = comm.agree(valid.and(name))?;
         let is_same =
             comm.all_have(xxhash_rust::xxh3::xxh3_64(format!("{name}{mode:?}").as_bytes()));
@@ -77,12 +74,9 @@ impl File {
             Some(common) => common,
             None => Common::new(contents::open(comm, &name, mode)?, name, mode),
         };
-        let mut file = Self { mode, comm, common, is_first, view: View::whole(), position: 0 };
+        let mut file = Self { mode, comm, common, is_first };
         if mode.truncate && !is_first {
             file.resize(0, false)?;
-        }
-        if mode.append {
-            file.position = comm.max(comm.agree(file.size())?) as i64;
         }
         Ok(file)
     }
@@ -151,6 +145,25 @@ impl File {
         self.comm
     }
 
+    /// The ranks that take part in a call.
+    pub fn comm_for(&self, together: bool) -> Comm {
+        if together && self.comm.size > 1 { self.comm } else { Comm::ALONE }
+    }
+
+    pub fn mode(&self) -> Mode {
+        self.mode
+    }
+
+    /// What another thread needs in order to read and write.
+    pub fn state(&self) -> Arc<State> {
+        self.common.state.clone()
+    }
+
+    /// Lets other processes see this one's writes, and this one see those that they have published.
+    pub fn publish(&mut self, together: bool) -> Result<()> {
+        self.with(together, Share::publish)
+    }
+
     /// Saves what is pending on all ranks. Fails if any of them has ever lost a write.
     pub fn sync(&mut self) -> Result<()> {
         self.with(true, Share::sync)
@@ -185,31 +198,17 @@ impl File {
         })
     }
 
-    /// Moves the bytes of `buffer`, at `offset` or else at the file pointer. Says how many it did.
+    /// Moves the bytes of an access, and says how many it did.
     pub fn transfer(
         &mut self,
         Transfer { writes, together }: Transfer,
-        offset: Option<i64>,
-        buffer: Result<Layout>,
+        access: Result<Access>,
         memory: Arc<dyn Memory>,
     ) -> Result<u64> {
-        let start = offset.unwrap_or(self.position);
-        let access = self.permit(writes).and(buffer).and_then(|it| self.view.access(start, it));
-        let moved = self.with(together, |share, comm| {
-            let access = comm.agree(share.check().and(access))?;
-            if writes {
-                share.write(comm, &access, memory)
-            } else {
-                share.read(comm, &access, memory)
-            }
-        })?;
-        if offset.is_none() {
-            self.position += self.view.units(moved);
-        }
-        Ok(moved)
+        self.with(together, |share, comm| share.transfer(comm, writes, access, memory))
     }
 
-    fn permit(&self, writes: bool) -> Result<()> {
+    pub fn permit(&self, writes: bool) -> Result<()> {
         match writes {
             true => Class::READ_ONLY.unless(self.mode.writes, "the file is open for reading only"),
             false => Class::ACCESS.unless(self.mode.reads, "the file is open for writing only"),
@@ -217,8 +216,7 @@ impl File {
     }
 
     fn with<T>(&mut self, together: bool, work: impl FnOnce(&mut Share, Comm) -> T) -> T {
-        let comm = if together && self.comm.size > 1 { self.comm } else { Comm::ALONE };
-        work(&mut self.common.state.lock(), comm)
+        work(&mut self.common.state.lock(), self.comm_for(together))
     }
 }
 

@@ -23,6 +23,46 @@ enum Shape {
     Sequence(Arc<[(u64, Layout)]>),
 }
 
+/// How the runs of a layout follow each other, from the strictest to the loosest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Order {
+    Ascending,
+    /// No run starts before the one ahead of it, but some start within it.
+    Overlapping,
+    Descending,
+}
+
+/// Where the runs of a layout lie, in brief.
+#[derive(Debug, Clone, Copy)]
+pub struct Outline {
+    /// The lowest byte, and the one after the highest.
+    pub low: i64,
+    pub high: i64,
+    /// Where the run that starts highest does.
+    last: i64,
+    pub order: Order,
+}
+
+impl Outline {
+    pub fn shift(self, by: i64) -> Self {
+        Self { low: self.low + by, high: self.high + by, last: self.last + by, ..self }
+    }
+
+    pub fn followed_by(self, next: Self) -> Self {
+        let step = match next.low {
+            start if start < self.last => Order::Descending,
+            start if start < self.high => Order::Overlapping,
+            _ => Order::Ascending,
+        };
+        Self {
+            low: self.low.min(next.low),
+            high: self.high.max(next.high),
+            last: self.last.max(next.last),
+            order: self.order.max(next.order).max(step),
+        }
+    }
+}
+
 impl Layout {
     pub fn dense(size: u64) -> Self {
         Self { size, ..Self::default() }
@@ -67,6 +107,25 @@ impl Layout {
     /// How many bytes it has, not counting gaps.
     pub fn size(&self) -> u64 {
         self.size
+    }
+
+    /// None if it has no bytes.
+    pub fn outline(&self) -> Option<Outline> {
+        let outline = match &self.shape {
+            Shape::Dense if self.size == 0 => return None,
+            Shape::Dense => {
+                Outline { low: 0, high: self.size as i64, last: 0, order: Order::Ascending }
+            }
+            Shape::Repeat(part, stride) => {
+                let (first, count) = (part.outline()?, (self.size / part.size) as i64);
+                let order = first.followed_by(first.shift(*stride)).order;
+                Outline { order, ..first.followed_by(first.shift((count - 1) * stride)) }
+            }
+            Shape::Sequence(parts) => {
+                parts.iter().filter_map(|(_, part)| part.outline()).reduce(Outline::followed_by)?
+            }
+        };
+        Some(outline.shift(self.displacement))
     }
 
     /// Where the byte at `position` lies, and how many lie in a row from there. The caller keeps

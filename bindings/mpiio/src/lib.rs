@@ -8,15 +8,23 @@
 //! the draft. Everything else goes at once to the [`contents`]. [`file`](mod@file) ties those together.
 //! A read takes the same path, but a small one may be answered from [`ahead`].
 //! All files share one [`budget`] for those two buffers.
+//!
+//! Above the file, a [`handle`] has the view, the file pointers and atomic mode. It leaves nonblocking
+//! collective calls to the [`background`], and agrees with other ranks through the [`hub`].
 
 mod ahead;
+mod background;
 mod budget;
+mod buffer;
 mod contents;
 mod datatype;
 mod draft;
 mod error;
+mod external;
 mod ffi;
 mod file;
+mod handle;
+mod hub;
 mod layout;
 mod mapped;
 mod mpi;

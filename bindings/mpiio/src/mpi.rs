@@ -9,7 +9,9 @@ use std::ffi::{c_int, c_void};
 
 use bytemuck::Pod;
 
-use crate::error::{Class, Result};
+use crate::background::exchange;
+use crate::error::{Class, Error, Result};
+use crate::hub::{Request, number};
 
 unsafe extern "C" {
     fn shim_reduce(comm: c_int, value: u64, adds: bool) -> u64;
@@ -17,9 +19,17 @@ unsafe extern "C" {
     fn shim_gather(comm: c_int, mine: *const c_void, length: usize, all: *mut c_void);
     fn shim_describe(datatype: Datatype, description: *mut Description);
     fn shim_release(description: *mut Description);
+    fn shim_note_reason(outcome: c_int, text: *const u8, length: usize);
     pub safe static shim_order_c: i64;
     pub safe static shim_distribute_none: i64;
     pub safe static shim_distribute_block: i64;
+}
+
+/// Keeps an error's message for `MPI_Error_string`.
+pub fn note_reason(error: &Error) {
+    let text = error.message.as_deref().unwrap_or_default();
+    // SAFETY: the shim copies no more than that length.
+    unsafe { shim_note_reason(error.class.0.into(), text.as_ptr(), text.len()) }
 }
 
 /// A communicator. Every method is collective.
@@ -29,11 +39,18 @@ pub struct Comm {
     handle: c_int,
     pub rank: u32,
     pub size: u32,
+    /// Whether it is used by a thread that may not call MPI, and must agree through the hub.
+    is_without_mpi: bool,
 }
 
 impl Comm {
     /// One process, which needs no MPI in order to agree with itself.
-    pub const ALONE: Self = Self { handle: 0, rank: 0, size: 1 };
+    pub const ALONE: Self = Self { handle: 0, rank: 0, size: 1, is_without_mpi: false };
+
+    /// The same ranks, as their [background](crate::background) threads.
+    pub fn without_mpi(self) -> Self {
+        Self { is_without_mpi: true, ..self }
+    }
 
     pub fn max(self, value: u64) -> u64 {
         self.reduce(value, false)
@@ -49,6 +66,10 @@ impl Comm {
     }
 
     fn reduce(self, value: u64, adds: bool) -> u64 {
+        if self.is_without_mpi {
+            let request = if adds { Request::Sum } else { Request::Max };
+            return number(&exchange(request, &value.to_le_bytes()));
+        }
         // SAFETY: a communicator of more than one rank came from the shim.
         if self.size == 1 { value } else { unsafe { shim_reduce(self.handle, value, adds) } }
     }
@@ -56,7 +77,10 @@ impl Comm {
     /// Every rank's value, in the order of the ranks.
     pub fn gather<T: Pod>(self, mine: T) -> Vec<T> {
         let mut all = vec![mine; self.size as usize];
-        if self.size > 1 {
+        if self.is_without_mpi {
+            let joined = exchange(Request::Join, bytemuck::bytes_of(&mine));
+            bytemuck::cast_slice_mut(&mut all).copy_from_slice(&joined);
+        } else if self.size > 1 {
             let (from, into) = ((&raw const mine).cast(), all.as_mut_ptr().cast());
             // SAFETY: there is room for every rank's value, and any bytes make a `T`.
             unsafe { shim_gather(self.handle, from, size_of::<T>(), into) };
@@ -76,12 +100,20 @@ impl Comm {
 
     /// Gives all ranks the result of `work`, which only rank zero does.
     pub fn lead<T: Pod>(self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        let mut value = self.agree(if self.rank == 0 { work() } else { Ok(T::zeroed()) })?;
-        if self.size > 1 {
+        let value = self.agree(if self.rank == 0 { work() } else { Ok(T::zeroed()) })?;
+        Ok(self.broadcast(value))
+    }
+
+    /// Gives all ranks the value of rank zero.
+    pub fn broadcast<T: Pod>(self, mut value: T) -> T {
+        if self.is_without_mpi {
+            let mine = if self.rank == 0 { bytemuck::bytes_of(&value) } else { &[] };
+            value = bytemuck::pod_read_unaligned(&exchange(Request::Join, mine));
+        } else if self.size > 1 {
             // SAFETY: any bytes make a `T`.
             unsafe { shim_broadcast(self.handle, (&raw mut value).cast(), size_of::<T>()) };
         }
-        Ok(value)
+        value
     }
 }
 
@@ -97,8 +129,8 @@ pub struct Datatype(c_int);
 pub enum Constructor {
     Unknown,
     Predefined,
-    /// A duplicate, or one that was resized.
-    Same,
+    Duplicate,
+    Resized,
     Contiguous,
     Vector,
     ByteVector,
@@ -109,6 +141,27 @@ pub enum Constructor {
     Struct,
     Subarray,
     DistributedArray,
+}
+
+/// How a number in memory differs from one in `external32`, besides the order of its bytes.
+#[repr(u8)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(dead_code, reason = "the shim makes these")]
+pub enum Encoding {
+    Plain,
+    /// An integer whose sign must be extended.
+    Signed,
+    X87,
+    Unknown,
+}
+
+/// A number, and how many bytes it has in memory and in `external32`.
+#[repr(C)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Number {
+    pub encoding: Encoding,
+    pub native: u8,
+    pub external: u8,
 }
 
 /// What MPI says of a datatype.
@@ -122,6 +175,8 @@ pub struct Description {
     number_count: usize,
     parts: *const Datatype,
     part_count: usize,
+    /// Those of a predefined type. The second is empty, unless the type is complex or a pair.
+    pub fields: [Number; 2],
 }
 
 impl Datatype {

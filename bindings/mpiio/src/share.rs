@@ -90,6 +90,18 @@ impl Share {
         self.or_lose(resized)
     }
 
+    /// Reads or writes, unless any rank of `comm` has no access to make, or has lost a write.
+    pub fn transfer(
+        &mut self,
+        comm: Comm,
+        writes: bool,
+        access: Result<Access>,
+        memory: Arc<dyn Memory>,
+    ) -> Result<u64> {
+        let access = comm.agree(self.check().and(access))?;
+        if writes { self.write(comm, &access, memory) } else { self.read(comm, &access, memory) }
+    }
+
     pub fn read(&mut self, comm: Comm, access: &Access, memory: Arc<dyn Memory>) -> Result<u64> {
         let is_small = comm.size == 1 && access.length < BLOCK;
         let whole = access.spans().next().filter(|(piece, _)| piece.length == access.length);

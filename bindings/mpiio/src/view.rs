@@ -1,17 +1,34 @@
 //! The part of a file that a rank sees, and the spans that one access through it makes.
 
+use std::ops::Range;
+
 use sheaf::Piece;
 use sheaf::drafts::{MAX_FILE_SIZE, Span};
 
-use crate::datatype::Element;
+use crate::datatype::{Element, Representation};
 use crate::error::{Class, Result};
-use crate::layout::Layout;
+use crate::layout::{Layout, Order, Outline};
+use crate::mpi::Datatype;
+
+/// The arguments of `MPI_File_set_view`.
+#[repr(C)]
+pub struct Wanted {
+    pub displacement: i64,
+    pub is_at_shared_pointer: bool,
+    elementary: Datatype,
+    tile: Datatype,
+    representation: Representation,
+}
 
 pub struct View {
     /// The file type, repeated to beyond the end of any file.
     tiles: Layout,
     /// The size of the elementary type, in which offsets are counted.
     unit: u64,
+    /// The size of the file type, if copies of it overlap, so that an access must keep within one.
+    /// Programs set such views, and then use only the first copy.
+    lone_tile: Option<u64>,
+    pub representation: Representation,
 }
 
 /// Bytes of a view, paired with bytes of memory.
@@ -26,17 +43,38 @@ pub struct Access {
 impl View {
     /// The whole file, in bytes.
     pub fn whole() -> Self {
-        Self { tiles: Layout::dense(2 * MAX_FILE_SIZE), unit: 1 }
+        let tiles = Layout::dense(2 * MAX_FILE_SIZE);
+        Self { tiles, unit: 1, lone_tile: None, representation: Representation::Native }
     }
 
-    pub fn new(displacement: i64, elementary: &Element, tile: &Element) -> Result<Self> {
+    /// Only a view that is not `writable` may have a byte of the file twice.
+    pub fn new(displacement: i64, wanted: &Wanted, writable: bool) -> Result<Self> {
+        let representation = wanted.representation;
+        let elementary = Element::of(wanted.elementary, representation)?;
+        let tile = Element::of(wanted.tile, representation)?;
         let (unit, size) = (elementary.layout.size(), tile.layout.size());
         let is_within = (0..=MAX_FILE_SIZE as i64).contains(&displacement);
-        Class::ARGUMENT.unless(is_within, "a view must start between 0 and 2^60")?;
-        let is_whole = unit > 0 && size.is_multiple_of(unit);
+        Class::ARGUMENT.unless(is_within, "a view's displacement must be from 0 to 2^60")?;
+        let is_whole = size.is_multiple_of(unit);
         Class::TYPE.unless(is_whole, "a file type must be made of whole elementary types")?;
+
+        let loosest = if writable { Order::Ascending } else { Order::Overlapping };
+        let outline = tile.layout.outline();
+        [elementary.layout.outline(), outline]
+            .iter()
+            .flatten()
+            .try_for_each(|it| check(it, loosest))?;
+        let overlaps =
+            outline.is_some_and(|it| it.followed_by(it.shift(tile.extent)).order > loosest);
         let count = 2 * MAX_FILE_SIZE / size.max(tile.extent.unsigned_abs()).max(1);
-        Ok(Self { tiles: tile.times(count as i64).shift(displacement), unit })
+        let tiles = tile.times(count as i64).shift(displacement);
+        Ok(Self { tiles, unit: unit.max(1), lone_tile: overlaps.then_some(size), representation })
+    }
+
+    /// How many elementary types there are in the `bytes` of one access.
+    pub fn whole_units(&self, bytes: u64) -> Result<u64> {
+        let why = "only a whole number of elementary types can be read or written";
+        Class::IO.unless(bytes.is_multiple_of(self.unit), why).map(|()| bytes / self.unit)
     }
 
     /// How many whole elementary types there are in `bytes`.
@@ -69,6 +107,9 @@ impl View {
         if length > 0 {
             self.locate(start)?;
             self.locate(start.saturating_add(length - 1))?;
+            let fits = self.lone_tile.is_none_or(|size| start % size + length <= size);
+            Class::IO
+                .unless(fits, "an access spans copies of a file type whose extent is too small")?;
         }
         Ok(Access { file: self.tiles.clone(), start, memory, length })
     }
@@ -85,7 +126,22 @@ impl View {
     }
 }
 
+/// MPI names no class for these mistakes. This is ROMIO's.
+fn check(outline: &Outline, loosest: Order) -> Result<()> {
+    let is_ordered = outline.low >= 0 && outline.order < Order::Descending;
+    Class::IO
+        .unless(is_ordered, "the displacements in a view must not be negative, nor decrease")?;
+    Class::IO
+        .unless(outline.order <= loosest, "the view of a writable file must not overlap itself")
+}
+
 impl Access {
+    /// The bytes of a writable file from its first to its last, gaps included.
+    pub fn range(&self) -> Range<u64> {
+        let byte = |position| self.file.run_at(self.start + position).0 as u64;
+        self.length.checked_sub(1).map_or(0..0, |last| byte(0)..byte(last) + 1)
+    }
+
     /// The runs that are contiguous both in the file and in memory, each with its address.
     pub fn spans(&self) -> impl Iterator<Item = Span> {
         let mut done = 0;

@@ -139,7 +139,6 @@ static void handle(MPI_File *file, int *class, ...) {
 
 static void errors_and_deleting(void) {
     MPI_File file;
-    MPI_Request request;
     MPI_Errhandler handler;
     FAILS(try_open(MPI_COMM_WORLD, "sheaf:missing", MPI_MODE_RDWR, &file), NO_SUCH_FILE);
     FAILS(try_open(MPI_COMM_WORLD, "sheaf:../drafts/1", NEW, &file), BAD_FILE);
@@ -150,15 +149,12 @@ static void errors_and_deleting(void) {
     FAILS(put_all(file, rank == 2 ? -1 : rank, "x"), ARG);
     FAILS(put(file, (MPI_Offset)1 << 60, "x"), ARG);
     FAILS(MPI_File_set_size(file, rank), ARG);
-    FAILS(MPI_File_set_view(file, 0, MPI_INT, MPI_INT, "external32", MPI_INFO_NULL),
+    FAILS(MPI_File_set_view(file, 0, MPI_INT, MPI_INT, "of-my-own", MPI_INFO_NULL),
           UNSUPPORTED_DATAREP);
-    FAILS(MPI_File_iwrite_shared(file, "x", 1, MPI_CHAR, &request), UNSUPPORTED_OPERATION);
-    FAILS(MPI_File_read_shared(file, &request, 1, MPI_CHAR, MPI_STATUS_IGNORE),
-          UNSUPPORTED_OPERATION);
     MPI_File_create_errhandler(handle, &handler);
     OK(MPI_File_set_errhandler(file, handler));
-    FAILS(MPI_File_set_atomicity(file, 1), UNSUPPORTED_OPERATION);
-    FAILS(handled, UNSUPPORTED_OPERATION);
+    FAILS(MPI_File_set_atomicity(file, rank % 2), ARG);
+    FAILS(handled, ARG);
     CHECK(holds(file, ""));
     OK(MPI_File_close(&file));
 

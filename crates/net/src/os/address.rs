@@ -49,17 +49,22 @@ pub fn as_bound(asked: &Address, bound: &SockAddr) -> io::Result<Address> {
 /// This machine's address on `interface`. Without one, the address that suits those who will dial
 /// it: the cluster's aggregators if it has any, and otherwise the job's other nodes.
 pub fn own_ip(cluster: &Cluster, interface: Option<&Interface>) -> io::Result<IpAddr> {
-    if let Some(interface) = interface {
-        let addresses = own_addresses()?;
-        return interface.choose(&addresses).ok_or_else(|| no_match(interface, &addresses));
-    }
-    if cluster.folder.is_some() {
-        return Ok(best_guess(&own_addresses().unwrap_or_default()));
+    if interface.is_some() || cluster.folder.is_some() {
+        return ip_for_job(interface);
     }
     let routed = towards_cluster(cluster)?;
     let may_choose = cluster.aggregators.is_empty() && !routed.is_loopback();
     let fast = || Interface::fast().choose(&own_addresses().ok()?);
     Ok(may_choose.then(fast).flatten().unwrap_or(routed))
+}
+
+/// This machine's address on `interface`. Without one, its likeliest address for a job's other nodes.
+pub fn ip_for_job(interface: Option<&Interface>) -> io::Result<IpAddr> {
+    let Some(interface) = interface else {
+        return Ok(best_guess(&own_addresses().unwrap_or_default()));
+    };
+    let addresses = own_addresses()?;
+    interface.choose(&addresses).ok_or_else(|| no_match(interface, &addresses))
 }
 
 /// A fast network, or that of the default route, or any. The machine's own name is no guide, because

@@ -22,6 +22,11 @@ fn limits() -> (u64, u64) {
     getrlimit(Resource::RLIMIT_NOFILE).unwrap_or((u64::MAX, u64::MAX))
 }
 
+/// How many files and sockets this process could have open, if it raised its soft limit.
+pub fn descriptor_limit() -> u64 {
+    limits().1
+}
+
 /// Lets this process open as many files and sockets as its hard limit allows.
 pub fn raise_descriptor_limit() {
     let (_, hard) = limits();

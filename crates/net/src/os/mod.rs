@@ -29,8 +29,8 @@ mod traps;
 mod usage;
 mod writer;
 
-pub use address::listening_place;
-pub use descriptors::{explain_shortage, raise_descriptor_limit};
+pub use address::{ip_for_job, listening_place};
+pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit};
 pub use frame::Protection;
 pub use keys::Keys;
 pub use location::{Location, environment, parse_variable};

@@ -1,0 +1,87 @@
+/* Error classes, their messages, and error handlers. */
+#include "shim.h"
+
+#include <stdatomic.h>
+#include <stdio.h>
+#include <string.h>
+
+int mpi_class(int outcome) {
+    /* In the order of src/error.rs. */
+    static const int classes[] = {
+        MPI_SUCCESS,          MPI_ERR_ARG,         MPI_ERR_COUNT,
+        MPI_ERR_TYPE,         MPI_ERR_AMODE,       MPI_ERR_BAD_FILE,
+        MPI_ERR_NO_SUCH_FILE, MPI_ERR_FILE_EXISTS, MPI_ERR_FILE_IN_USE,
+        MPI_ERR_ACCESS,       MPI_ERR_READ_ONLY,   MPI_ERR_NO_SPACE,
+        MPI_ERR_IO,           MPI_ERR_UNSUPPORTED_DATAREP,
+        MPI_ERR_INTERN,       MPI_ERR_UNSUPPORTED_OPERATION,
+    };
+    return classes[outcome];
+}
+
+/* An error's code is just its class, so MPI_Error_string adds the reason for the thread's last. */
+
+static _Thread_local struct {
+    int class;
+    char reason[MPI_MAX_ERROR_STRING];
+} last_error;
+
+void shim_note_reason(int outcome, const char *text, size_t length) {
+    last_error.class = mpi_class(outcome);
+    snprintf(last_error.reason, sizeof last_error.reason, "%.*s", (int)length, length ? text : "");
+}
+
+static int add_reason(int result, int code, char *text, int *length) {
+    if (result != MPI_SUCCESS || code != last_error.class || !*last_error.reason) return result;
+    /* A profiler may have passed the call through this library already. */
+    static const char lead[] = "; Sheaf's last such error: ";
+    if (strstr(text, lead)) return result;
+    strncat(text, lead, MPI_MAX_ERROR_STRING - 1 - strlen(text));
+    strncat(text, last_error.reason, MPI_MAX_ERROR_STRING - 1 - strlen(text));
+    *length = strlen(text);
+    return result;
+}
+
+#define WITH_REASON(function, unused)                                                              \
+    int function(int code, char *text, int *length) {                                              \
+        return add_reason(NEXT(function)(code, text, length), code, text, length);                 \
+    }
+
+BOTH_NAMES(WITH_REASON, Error_string, )
+
+/* Where the code goes that an error handler leaves behind, while this thread is calling one. */
+static _Thread_local int *handled_code;
+
+int conclude(MPI_File handle, int class) {
+    if (class == MPI_SUCCESS || handle == MPI_FILE_NULL) return class;
+    int *outer = handled_code;
+    handled_code = &class;
+    PMPI_File_call_errhandler(handle, class);
+    handled_code = outer;
+    return class;
+}
+
+/* In MPICH, a call returns the code as its error handler has changed it. MPI_File_call_errhandler
+ * does not give that back, so the program's first few handlers are called through these. */
+#ifdef MPICH
+
+static MPI_File_errhandler_function *_Atomic handlers[4];
+
+#define RELAY(index)                                                                               \
+    static void relay_##index(MPI_File *handle, int *code, ...) {                                  \
+        handlers[index](handle, code);                                                             \
+        if (handled_code) *handled_code = *code;                                                   \
+    }
+
+RELAY(0) RELAY(1) RELAY(2) RELAY(3)
+
+EXPORT(File_create_errhandler, (MPI_File_errhandler_function *function, MPI_Errhandler *handler)) {
+    static MPI_File_errhandler_function *const relays[] = {relay_0, relay_1, relay_2, relay_3};
+    for (int i = 0; function && i < 4; i++) {
+        MPI_File_errhandler_function *found = NULL;
+        if (atomic_compare_exchange_strong(&handlers[i], &found, function) || found == function)
+            return NATIVE(File_create_errhandler)(relays[i], handler);
+    }
+    return NATIVE(File_create_errhandler)(function, handler);
+}
+
+#endif

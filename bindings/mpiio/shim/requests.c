@@ -1,0 +1,175 @@
+/* The requests of nonblocking collective calls.
+ *
+ * The thread that makes such a call may not tell MPI that it has ended. So the functions that wait
+ * for requests, or test them, are taken over, and do that first. While the program has no such
+ * request, they only pass the call on. */
+#include "shim.h"
+
+#include <pthread.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+struct request {
+    MPI_Request handle;
+    MPI_File file;
+    /* Null once the call has ended. */
+    struct core_completion *completion;
+    uint64_t moved;
+    int class;
+    bool is_freed;
+    struct request *next;
+};
+
+/* Those that have not both ended and been freed. MPI is never called under the lock. */
+static struct request *_Atomic requests;
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+
+static void remove_if_over(struct request *request) {
+    if (request->completion || !request->is_freed) return;
+    struct request *before = requests;
+    while (before != request && before->next != request) before = before->next;
+    if (before == request) requests = request->next;
+    else before->next = request->next;
+    free(request);
+}
+
+/* MPI would give a failure to the error handler of MPI_COMM_WORLD, which aborts. So it is hidden in
+ * the source and tag of the status, which mean nothing for a file, until MPI has returned. */
+enum { FAILED = -0x5eaf };
+
+static _Thread_local struct failure {
+    MPI_File file;
+    int class;
+} failure;
+
+static int query(void *state, MPI_Status *status) {
+    struct request *request = state;
+    report(request->moved, status);
+    status->MPI_SOURCE = request->class == MPI_SUCCESS ? MPI_UNDEFINED : FAILED;
+    status->MPI_TAG = request->class;
+    if (request->class != MPI_SUCCESS) failure = (struct failure){request->file, request->class};
+    return MPI_SUCCESS;
+}
+
+static int release(void *state) {
+    struct request *request = state;
+    pthread_mutex_lock(&lock);
+    request->is_freed = true;
+    remove_if_over(request);
+    pthread_mutex_unlock(&lock);
+    return MPI_SUCCESS;
+}
+
+static int cancel(void *state __attribute__((unused)), int done __attribute__((unused))) {
+    return MPI_SUCCESS;
+}
+
+int start_request(struct file *file, const struct call *call, MPI_Request *handle) {
+    struct request *request = allocate(1, sizeof *request);
+    int class = mpi_class(core_start(file->core, call, &request->completion));
+    if (class != MPI_SUCCESS) {
+        free(request);
+        return class;
+    }
+    PMPI_Grequest_start(query, release, cancel, request, handle);
+    request->handle = *handle;
+    request->file = file->handle;
+    pthread_mutex_lock(&lock);
+    request->next = requests;
+    requests = request;
+    pthread_mutex_unlock(&lock);
+    return MPI_SUCCESS;
+}
+
+/* The handle of a call that has newly ended, or else a null one. */
+static MPI_Request take_ended(void) {
+    MPI_Request handle = MPI_REQUEST_NULL;
+    pthread_mutex_lock(&lock);
+    struct request *it = requests;
+    while (it && !(it->completion && core_has_ended(it->completion))) it = it->next;
+    if (it) {
+        it->class = mpi_class(core_result(it->completion, &it->moved));
+        it->completion = NULL;
+        handle = it->handle;
+        remove_if_over(it);
+    }
+    pthread_mutex_unlock(&lock);
+    return handle;
+}
+
+void complete_requests(void) {
+    for (MPI_Request handle; (handle = take_ended()) != MPI_REQUEST_NULL;)
+        PMPI_Grequest_complete(handle);
+}
+
+/* Whether any of these belongs to a call that has yet to end. */
+static bool is_running(int count, const MPI_Request *handles) {
+    bool found = false;
+    complete_requests();
+    pthread_mutex_lock(&lock);
+    for (struct request *it = requests; it && !found; it = it->next)
+        for (int i = 0; i < count && it->completion; i++) found |= handles[i] == it->handle;
+    pthread_mutex_unlock(&lock);
+    return found;
+}
+
+/* What a function returns that MPI has answered with `code`. If it has several statuses, `count` is
+ * how many it filled in. */
+static int outcome(int code, const int *count, MPI_Status *statuses) {
+    struct failure found = failure;
+    failure.class = MPI_SUCCESS;
+    if (found.class == MPI_SUCCESS) return code;
+    for (int i = 0; count && statuses != MPI_STATUSES_IGNORE && i < *count; i++) {
+        bool has_failed = statuses[i].MPI_SOURCE == FAILED;
+        if (has_failed) statuses[i].MPI_SOURCE = MPI_UNDEFINED;
+        if (has_failed || code == MPI_SUCCESS)
+            statuses[i].MPI_ERROR = has_failed ? statuses[i].MPI_TAG : MPI_SUCCESS;
+    }
+    int class = conclude(find_file(found.file) ? found.file : MPI_FILE_NULL, found.class);
+    return count ? MPI_ERR_IN_STATUS : class;
+}
+
+/* Short beside any call, and long enough to leave the processor to the thread that makes it. */
+enum { POLL_MICROSECONDS = 50 };
+
+#define TEST(function, parameters, arguments, filled, statuses)                                    \
+    int function parameters {                                                                      \
+        if (!requests) return NEXT(function) arguments;                                            \
+        complete_requests();                                                                       \
+        int code = NEXT(function) arguments;                                                       \
+        return outcome(code, filled, statuses);                                                    \
+    }
+
+/* `test` sets `done`. Testing also lets MPI make progress, which other ranks may need. */
+#define WAIT(function, parameters, arguments, count, test, filled, statuses)                       \
+    int function parameters {                                                                      \
+        if (!requests) return NEXT(function) arguments;                                            \
+        int code = MPI_SUCCESS, done = false;                                                      \
+        while (is_running(count, handles) && (code = test) == MPI_SUCCESS && !done)                \
+            usleep(POLL_MICROSECONDS);                                                             \
+        if (code == MPI_SUCCESS && !done) code = NEXT(function) arguments;                         \
+        return outcome(code, filled, statuses);                                                    \
+    }
+
+BOTH_NAMES(TEST, Request_get_status, (MPI_Request handle, int *done, MPI_Status *status),
+           (handle, done, status), NULL, NULL)
+BOTH_NAMES(TEST, Test, (MPI_Request *handle, int *done, MPI_Status *status), (handle, done, status),
+           NULL, NULL)
+BOTH_NAMES(TEST, Testany, (int n, MPI_Request handles[], int *index, int *done, MPI_Status *status),
+           (n, handles, index, done, status), NULL, NULL)
+BOTH_NAMES(TEST, Testall, (int n, MPI_Request handles[], int *done, MPI_Status statuses[]),
+           (n, handles, done, statuses), &n, statuses)
+BOTH_NAMES(TEST, Testsome, (int n, MPI_Request handles[], int *ended, int at[], MPI_Status statuses[]),
+           (n, handles, ended, at, statuses), ended, statuses)
+
+BOTH_NAMES(WAIT, Wait, (MPI_Request *handles, MPI_Status *status), (handles, status), 1,
+           NATIVE(Test)(handles, &done, status), NULL, NULL)
+BOTH_NAMES(WAIT, Waitany, (int n, MPI_Request handles[], int *index, MPI_Status *status),
+           (n, handles, index, status), n, NATIVE(Testany)(n, handles, index, &done, status), NULL,
+           NULL)
+BOTH_NAMES(WAIT, Waitall, (int n, MPI_Request handles[], MPI_Status statuses[]),
+           (n, handles, statuses), n, NATIVE(Testall)(n, handles, &done, statuses), &n, statuses)
+BOTH_NAMES(WAIT, Waitsome, (int n, MPI_Request handles[], int *ended, int at[], MPI_Status statuses[]),
+           (n, handles, ended, at, statuses), n,
+           ({ int tested = NATIVE(Testsome)(n, handles, ended, at, statuses); done = *ended; tested; }),
+           ended, statuses)

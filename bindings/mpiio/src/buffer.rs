@@ -1,0 +1,58 @@
+//! The memory that one call reads or writes.
+
+use std::sync::Arc;
+
+use sheaf::Memory;
+
+use crate::datatype::{Element, Representation};
+use crate::error::{Class, Result};
+use crate::external::{Converted, Signature};
+use crate::ffi::Addresses;
+use crate::layout::Layout;
+use crate::mpi::Datatype;
+
+/// A buffer as the application gives it.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Given {
+    address: usize,
+    count: i64,
+    datatype: Datatype,
+}
+
+pub struct Buffer {
+    /// Where in [`Self::memory`] the bytes for the file are.
+    pub layout: Layout,
+    converted: Option<Arc<Converted>>,
+}
+
+impl Buffer {
+    pub fn new(Given { address, count, datatype }: Given, to: Representation) -> Result<Self> {
+        Class::COUNT.unless(count >= 0, "a count is negative")?;
+        let element = Element::of(datatype, Representation::Native)?;
+        let fits = element.layout.size().checked_mul(count as u64).is_some();
+        Class::COUNT.unless(fits, "a buffer is larger than any memory")?;
+        let layout = element.times(count).shift(address as i64);
+        if to == Representation::Native {
+            return Ok(Self { layout, converted: None });
+        }
+        let signature = Signature::of(datatype)?.times(count as u64);
+        Ok(Self {
+            layout: Layout::dense(signature.external),
+            converted: Some(Converted::new(signature, layout, Arc::new(Addresses)).into()),
+        })
+    }
+
+    pub fn empty() -> Self {
+        Self { layout: Layout::default(), converted: None }
+    }
+
+    pub fn memory(&self) -> Arc<dyn Memory> {
+        self.converted.clone().map_or_else(|| Arc::new(Addresses) as _, |converted| converted as _)
+    }
+
+    /// How many of its own bytes it takes to move the first `in_file`.
+    pub fn bytes_in_memory(&self, in_file: u64) -> u64 {
+        self.converted.as_ref().map_or(in_file, |converted| converted.bytes_in_memory(in_file))
+    }
+}

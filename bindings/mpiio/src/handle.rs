@@ -1,0 +1,262 @@
+//! What MPI keeps with a file's handle: the view, the two file pointers, and atomic mode.
+
+use crate::background::{Call, Completion, Worker};
+use crate::buffer::{Buffer, Given};
+use crate::error::{Class, Result};
+use crate::file::{File, Transfer};
+use crate::hub::Hub;
+use crate::view::{Access, View, Wanted};
+
+/// Where a transfer starts. At the shared pointer, a collective one is in the order of the ranks.
+#[derive(Clone, Copy)]
+pub enum Start {
+    At(i64),
+    Individual,
+    Shared,
+}
+
+/// What a seek counts from.
+#[repr(C)]
+#[derive(Clone, Copy)]
+#[allow(dead_code, reason = "the shim makes these")]
+pub enum Whence {
+    Start,
+    Pointer,
+    End,
+    Invalid,
+}
+
+pub struct Handle {
+    // Declared first, so that its calls end before the file is dropped.
+    worker: Option<Worker>,
+    /// Whether a nonblocking collective call has started since the last blocking one.
+    has_started: bool,
+    pub file: File,
+    pub view: View,
+    /// The individual file pointer, as an offset of the view.
+    pub position: i64,
+    /// Where the shared pointer was last set, and how often it has been. The hub counts from there.
+    shared_origin: i64,
+    shared_epoch: u64,
+    pub is_atomic: bool,
+    hub: Hub,
+}
+
+impl Handle {
+    pub fn new(mut file: File) -> Result<Self> {
+        let comm = file.comm();
+        let position =
+            if file.mode().append { comm.max(comm.agree(file.size())?) as i64 } else { 0 };
+        Ok(Self {
+            worker: None,
+            has_started: false,
+            file,
+            view: View::whole(),
+            position,
+            shared_origin: position,
+            shared_epoch: 0,
+            is_atomic: false,
+            hub: Hub::new(comm),
+        })
+    }
+
+    /// The file, for a blocking collective call. That comes after the nonblocking ones before it.
+    pub fn together(&mut self) -> &mut File {
+        if std::mem::take(&mut self.has_started) {
+            // Another rank may need this one to make progress in MPI before it can start them.
+            self.file.comm().max(0);
+            self.worker.iter().for_each(Worker::finish);
+        }
+        &mut self.file
+    }
+
+    /// Closes the file with `close`. The hub lasts until then, since other ranks may still need it.
+    pub fn end(mut self, close: fn(File) -> Result<()>) -> Result<()> {
+        self.together();
+        drop(self.worker);
+        close(self.file)
+    }
+
+    /// Gives the displacement, which only a sequential file takes from the shared pointer.
+    pub fn set_view(&mut self, wanted: &Wanted) -> Result<i64> {
+        let (comm, mode) = (self.together().comm(), self.file.mode());
+        let displacement = match mode.sequential {
+            true => self.advance_in_order(0).and_then(|at| self.view.byte_offset(at)),
+            false => Ok(wanted.displacement as u64),
+        };
+        let view = Class::ARGUMENT
+            .unless(
+                wanted.is_at_shared_pointer == mode.sequential,
+                "the displacement must be MPI_DISPLACEMENT_CURRENT for a sequential file, and for no other",
+            )
+            .and(displacement)
+            .and_then(|at| Ok((View::new(at as i64, wanted, mode.writes)?, at as i64)));
+        let (view, displacement) = comm.agree(view)?;
+        (self.view, self.position) = (view, 0);
+        self.set_shared(0);
+        Ok(displacement)
+    }
+
+    pub fn set_atomic(&mut self, is_atomic: bool) -> Result<()> {
+        let comm = self.together().comm();
+        let is_same = comm.all_have(is_atomic.into());
+        comm.agree(Class::ARGUMENT.unless(is_same, "ranks disagree on atomic mode"))?;
+        if is_atomic && !self.is_atomic {
+            self.file.publish(true)?;
+        }
+        self.is_atomic = is_atomic;
+        Ok(())
+    }
+
+    pub fn seek(&mut self, offset: i64, whence: Whence) -> Result<()> {
+        self.unless_sequential()?;
+        self.position = self.sought(offset, whence, |handle| Ok(handle.position))?;
+        Ok(())
+    }
+
+    pub fn seek_shared(&mut self, offset: i64, whence: Whence) -> Result<()> {
+        let comm = self.together().comm();
+        let is_same = comm.all_have(offset as u64) && comm.all_have(whence as u64);
+        let same = Class::ARGUMENT.unless(is_same, "ranks disagree on where to seek");
+        comm.agree(self.unless_sequential().and(same))?;
+        if let Whence::End = whence {
+            self.file.publish(true)?;
+        }
+        let position = comm.lead(|| self.sought(offset, whence, |handle| handle.advance(0)))?;
+        self.set_shared(position);
+        Ok(())
+    }
+
+    pub fn shared_position(&mut self) -> Result<i64> {
+        self.unless_sequential()?;
+        self.advance(0)
+    }
+
+    /// Moves the bytes of a buffer, and says how many of them it did.
+    pub fn transfer(&mut self, transfer: Transfer, start: Start, given: Given) -> Result<u64> {
+        if transfer.together {
+            self.together();
+        }
+        let (access, buffer) = match self.prepare(transfer, start, given) {
+            Ok((access, buffer)) => (Ok(access), buffer),
+            Err(error) => (Err(error), Buffer::empty()),
+        };
+        let moved = match self.needs_locks() {
+            true => self.transfer_atomically(transfer, access, &buffer)?,
+            false => self.file.transfer(transfer, access, buffer.memory())?,
+        };
+        if let Start::Individual = start {
+            self.position += self.view.units(moved);
+        }
+        Ok(buffer.bytes_in_memory(moved))
+    }
+
+    /// Starts a nonblocking collective call, and waits for no other rank to start it.
+    pub fn start(&mut self, writes: bool, start: Start, given: Given) -> Result<Completion> {
+        let Some(connection) = self.hub.connection_for_calls().filter(|_| !self.needs_locks())
+        else {
+            let moved = self.transfer(Transfer { writes, together: false }, start, given)?;
+            return Ok(Completion::new(Ok(moved).into()));
+        };
+        self.has_started = true;
+        let access = self.prepare(Transfer { writes, together: true }, start, given);
+        let worker = match &mut self.worker {
+            Some(worker) => worker,
+            none => none.insert(Worker::spawn(self.file.comm(), self.file.state(), connection)?),
+        };
+        if let (Start::Individual, Ok((access, _))) = (start, &access) {
+            self.position += self.view.units(access.length);
+        }
+        // A bad argument is reported at once, and the call is still made, to fail it on all ranks.
+        let (refusal, completion) = (access.as_ref().err().cloned(), Completion::default());
+        worker.start(Call { writes, access, completion: completion.clone() });
+        refusal.map_or(Ok(completion), Err)
+    }
+
+    /// Checks a call's arguments, and moves the shared pointer if it starts there.
+    fn prepare(
+        &mut self,
+        transfer: Transfer,
+        start: Start,
+        given: Given,
+    ) -> Result<(Access, Buffer)> {
+        let buffer = self.file.permit(transfer.writes).and_then(|()| {
+            let buffer = Buffer::new(given, self.view.representation)?;
+            Ok((self.view.whole_units(buffer.layout.size())?, buffer))
+        });
+        let (offset, buffer) = match start {
+            Start::At(offset) => (self.unless_sequential().map(|()| offset)?, buffer?.1),
+            Start::Individual => (self.unless_sequential().map(|()| self.position)?, buffer?.1),
+            Start::Shared if transfer.together => {
+                let (units, buffer) = self.file.comm().agree(buffer)?;
+                (self.advance_in_order(units)?, buffer)
+            }
+            Start::Shared => {
+                buffer.and_then(|(units, buffer)| Ok((self.advance(units)?, buffer)))?
+            }
+        };
+        Ok((self.view.access(offset, buffer.layout.clone())?, buffer))
+    }
+
+    /// Atomic mode holds among the handles of one open, so it matters only if another can write.
+    fn needs_locks(&self) -> bool {
+        self.is_atomic && self.file.mode().writes && self.file.comm().size > 1
+    }
+
+    /// Each rank moves its bytes alone, under a lock on the range from the first to the last.
+    fn transfer_atomically(
+        &mut self,
+        Transfer { writes, together }: Transfer,
+        access: Result<Access>,
+        buffer: &Buffer,
+    ) -> Result<u64> {
+        let (comm, file) = (self.file.comm_for(together), &mut self.file);
+        let access = comm.agree(access)?;
+        comm.agree(self.hub.locked(access.range(), writes, || {
+            file.publish(false)?;
+            let moved =
+                file.transfer(Transfer { writes, together: false }, Ok(access), buffer.memory())?;
+            if writes { file.publish(false).map(|()| moved) } else { Ok(moved) }
+        }))
+    }
+
+    fn unless_sequential(&self) -> Result<()> {
+        let why = "a sequential file can only be read or written at the shared pointer";
+        Class::UNSUPPORTED.unless(!self.file.mode().sequential, why)
+    }
+
+    fn sought(
+        &mut self,
+        offset: i64,
+        whence: Whence,
+        pointer: impl FnOnce(&mut Self) -> Result<i64>,
+    ) -> Result<i64> {
+        let from = match whence {
+            Whence::Start => 0,
+            Whence::Pointer => pointer(self)?,
+            Whence::End => self.view.end(self.file.size()?),
+            Whence::Invalid => return Err(Class::ARGUMENT.because("a seek has no such origin")),
+        };
+        let position = from.checked_add(offset).filter(|position| *position >= 0);
+        position.ok_or_else(|| Class::ARGUMENT.because("a seek leaves the view"))
+    }
+
+    /// All ranks must do this in one collective call, after all have entered it.
+    fn set_shared(&mut self, position: i64) {
+        (self.shared_origin, self.shared_epoch) = (position, self.shared_epoch + 1);
+    }
+
+    /// Moves the shared pointer, and says where it was.
+    fn advance(&mut self, units: u64) -> Result<i64> {
+        Ok(self.shared_origin.saturating_add_unsigned(self.hub.advance(self.shared_epoch, units)?))
+    }
+
+    /// Collective. Moves the shared pointer for all ranks, and says where this one's part starts.
+    fn advance_in_order(&mut self, units: u64) -> Result<i64> {
+        let (comm, sum) =
+            (self.file.comm(), |all: &[u64]| all.iter().fold(0, |a, b| b.saturating_add(a)));
+        let all = comm.gather(units);
+        let first = comm.lead(|| self.advance(sum(&all)))?;
+        Ok(first.saturating_add_unsigned(sum(&all[..comm.rank as usize])))
+    }
+}

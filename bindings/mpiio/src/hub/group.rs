@@ -1,0 +1,198 @@
+//! What the hub keeps for the ranks of one open file. It does no I/O and reads no clock.
+
+use std::ops::Range;
+
+use tokio::sync::oneshot::{Receiver, Sender, channel};
+
+pub type Reply = Vec<u8>;
+
+/// How the values of a round make its result.
+#[derive(Debug, Clone, Copy)]
+pub enum Combination {
+    Max,
+    Sum,
+    /// All the values, in the order of the ranks.
+    Joined,
+}
+
+struct Lock {
+    rank: u32,
+    bytes: Range<u64>,
+    is_exclusive: bool,
+    /// Until it is granted.
+    waiter: Option<Sender<Reply>>,
+}
+
+#[derive(Default)]
+pub struct Group {
+    size: usize,
+    /// How far the shared pointer has moved since it was last set, and how often it has been set.
+    moved: u64,
+    epoch: u64,
+    /// Those that are held and those that are awaited, the oldest first.
+    locks: Vec<Lock>,
+    /// The first nonblocking call that is undecided, and the ranks that have started it.
+    next_call: u64,
+    started: Vec<Sender<Reply>>,
+    /// The last call for which ranks were late, and how many of those have yet to start it.
+    late: (u64, usize),
+    round: Vec<(u32, Vec<u8>, Sender<Reply>)>,
+    /// Whether a rank has left that took part in rounds. No further round can end.
+    is_broken: bool,
+}
+
+impl Group {
+    pub fn new(size: u32) -> Self {
+        Self { size: size as usize, ..Self::default() }
+    }
+
+    /// Moves the shared pointer, and says how far it had moved in this `epoch` before.
+    pub fn advance(&mut self, epoch: u64, by: u64) -> u64 {
+        let before = if epoch == self.epoch { self.moved } else { 0 };
+        (self.epoch, self.moved) = (epoch, before.saturating_add(by));
+        before
+    }
+
+    /// Answers once no older request conflicts, so a writer is never starved by readers.
+    pub fn lock(&mut self, rank: u32, bytes: Range<u64>, is_exclusive: bool) -> Receiver<Reply> {
+        let (waiter, granted) = channel();
+        self.locks.push(Lock { rank, bytes, is_exclusive, waiter: Some(waiter) });
+        self.grant(self.locks.len() - 1);
+        granted
+    }
+
+    pub fn unlock(&mut self, rank: u32) {
+        self.locks.retain(|lock| lock.rank != rank);
+        (0..self.locks.len()).for_each(|index| self.grant(index));
+    }
+
+    fn grant(&mut self, index: usize) {
+        let (older, [lock, ..]) = self.locks.split_at_mut(index) else { return };
+        let conflicts = |other: &Lock| {
+            (lock.is_exclusive || other.is_exclusive)
+                && lock.bytes.start < other.bytes.end
+                && other.bytes.start < lock.bytes.end
+        };
+        if lock.waiter.is_some() && !older.iter().any(conflicts) {
+            lock.waiter.take().map(|waiter| waiter.send(Reply::new()));
+        }
+    }
+
+    /// A rank has started a nonblocking call. The answer is 1 if all ranks make it together, and 0
+    /// if each makes it alone. All ranks get the same answer.
+    pub fn start(&mut self, call: u64) -> Receiver<Reply> {
+        let (waiter, answer) = channel();
+        if call < self.next_call {
+            self.late.1 = self.late.1.saturating_sub(usize::from(call == self.late.0));
+            waiter.send(vec![0]).ok();
+            return answer;
+        }
+        self.started.push(waiter);
+        // A rank that is still late for an earlier call is not waited for again.
+        if self.late.1 > 0 || self.is_broken || call > self.next_call {
+            self.decide(call, false);
+        } else if self.started.len() == self.size {
+            self.decide(call, true);
+        }
+        answer
+    }
+
+    /// The ranks that have started `call` have waited long enough for the others.
+    pub fn stop_waiting(&mut self, call: u64) {
+        if call == self.next_call {
+            self.late = (call, self.size - self.started.len());
+            self.decide(call, false);
+        }
+    }
+
+    fn decide(&mut self, call: u64, together: bool) {
+        self.next_call = call + 1;
+        self.started.drain(..).for_each(|waiter| drop(waiter.send(vec![together.into()])));
+    }
+
+    /// Answers once every rank has given a value, and fails if that can no longer happen.
+    pub fn contribute(&mut self, rank: u32, value: Vec<u8>, how: Combination) -> Receiver<Reply> {
+        let (waiter, result) = channel();
+        self.round.extend((!self.is_broken).then_some((rank, value, waiter)));
+        if self.round.len() == self.size {
+            self.round.sort_unstable_by_key(|(rank, ..)| *rank);
+            let combined = how.of(self.round.iter().map(|(_, value, _)| &value[..]));
+            self.round.drain(..).for_each(|(.., waiter)| drop(waiter.send(combined.clone())));
+        }
+        result
+    }
+
+    /// A rank that has started nonblocking calls is gone.
+    pub fn break_rounds(&mut self) {
+        self.is_broken = true;
+        self.round.clear();
+        self.decide(self.next_call, false);
+    }
+}
+
+impl Combination {
+    fn of<'a>(self, values: impl Iterator<Item = &'a [u8]>) -> Reply {
+        let combine = match self {
+            Self::Joined => return values.flatten().copied().collect(),
+            Self::Max => u64::max,
+            Self::Sum => u64::wrapping_add,
+        };
+        values.map(number).fold(0, combine).to_le_bytes().into()
+    }
+}
+
+/// The number that a value or a reply consists of.
+pub fn number(bytes: &[u8]) -> u64 {
+    bytes.try_into().map_or(0, u64::from_le_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot::error::TryRecvError::{Closed, Empty};
+
+    use super::*;
+
+    #[test]
+    fn a_lock_waits_only_for_older_ones_that_conflict() {
+        let mut group = Group::new(5);
+        assert!(group.lock(0, 0..10, false).try_recv().is_ok());
+        assert!(group.lock(1, 5..10, false).try_recv().is_ok());
+        let mut writer = group.lock(2, 9..20, true);
+        let mut later_reader = group.lock(3, 19..30, false);
+        assert!(group.lock(4, 30..40, true).try_recv().is_ok());
+        group.unlock(0);
+        assert_eq!((writer.try_recv(), later_reader.try_recv()), (Err(Empty), Err(Empty)));
+        group.unlock(1);
+        assert_eq!((writer.try_recv(), later_reader.try_recv()), (Ok(vec![]), Err(Empty)));
+        group.unlock(2);
+        assert!(later_reader.try_recv().is_ok());
+    }
+
+    #[test]
+    fn ranks_go_alone_until_a_late_one_has_caught_up() {
+        let mut group = Group::new(2);
+        let mut early = group.start(0);
+        assert_eq!(early.try_recv(), Err(Empty));
+        group.stop_waiting(0);
+        assert_eq!(early.try_recv(), Ok(vec![0]));
+        for call in [1, 0, 1] {
+            assert_eq!(group.start(call).try_recv(), Ok(vec![0]));
+        }
+        let mut early = group.start(2);
+        group.stop_waiting(1);
+        assert_eq!((group.start(2).try_recv(), early.try_recv()), (Ok(vec![1]), Ok(vec![1])));
+    }
+
+    #[test]
+    fn a_rank_that_leaves_fails_the_round_and_later_calls_go_alone() {
+        let mut group = Group::new(2);
+        let mut second = group.contribute(1, vec![2], Combination::Joined);
+        assert_eq!(group.contribute(0, vec![1], Combination::Joined).try_recv(), Ok(vec![1, 2]));
+        assert_eq!(second.try_recv(), Ok(vec![1, 2]));
+        let mut stranded = group.contribute(0, vec![1], Combination::Joined);
+        group.break_rounds();
+        assert_eq!(stranded.try_recv(), Err(Closed));
+        assert_eq!(group.contribute(0, vec![], Combination::Joined).try_recv(), Err(Closed));
+        assert_eq!(group.start(7).try_recv(), Ok(vec![0]));
+    }
+}

@@ -1,0 +1,126 @@
+//! Agreeing without MPI: the shared file pointer, the locks of atomic mode, and nonblocking calls.
+//!
+//! Each of those needs an answer while other ranks are computing, or on a thread that may not call
+//! MPI. So rank zero of a file has a thread, the hub, to which the others connect if they need it.
+//! The hub stores nothing that outlasts the open, and no byte of the file passes through it.
+
+mod connection;
+mod group;
+mod service;
+
+use std::io::{self, Read};
+use std::net::{IpAddr, Ipv4Addr};
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+use parking_lot::Mutex;
+use sheaf_net::os::{descriptor_limit, ip_for_job, parse_variable};
+
+pub use self::connection::{Connection, Request};
+use self::connection::{Invitation, Secret};
+use self::group::Group;
+pub use self::group::number;
+use crate::error::Result;
+use crate::mpi::Comm;
+
+/// One rank's way to the hub of one open file.
+pub struct Hub {
+    invitation: Invitation,
+    rank: u32,
+    connection: Connection,
+    /// On rank zero.
+    own: Option<Arc<Mutex<Group>>>,
+}
+
+impl Hub {
+    /// Collective. If rank zero cannot listen, only the calls that need the hub fail.
+    pub fn new(comm: Comm) -> Self {
+        let own = (comm.rank == 0).then(|| Arc::new(Mutex::new(Group::new(comm.size))));
+        let is_one_machine = comm.all_have(*NETWORK_STACK);
+        let offered = own.as_ref().filter(|_| comm.size > 1);
+        let invite = || offered.and_then(|group| invite(group, comm.size, is_one_machine).ok());
+        let invitation = comm.broadcast(invite().unwrap_or_default());
+        Self {
+            invitation,
+            rank: comm.rank,
+            connection: Connection::new(invitation, comm.rank),
+            own,
+        }
+    }
+
+    /// Moves the shared pointer, and says how far it had moved in this `epoch` before.
+    pub fn advance(&mut self, epoch: u64, by: u64) -> Result<u64> {
+        match &self.own {
+            Some(group) => Ok(group.lock().advance(epoch, by)),
+            None => Ok(number(&self.connection.ask(Request::Advance { epoch, by }, &[])?)),
+        }
+    }
+
+    /// Does `work` while no other rank writes those bytes or, if this one `writes`, reads them.
+    pub fn locked<T>(
+        &mut self,
+        Range { start, end }: Range<u64>,
+        writes: bool,
+        work: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let lock = match writes {
+            true => Request::LockToWrite { start, end },
+            false => Request::LockToRead { start, end },
+        };
+        self.connection.ask(lock, &[])?;
+        let result = work();
+        // If this fails, the lock may have been lost before the work was done.
+        self.connection.ask(Request::Unlock, &[])?;
+        result
+    }
+
+    /// A second connection, for nonblocking calls. Either all ranks get one, or none.
+    pub fn connection_for_calls(&self) -> Option<Connection> {
+        (self.invitation.has_room_for_all != 0).then(|| Connection::new(self.invitation, self.rank))
+    }
+}
+
+/// The same in all the processes that share a loopback interface.
+static NETWORK_STACK: LazyLock<u64> = LazyLock::new(|| {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok();
+    let namespace = std::fs::read_link("/proc/self/ns/net").ok();
+    let host = std::fs::read_to_string("/proc/sys/kernel/hostname").ok();
+    xxhash_rust::xxh3::xxh3_64(format!("{boot:?}{namespace:?}{host:?}").as_bytes())
+});
+
+fn invite(group: &Arc<Mutex<Group>>, size: u32, is_one_machine: bool) -> io::Result<Invitation> {
+    let ip = match is_one_machine {
+        true => Ipv4Addr::LOCALHOST.into(),
+        false => {
+            let interface = parse_variable(&sheaf_net::os::environment, "SHEAF_INTERFACE");
+            ip_for_job(interface.map_err(|failure| io::Error::other(failure.message))?.as_ref())?
+        }
+    };
+    let mut secret = Secret::default();
+    std::fs::File::open("/dev/urandom")?.read_exact(&mut secret)?;
+    let port = service::offer(ip, secret, group)?.port();
+    let ip = match ip {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
+        IpAddr::V6(ip) => ip.octets(),
+    };
+    // Most of rank zero's descriptors are left to the program, and to the calls themselves.
+    let has_room_for_all = (u64::from(size) <= descriptor_limit() / 4).into();
+    Ok(Invitation { ip, port, has_room_for_all, secret })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_secret_lets_a_rank_in_and_its_lock_ends_with_its_connection() {
+        let group = Arc::new(Mutex::new(Group::new(2)));
+        let invitation = invite(&group, 2, true).expect("loopback is there");
+        let lock = Request::LockToWrite { start: 0, end: 1 };
+        let guessed = Invitation { secret: Secret::default(), ..invitation };
+        assert!(Connection::new(guessed, 1).ask(lock, &[]).is_err());
+        for rank in 0..2 {
+            assert!(Connection::new(invitation, rank).ask(lock, &[]).is_ok());
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The hub's thread, which answers the ranks of all the files of which this process is rank zero.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use sheaf_net::os::{block_signals, explain_shortage};
+use socket2::{Domain, Socket, Type};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+
+use super::connection::{CONNECTING, Header, Hello, MAX_VALUE, Request, Secret};
+use super::group::{Combination, Group, Reply};
+
+/// How long the ranks that have started a nonblocking call wait for the rest. It is well above the
+/// usual skew between ranks, and running out of it costs only speed.
+const STARTING: Duration = Duration::from_secs(10);
+
+static GROUPS: Mutex<BTreeMap<Secret, Weak<Mutex<Group>>>> = Mutex::new(BTreeMap::new());
+
+/// Lets in those who show `secret`, for as long as the group exists. Says where they must connect.
+pub fn offer(ip: IpAddr, secret: Secret, group: &Arc<Mutex<Group>>) -> io::Result<SocketAddr> {
+    static LISTENING: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
+    let (mut listening, mut groups) = (LISTENING.lock(), GROUPS.lock());
+    groups.retain(|_, group| group.strong_count() > 0);
+    groups.insert(secret, Arc::downgrade(group));
+    if let Some(address) = listening.iter().find(|address| address.ip() == ip) {
+        return Ok(*address);
+    }
+    listen(SocketAddr::new(ip, 0)).inspect(|address| listening.push(*address))
+}
+
+fn listen(address: SocketAddr) -> io::Result<SocketAddr> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.bind(&address.into())?;
+    // All ranks may connect at once.
+    socket.listen(i32::MAX)?;
+    socket.set_nonblocking(true)?;
+    let listener = std::net::TcpListener::from(socket);
+    let address = listener.local_addr()?;
+    std::thread::Builder::new().name("sheaf-hub".into()).spawn(|| {
+        block_signals();
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?
+            .block_on(accept(listener))
+    })?;
+    Ok(address)
+}
+
+async fn accept(listener: std::net::TcpListener) -> io::Result<()> {
+    let listener = TcpListener::from_std(listener)?;
+    loop {
+        match listener.accept().await.map_err(explain_shortage) {
+            Ok((stream, _)) => drop(tokio::spawn(serve(stream))),
+            Err(_) => sleep(Duration::from_millis(10)).await,
+        }
+    }
+}
+
+async fn serve(mut stream: TcpStream) -> io::Result<()> {
+    let mut hello = Hello::default();
+    timeout(CONNECTING, stream.read_exact(bytemuck::bytes_of_mut(&mut hello))).await??;
+    let group = GROUPS.lock().get(&hello.secret).and_then(Weak::upgrade);
+    let group = group.ok_or(io::ErrorKind::PermissionDenied)?;
+    stream.set_nodelay(true)?;
+    let mut peer = Peer { group, rank: hello.rank as u32, holds_lock: false, has_started: false };
+    let mut reply = Reply::new();
+    loop {
+        stream.write_all(&[&(reply.len() as u64).to_le_bytes(), &reply[..]].concat()).await?;
+        let mut header = Header::default();
+        stream.read_exact(bytemuck::bytes_of_mut(&mut header)).await?;
+        let request = Request::decode(header).filter(|_| header.length <= MAX_VALUE);
+        let request = request.ok_or(io::ErrorKind::InvalidData)?;
+        let mut value = vec![0; header.length as usize];
+        stream.read_exact(&mut value).await?;
+        reply = peer.answer(request, value).await.ok_or(io::ErrorKind::ConnectionAborted)?;
+    }
+}
+
+/// One connection of one rank. Whatever it holds is given up when the connection ends.
+struct Peer {
+    group: Arc<Mutex<Group>>,
+    rank: u32,
+    holds_lock: bool,
+    has_started: bool,
+}
+
+impl Peer {
+    async fn answer(&mut self, request: Request, value: Vec<u8>) -> Option<Reply> {
+        let (group, rank) = (&self.group, self.rank);
+        let contribute = |how| group.lock().contribute(rank, value, how);
+        let reply = match request {
+            Request::Advance { epoch, by } => {
+                return Some(group.lock().advance(epoch, by).to_le_bytes().into());
+            }
+            Request::LockToRead { start, end } | Request::LockToWrite { start, end } => {
+                self.holds_lock = true;
+                group.lock().lock(rank, start..end, matches!(request, Request::LockToWrite { .. }))
+            }
+            Request::Unlock => {
+                self.holds_lock = false;
+                group.lock().unlock(rank);
+                return Some(Reply::new());
+            }
+            Request::Start { call } => {
+                self.has_started = true;
+                let mut decision = group.lock().start(call);
+                if let Ok(decided) = timeout(STARTING, &mut decision).await {
+                    return decided.ok();
+                }
+                group.lock().stop_waiting(call);
+                decision
+            }
+            Request::Max => contribute(Combination::Max),
+            Request::Sum => contribute(Combination::Sum),
+            Request::Join => contribute(Combination::Joined),
+        };
+        reply.await.ok()
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        let mut group = self.group.lock();
+        if self.holds_lock {
+            group.unlock(self.rank);
+        }
+        if self.has_started {
+            group.break_rounds();
+        }
+    }
+}
