@@ -80,12 +80,16 @@ struct description {
     struct number fields[2];
 };
 
+/* Whether SHEAF_PATHS covers a path, and whether this job has uncommitted writes to that. */
+bool core_is_in_paths(const char *path);
+bool core_is_being_written(const char *path);
+
 /* Those that return an int give zero, or what mpi_class() makes an error class of. */
-int core_open(struct comm comm, const char *name, struct mode mode, struct core_file **file);
+int core_open(struct comm comm, const char *path, struct mode mode, struct core_file **file);
 int core_close(struct core_file *file);
 int core_finalize(struct core_file *file);
 uint64_t core_draft(struct core_file *file);
-int core_delete(const char *name);
+int core_delete(const char *path);
 int core_transfer(struct core_file *file, const struct call *call, uint64_t *moved);
 int core_start(struct core_file *file, const struct call *call, struct core_completion **completion);
 bool core_has_ended(struct core_completion *completion);

@@ -17,6 +17,10 @@ const char *sheaf_name(const char *path) {
     return path && strncmp(path, SHEAF_PREFIX, PREFIX_LENGTH) == 0 ? path + PREFIX_LENGTH : NULL;
 }
 
+bool is_taken_over(const char *path) {
+    return sheaf_name(path) || (path && core_is_in_paths(path));
+}
+
 /* The link to a handle's file, or else the one at the end. The caller holds the lock. */
 static struct file **link_to(MPI_File handle) {
     struct file **link = &files;
@@ -88,14 +92,17 @@ static bool on_all_ranks(MPI_Comm comm, int holds) {
 }
 
 /* Fills in a file that has its communicator and its stand-in. */
-static int open_core(struct file *file, const char *name) {
+static int open_core(struct file *file, const char *path) {
     int rank, size, threads;
     PMPI_Comm_rank(file->comm, &rank);
     PMPI_Comm_size(file->comm, &size);
     PMPI_Query_thread(&threads);
     file->is_orderly = on_all_ranks(file->comm, threads != MPI_THREAD_MULTIPLE);
     struct comm comm = {MPI_Comm_c2f(file->comm), rank, size, false};
-    return mpi_class(core_open(comm, name, read_mode(file->mode), &file->core));
+    struct mode mode = read_mode(file->mode);
+    if (mode.create && !sheaf_name(path))
+        mode.truncate |= !on_all_ranks(file->comm, !take_deferred_truncation(path));
+    return mpi_class(core_open(comm, path, mode, &file->core));
 }
 
 static bool is_intracommunicator(MPI_Comm comm) {
@@ -105,7 +112,7 @@ static bool is_intracommunicator(MPI_Comm comm) {
 }
 
 EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI_File *handle)) {
-    if (!sheaf_name(path)) return NATIVE(File_open)(comm, path, mode, info, handle);
+    if (!is_taken_over(path)) return NATIVE(File_open)(comm, path, mode, info, handle);
     *handle = MPI_FILE_NULL;
     struct file opened = {.mode = mode, .elementary = MPI_BYTE, .tile = MPI_BYTE};
     opened.representation = "native";
@@ -116,7 +123,7 @@ EXPORT(File_open, (MPI_Comm comm, const char *path, int mode, MPI_Info info, MPI
     PMPI_Comm_set_errhandler(opened.comm, MPI_ERRORS_ARE_FATAL);
     struct file *file = malloc(sizeof *file);
     bool is_ready = on_all_ranks(opened.comm, file && opened.handle != MPI_FILE_NULL);
-    int class = is_ready ? open_core(&opened, sheaf_name(path)) : MPI_ERR_IO;
+    int class = is_ready ? open_core(&opened, path) : MPI_ERR_IO;
     if (class != MPI_SUCCESS) {
         free(file);
         PMPI_Comm_free(&opened.comm);
@@ -174,8 +181,9 @@ void finalize_files(void) {
 }
 
 EXPORT(File_delete, (const char *path, MPI_Info info)) {
-    if (!sheaf_name(path)) return NATIVE(File_delete)(path, info);
-    int class = mpi_class(core_delete(sheaf_name(path)));
+    if (!is_taken_over(path)) return NATIVE(File_delete)(path, info);
+    if (is_being_created(path)) return MPI_SUCCESS;
+    int class = mpi_class(core_delete(path));
     return class == MPI_SUCCESS ? class : conclude_and_close(open_stand_in(), class);
 }
 

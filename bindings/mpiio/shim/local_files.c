@@ -1,16 +1,43 @@
 /* Keeps PnetCDF from clobbering the local file NAME when it creates sheaf:NAME.
  *
  * PnetCDF steps over the prefix, and calls truncate or unlink on the rest of the same string.
+ * Under SHEAF_PATHS the same calls would destroy the previous checkpoint before there is a new one.
  * Every other call of those functions is passed on. */
 #include "shim.h"
 
 #include <errno.h>
 #include <link.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
 _Thread_local const char *being_created;
+
+/* The string that this thread last asked `access` about. */
+static _Thread_local const char *last_asked_about;
+static _Thread_local char *deferred_truncation;
+
+const char *without_prefix(const char *path) {
+    const char *colon = strchr(path, ':');
+    return colon ? colon + 1 : path;
+}
+
+bool is_being_created(const char *path) {
+    return being_created && strcmp(without_prefix(path), being_created) == 0;
+}
+
+bool take_deferred_truncation(const char *path) {
+    bool is_deferred = deferred_truncation && strcmp(without_prefix(path), deferred_truncation) == 0;
+    free(deferred_truncation);
+    deferred_truncation = NULL;
+    return is_deferred;
+}
+
+int access(const char *path, int mode) {
+    last_asked_about = mode == F_OK ? path : NULL;
+    return NEXT(access)(path, mode);
+}
 
 /* Whether the prefix lies just before `path` in memory. The kernel says if that can be read. */
 static bool follows_prefix(const char *path) {
@@ -47,10 +74,23 @@ static int is_pnetcdf(struct dl_phdr_info *object, size_t size __attribute__((un
     return false;
 }
 
+/* A statically linked PnetCDF asks whether the file exists, empties it, and opens it with MPI. The
+ * first two steps are the only sign of that, and the emptying is then left to the third. */
+static bool defer_truncation(const char *path, void *caller) {
+    bool was_asked_about = path == last_asked_about;
+    last_asked_about = NULL;
+    if (!was_asked_about || follows_prefix(path) || !core_is_in_paths(path) ||
+        !dl_iterate_phdr(is_pnetcdf, caller))
+        return false;
+    free(deferred_truncation);
+    return (deferred_truncation = strdup(path));
+}
+
 /* Whether a call that would destroy `path` must not be made. If so, `result` is its result. */
-static bool is_spared(const char *path, void *caller, int *result) {
+static bool is_spared(const char *path, bool empties, void *caller, int *result) {
     if (!path) return false;
-    if (being_created && strcmp(path, being_created) == 0) {
+    if ((being_created && strcmp(path, being_created) == 0) ||
+        (empties && defer_truncation(path, caller))) {
         *result = 0;
         return true;
     }
@@ -67,14 +107,14 @@ static bool is_spared(const char *path, void *caller, int *result) {
     return true;
 }
 
-#define GUARD(function, parameters, arguments)                                                    \
+#define GUARD(function, parameters, arguments, empties)                                           \
     int guarded_##function parameters __asm__(#function);                                         \
     int guarded_##function parameters {                                                           \
         int result;                                                                               \
-        if (is_spared(path, __builtin_return_address(0), &result)) return result;                 \
+        if (is_spared(path, empties, __builtin_return_address(0), &result)) return result;        \
         return NEXT(function) arguments;                                                          \
     }
 
-GUARD(unlink, (const char *path), (path))
-GUARD(truncate, (const char *path, off_t length), (path, length))
-GUARD(truncate64, (const char *path, off64_t length), (path, length))
+GUARD(unlink, (const char *path), (path), false)
+GUARD(truncate, (const char *path, off_t length), (path, length), length == 0)
+GUARD(truncate64, (const char *path, off64_t length), (path, length), length == 0)

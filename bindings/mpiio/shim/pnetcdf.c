@@ -19,13 +19,14 @@ static void *in_pnetcdf(const char *name, void *caller) {
 }
 
 /* Whether the file exists, and emptying it, are left to the opening of its draft. PnetCDF is always
- * told to clobber, so that a local file is no obstacle, and local_files.c protects that file. */
+ * told to clobber, so that a local file is no obstacle, and local_files.c protects that file.
+ * Under SHEAF_PATHS the local file is the previous checkpoint. */
 int ncmpi_create(MPI_Comm comm, const char *path, int mode, MPI_Info info, int *id) {
     __typeof__(ncmpi_create) *create = in_pnetcdf(__func__, __builtin_return_address(0));
     if (!create) return NC_EFILE;
-    if (!sheaf_name(path)) return create(comm, path, mode, info, id);
+    if (!is_taken_over(path)) return create(comm, path, mode, info, id);
     next_creation = mode & NC_NOCLOBBER ? NEW : EMPTIED;
-    being_created = sheaf_name(path);
+    being_created = without_prefix(path);
     int status = create(comm, path, mode & ~NC_NOCLOBBER, info, id);
     next_creation = AS_THE_MODE_SAYS;
     being_created = NULL;
@@ -34,7 +35,7 @@ int ncmpi_create(MPI_Comm comm, const char *path, int mode, MPI_Info info, int *
 
 /* ncmpi_open begins with this. A file starts with "CDF" and the number of its format. */
 int ncmpi_inq_file_format(const char *path, int *format) {
-    if (!sheaf_name(path)) {
+    if (!sheaf_name(path) && !(path && core_is_being_written(path))) {
         __typeof__(ncmpi_inq_file_format) *inquire =
             in_pnetcdf(__func__, __builtin_return_address(0));
         return inquire ? inquire(path, format) : NC_EFILE;

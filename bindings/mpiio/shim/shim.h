@@ -37,6 +37,8 @@ enum { PREFIX_LENGTH = sizeof SHEAF_PREFIX - 1 };
 
 /* The name within Sheaf, or null if the path is not Sheaf's. */
 const char *sheaf_name(const char *path);
+/* Whether the path has the prefix, or is under SHEAF_PATHS. */
+bool is_taken_over(const char *path);
 /* Null unless the handle is that of an open file in Sheaf. */
 struct file *find_file(MPI_File handle);
 /* Closes the files that are still open, and commits those whose writes were all synced. */
@@ -64,8 +66,14 @@ void drop_type(MPI_Datatype datatype);
 enum creation { AS_THE_MODE_SAYS, EMPTIED, NEW };
 extern _Thread_local enum creation next_creation;
 
-/* The name in Sheaf of the file that this thread is having PnetCDF create, or null. */
+/* The path as PnetCDF gives it to the operating system: what follows its first colon. */
+const char *without_prefix(const char *path);
+/* The file that this thread is having PnetCDF create, without any prefix, or null. */
 extern _Thread_local const char *being_created;
+/* Whether PnetCDF is about to create this path, and so must be kept from destroying it first. */
+bool is_being_created(const char *path);
+/* Whether a statically linked PnetCDF has just been kept from emptying this path. True only once. */
+bool take_deferred_truncation(const char *path);
 
 /* The function of this name that the program would have called without this library. */
 #define NEXT(function)                                                                            \

@@ -3,6 +3,7 @@
 //! A process has one [`Contents`] for each such file, which all its handles on the file share.
 //! Buffers for small reads and writes are above this seam, in [`share`](crate::share).
 
+use std::fmt;
 use std::sync::Arc;
 
 use sheaf::Memory;
@@ -12,6 +13,35 @@ use crate::draft;
 use crate::error::Result;
 use crate::file::Mode;
 use crate::mpi::Comm;
+use crate::paths::{self, Location, PathFile};
+
+/// What a program has asked to open.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Name {
+    /// A file that has the prefix `sheaf:`.
+    Stored(FileName),
+    /// A file under `SHEAF_PATHS`.
+    Path(Location),
+}
+
+impl Name {
+    /// What all ranks must agree on. They may reach one ordinary file by different paths.
+    pub fn stored(&self) -> Option<&FileName> {
+        match self {
+            Self::Stored(name) => Some(name),
+            Self::Path(_) => None,
+        }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Stored(name) => name.fmt(formatter),
+            Self::Path(location) => location.fmt(formatter),
+        }
+    }
+}
 use crate::pending::Pending;
 use crate::view::Access;
 
@@ -76,14 +106,26 @@ pub trait Contents: Send {
 
     /// Drops whatever is kept for `comm`, since its handle is being closed. It is not collective.
     fn release(&mut self, _comm: Comm) {}
+
+    /// The ordinary file that has the bytes, if one has. It is given each access whole and at once,
+    /// in place of [`Self::write`] and [`Self::read`], and nothing may be buffered for it.
+    fn as_ordinary(&mut self) -> Option<&mut PathFile> {
+        None
+    }
 }
 
 /// Opens a file on all the ranks of `comm`.
-pub fn open(comm: Comm, name: &FileName, mode: Mode) -> Result<Box<dyn Contents>> {
-    Ok(Box::new(draft::DraftContents::open(comm, name, mode)?))
+pub fn open(comm: Comm, name: &Name, mode: Mode) -> Result<Box<dyn Contents>> {
+    Ok(match name {
+        Name::Stored(name) => Box::new(draft::DraftContents::open(comm, name, mode)?),
+        Name::Path(location) => Box::new(PathFile::open(comm, location, mode)?),
+    })
 }
 
 /// Removes a file, with all its checkpoints.
-pub fn delete(name: &FileName) -> Result<()> {
-    draft::delete(name)
+pub fn delete(name: &Name) -> Result<()> {
+    match name {
+        Name::Stored(name) => draft::delete(name),
+        Name::Path(location) => paths::delete(location),
+    }
 }

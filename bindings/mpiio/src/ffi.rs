@@ -14,12 +14,13 @@ use sheaf::drafts::FileName;
 
 use crate::background::Completion;
 use crate::buffer::Given;
-use crate::contents;
+use crate::contents::{self, Name};
 use crate::datatype::Element;
 use crate::error::{Class, Result};
 use crate::file::{File, Mode, Transfer};
 use crate::handle::{self, Start, Whence};
 use crate::mpi::{Comm, Datatype, note_reason};
+use crate::paths::{self, Location};
 use crate::view::Wanted;
 
 type Handle = Mutex<handle::Handle>;
@@ -53,12 +54,31 @@ fn guarded(body: impl FnOnce() -> Result<()>) -> c_int {
 }
 
 /// # Safety
-/// `name` must be a terminated string.
-unsafe fn file_name(name: *const c_char) -> Result<FileName> {
+/// `path` must be a terminated string.
+unsafe fn file_name(path: *const c_char) -> Result<Name> {
     // SAFETY: the caller sees to it.
-    let text = unsafe { CStr::from_ptr(name) }.to_str();
-    let text = text.map_err(|_| Class::BAD_FILE.because("a file name is not UTF-8"))?;
-    FileName::new(text).map_err(|failure| Class::BAD_FILE.because(failure.message))
+    let path = unsafe { CStr::from_ptr(path) }.to_bytes();
+    let Some(name) = path.strip_prefix(b"sheaf:") else {
+        let moved = || Class::BAD_FILE.because("a path has just stopped being one of SHEAF_PATHS");
+        return Location::of(path).map(Name::Path).ok_or_else(moved);
+    };
+    let text =
+        str::from_utf8(name).map_err(|_| Class::BAD_FILE.because("a file name is not UTF-8"))?;
+    FileName::new(text)
+        .map(Name::Stored)
+        .map_err(|failure| Class::BAD_FILE.because(failure.message))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn core_is_in_paths(path: *const c_char) -> bool {
+    // SAFETY: the shim passes a terminated string.
+    matches!(unsafe { file_name(path) }, Ok(Name::Path(_)))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn core_is_being_written(path: *const c_char) -> bool {
+    // SAFETY: the shim passes a terminated string.
+    matches!(unsafe { file_name(path) }, Ok(Name::Path(it)) if paths::is_being_written(&it))
 }
 
 #[unsafe(no_mangle)]
@@ -218,5 +238,19 @@ impl Memory for Addresses {
         let into = std::ptr::with_exposed_provenance_mut::<u8>(address as usize);
         // SAFETY: MPI requires those of a read to be writable; and `from` is the library's own.
         unsafe { into.copy_from_nonoverlapping(from.as_ptr(), from.len()) }
+    }
+
+    fn lend(&self, address: u64, length: u64) -> Option<&[u8]> {
+        let start = std::ptr::with_exposed_provenance::<u8>(address as usize);
+        // SAFETY: MPI requires those addresses to be readable, and to be left alone meanwhile.
+        (!start.is_null()).then(|| unsafe { std::slice::from_raw_parts(start, length as usize) })
+    }
+
+    fn lend_mut(&self, address: u64, length: u64, fill: &mut dyn FnMut(&mut [u8])) {
+        let start = std::ptr::with_exposed_provenance_mut::<u8>(address as usize);
+        if !start.is_null() {
+            // SAFETY: MPI requires those of a read to be writable, and to be left alone meanwhile.
+            fill(unsafe { std::slice::from_raw_parts_mut(start, length as usize) })
+        }
     }
 }

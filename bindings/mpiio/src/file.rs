@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf::Memory;
-use sheaf::drafts::{FileName, MAX_FILE_SIZE, RunId};
+use sheaf::drafts::{MAX_FILE_SIZE, RunId};
 
 use crate::budget::{self, State};
-use crate::contents::{self, Contents};
+use crate::contents::{self, Contents, Name};
 use crate::error::{Class, Error, Result};
 use crate::mpi::Comm;
 use crate::share::Share;
@@ -46,7 +46,7 @@ pub struct Transfer {
 
 /// What a process's handles on one draft have in common.
 struct Common {
-    name: FileName,
+    name: Name,
     draft: RunId,
     state: Arc<State>,
 }
@@ -60,11 +60,12 @@ pub struct File {
 }
 
 impl File {
-    pub fn open(comm: Comm, name: Result<FileName>, mode: Mode) -> Result<Self> {
+    pub fn open(comm: Comm, name: Result<Name>, mode: Mode) -> Result<Self> {
         let valid = Class::MODE.unless(mode.is_valid, "the mode is contradictory");
         let name = comm.agree(valid.and(name))?;
-        let is_same =
-            comm.all_have(xxhash_rust::xxh3::xxh3_64(format!("{name}{mode:?}").as_bytes()));
+        let is_same = comm.all_have(xxhash_rust::xxh3::xxh3_64(
+            format!("{:?}{mode:?}", name.stored()).as_bytes(),
+        ));
         comm.agree(Class::ARGUMENT.unless(is_same, "ranks disagree on the name or the mode"))?;
 
         let shared = already_writing(comm, &name, mode);
@@ -228,7 +229,7 @@ impl Drop for File {
 }
 
 impl Common {
-    fn new(contents: Box<dyn Contents>, name: FileName, mode: Mode) -> Arc<Self> {
+    fn new(contents: Box<dyn Contents>, name: Name, mode: Mode) -> Arc<Self> {
         let draft = contents.id();
         let state = Arc::new(Mutex::new(Share::new(contents, mode)));
         budget::open(draft, Arc::downgrade(&state));
@@ -247,7 +248,9 @@ impl Drop for Common {
 }
 
 /// The draft of `name` that every rank is writing, if there is one and `mode` writes too.
-fn already_writing(comm: Comm, name: &FileName, mode: Mode) -> Option<Arc<Common>> {
+fn already_writing(comm: Comm, name: &Name, mode: Mode) -> Option<Arc<Common>> {
+    // The opens of an ordinary path find each other through the file system.
+    name.stored()?;
     let mine = WRITING.lock().iter().rfind(|common| mode.writes && common.name == *name).cloned();
     let is_common = comm.all_have(mine.as_ref().map_or(0, |common| common.draft.0));
     mine.filter(|_| is_common)

@@ -3,7 +3,11 @@
 //! A layout is a tree the size of the type's description, however many runs of bytes that makes.
 //! It is never flattened: any run can be found from its position in the packed data.
 
+mod runs;
+
 use std::sync::Arc;
+
+pub use self::runs::Strides;
 
 #[derive(Debug, Clone, Default)]
 pub struct Layout {

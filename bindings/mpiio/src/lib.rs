@@ -11,6 +11,8 @@
 //!
 //! Above the file, a [`handle`] has the view, the file pointers and atomic mode. It leaves nonblocking
 //! collective calls to the [`background`], and agrees with other ranks through the [`hub`].
+//!
+//! Files under `SHEAF_PATHS` are ordinary files, and need neither buffer: see [`paths`].
 
 mod ahead;
 mod background;
@@ -28,6 +30,7 @@ mod hub;
 mod layout;
 mod mapped;
 mod mpi;
+mod paths;
 mod pending;
 mod share;
 mod team;

@@ -5,6 +5,8 @@
 
 #![allow(unsafe_code)]
 
+mod messages;
+
 use std::ffi::{c_int, c_void};
 
 use bytemuck::Pod;

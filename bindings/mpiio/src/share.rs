@@ -55,6 +55,9 @@ impl Share {
 
     /// Saves what is pending on all the ranks of `comm`.
     pub fn flush(&mut self, comm: Comm) -> Result<()> {
+        if self.contents.as_ordinary().is_some() {
+            return Ok(());
+        }
         let pending = Arc::new(std::mem::take(&mut self.pending));
         let saved = self.contents.write(comm, &*pending, pending.clone());
         if self.ahead.is_none() {
@@ -103,6 +106,9 @@ impl Share {
     }
 
     pub fn read(&mut self, comm: Comm, access: &Access, memory: Arc<dyn Memory>) -> Result<u64> {
+        if let Some(file) = self.contents.as_ordinary() {
+            return file.read_access(comm, access, &*memory);
+        }
         let is_small = comm.size == 1 && access.length < BLOCK;
         let whole = access.spans().next().filter(|(piece, _)| piece.length == access.length);
         if let Some((ahead, span)) = self.ahead.as_mut().zip(whole).filter(|_| is_small) {
@@ -115,7 +121,10 @@ impl Share {
     pub fn write(&mut self, comm: Comm, access: &Access, memory: Arc<dyn Memory>) -> Result<u64> {
         self.declared += access.length;
         self.is_unsynced |= access.length > 0;
-        if comm.size == 1 && access.length <= self.capacity && self.make_room(access)? {
+        if let Some(file) = self.contents.as_ordinary() {
+            let written = file.write_access(comm, access, &*memory);
+            self.or_lose(written)?;
+        } else if comm.size == 1 && access.length <= self.capacity && self.make_room(access)? {
             self.keep(access, &*memory)?;
         } else {
             self.flush(comm)?;

@@ -1,5 +1,7 @@
 //! The part of a file that a rank sees, and the spans that one access through it makes.
 
+mod parts;
+
 use std::ops::Range;
 
 use sheaf::Piece;

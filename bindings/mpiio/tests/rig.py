@@ -33,10 +33,15 @@ class Rig(unittest.TestCase):
     server_count, aggregators = 5, 2
     # If this is set, it has a folder to save to instead.
     folder_format = None
+    # If this is set, it has neither, and its folder is in SHEAF_PATHS.
+    has_paths = False
 
     def setUp(self):
         self.dir = Path(tempfile.mkdtemp(prefix="mpiio-", dir=BUILD))
         self.addCleanup(shutil.rmtree, self.dir)
+        if self.has_paths:
+            self.env = {**os.environ, "SHEAF_PATHS": str(self.dir)}
+            return
         if self.folder_format:
             self.store = self.dir / "store"
             self.store.mkdir()

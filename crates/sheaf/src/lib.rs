@@ -39,6 +39,7 @@ mod view;
 pub use arrays::Pinned;
 pub use background::{Buffers, Saving};
 pub use job::Job;
+pub use launcher::{launch_name, launch_rank};
 pub use log::log_to_stderr;
 pub use member::Member;
 pub use memory::Memory;

@@ -1,0 +1,91 @@
+//! Walking over many runs of a layout, without a search for each.
+
+use super::{Layout, Shape};
+
+/// `count` runs of `length` bytes, the first at `start` and the others a `stride` apart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Strides {
+    pub start: i64,
+    pub length: u64,
+    pub stride: i64,
+    pub count: u64,
+}
+
+impl Strides {
+    pub fn starts(self) -> impl Iterator<Item = i64> {
+        (0..self.count as i64).map(move |index| self.start + index * self.stride)
+    }
+}
+
+impl Layout {
+    /// Visits the runs from position `from` up to `to`, in order. The caller keeps both within the size.
+    pub fn walk(&self, from: u64, to: u64, visit: &mut impl FnMut(Strides)) {
+        self.walk_at(0, from, to, visit);
+    }
+
+    fn walk_at(&self, origin: i64, mut from: u64, to: u64, visit: &mut impl FnMut(Strides)) {
+        let origin = origin + self.displacement;
+        match &self.shape {
+            _ if from >= to => {}
+            Shape::Dense => visit(Strides {
+                start: origin + from as i64,
+                length: to - from,
+                stride: 0,
+                count: 1,
+            }),
+            &Shape::Repeat(ref part, stride) => {
+                while from < to {
+                    let (within, count) = (from % part.size, (to - from) / part.size);
+                    let origin = origin + (from / part.size) as i64 * stride;
+                    if matches!(part.shape, Shape::Dense) && within == 0 && count > 0 {
+                        let start = origin + part.displacement;
+                        visit(Strides { start, length: part.size, stride, count });
+                        from += count * part.size;
+                    } else {
+                        let end = part.size.min(within + (to - from));
+                        part.walk_at(origin, within, end, visit);
+                        from += end - within;
+                    }
+                }
+            }
+            Shape::Sequence(parts) => {
+                let first = parts.partition_point(|(before, _)| *before <= from) - 1;
+                for (before, part) in parts[first..].iter().take_while(|(before, _)| *before < to) {
+                    let end = part.size.min(to - before);
+                    part.walk_at(origin, from.saturating_sub(*before), end, visit);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn layouts() -> impl Strategy<Value = Layout> {
+        let dense = (1..9u64, -9..9i64).prop_map(|(size, by)| Layout::dense(size).shift(by));
+        dense.prop_recursive(3, 12, 3, |part| {
+            prop_oneof![
+                (part.clone(), 1..5i64, -20..40i64).prop_map(|(it, n, gap)| it.repeat(n, gap)),
+                (vec(part, 1..4), -9..9i64).prop_map(|(it, by)| Layout::sequence(it).shift(by)),
+            ]
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn a_walk_finds_each_byte_where_a_search_does(layout in layouts(), a: u64, b: u64) {
+            let (a, b) = (a % (layout.size() + 1), b % (layout.size() + 1));
+            let (from, to, mut walked) = (a.min(b), a.max(b), Vec::new());
+            layout.walk(from, to, &mut |runs| {
+                walked.extend(runs.starts().flat_map(|start| start..start + runs.length as i64))
+            });
+            let searched: Vec<_> = (from..to).map(|position| layout.run_at(position).0).collect();
+            prop_assert_eq!(walked, searched);
+        }
+    }
+}

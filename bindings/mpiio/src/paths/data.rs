@@ -1,0 +1,200 @@
+//! One ordinary file, moved to and from in the way that suits its file system.
+//!
+//! No byte is ever written that the caller did not give, since another rank may be writing it.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use nix::errno::Errno;
+use nix::fcntl::{FallocateFlags, FcntlArg, OFlag, copy_file_range, fallocate, fcntl};
+use nix::sys::statfs::{self, FsType, fstatfs};
+use nix::unistd::{Whence, lseek};
+
+use super::sys;
+use crate::mapped::Mapped;
+
+/// Direct I/O needs addresses, offsets and lengths that are multiples of this.
+const PAGE: usize = 4096;
+/// A shorter transfer goes through the page cache.
+const LEAST_DIRECT: usize = 1 << 20;
+/// After this many bytes have gone into the page cache, they start for the disk.
+const WRITEBACK_AFTER: u64 = 4 << 20;
+/// Pieces that are this close on average cost less through a mapping than with a call each.
+const MAPPED_SPACING: u64 = 1 << 10;
+const LEAST_MAPPED_PIECES: u64 = 32;
+const DISKS: [FsType; 2] = [statfs::EXT4_SUPER_MAGIC, statfs::XFS_SUPER_MAGIC];
+const OTHER_LOCAL: [FsType; 3] =
+    [statfs::TMPFS_MAGIC, statfs::BTRFS_SUPER_MAGIC, statfs::OVERLAYFS_SUPER_MAGIC];
+
+pub struct DataFile {
+    pub file: File,
+    kind: FsType,
+    writes: bool,
+    /// The same file, past the page cache. It is opened when it is first wanted.
+    direct: Option<Option<File>>,
+    /// What has been written since writeback was last started, and how many bytes that has.
+    dirty: (Range<u64>, u64),
+}
+
+impl DataFile {
+    pub fn open(path: &Path, writes: bool) -> io::Result<Self> {
+        let file = File::options().read(true).write(writes).open(path)?;
+        let kind = fstatfs(&file)?.filesystem_type();
+        Ok(Self { file, kind, writes, direct: None, dirty: (0..0, 0) })
+    }
+
+    /// Opens a file that other nodes are writing. NFS keeps no cache of such a file coherent.
+    pub fn open_shared(path: &Path, writes: bool) -> io::Result<Self> {
+        let opened = Self::open(path, writes)?;
+        if opened.kind == statfs::NFS_SUPER_MAGIC {
+            fcntl(&opened.file, FcntlArg::F_SETFL(OFlag::O_DIRECT))?;
+        }
+        Ok(opened)
+    }
+
+    /// Whether all the processes that have the file open share one page cache.
+    pub fn is_local(&self) -> bool {
+        DISKS.contains(&self.kind) || OTHER_LOCAL.contains(&self.kind)
+    }
+
+    pub fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    /// Lets other nodes read what this process has written, and reports any write that failed late.
+    pub fn flush(&self) -> io::Result<()> {
+        if self.is_local() { Ok(()) } else { self.file.sync_data() }
+    }
+
+    fn direct_for(&mut self, bytes: &[u8], offset: u64) -> Option<&File> {
+        let is_aligned = (bytes.as_ptr().addr() | offset as usize).is_multiple_of(PAGE);
+        if !is_aligned || bytes.len() < LEAST_DIRECT || !DISKS.contains(&self.kind) {
+            return None;
+        }
+        let open = || {
+            let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+            File::options().read(true).write(self.writes).custom_flags(libc::O_DIRECT).open(path)
+        };
+        self.direct.get_or_insert_with(|| open().ok()).as_ref()
+    }
+
+    pub fn write(&mut self, mut offset: u64, mut bytes: &[u8]) -> io::Result<()> {
+        if let Some(direct) = self.direct_for(bytes, offset) {
+            let (pages, rest) = bytes.split_at(bytes.len() / PAGE * PAGE);
+            // A direct write that has to find its space excludes all others until it is done.
+            fallocate(direct, FallocateFlags::empty(), offset as i64, pages.len() as i64).ok();
+            direct.write_all_at(pages, offset)?;
+            (offset, bytes) = (offset + pages.len() as u64, rest);
+        }
+        for part in bytes.chunks(WRITEBACK_AFTER as usize) {
+            self.file.write_all_at(part, offset)?;
+            self.note_dirty(offset..offset + part.len() as u64);
+            offset += part.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Writes `count` pieces, which ascend from the start of `hull` to its end.
+    pub fn write_pieces<'a>(
+        &mut self,
+        hull: Range<u64>,
+        count: u64,
+        mut pieces: impl Iterator<Item = (u64, &'a [u8])>,
+    ) -> io::Result<()> {
+        let length = hull.end - hull.start;
+        let are_close = count >= LEAST_MAPPED_PIECES.max(length / MAPPED_SPACING);
+        // Elsewhere a mapping may not be coherent between nodes, or may find no space in a store.
+        let may_map = DISKS.contains(&self.kind) || self.kind == statfs::TMPFS_MAGIC;
+        if are_close
+            && may_map
+            && fallocate(&self.file, FallocateFlags::empty(), hull.start as i64, length as i64)
+                .is_ok()
+            && sys::store_mapped(&self.file, hull, &mut pieces).is_ok()
+        {
+            return Ok(());
+        }
+        pieces.try_for_each(|(offset, bytes)| self.write(offset, bytes))
+    }
+
+    fn note_dirty(&mut self, written: Range<u64>) {
+        let (hull, bytes) = &mut self.dirty;
+        let before = if *bytes == 0 { written.clone() } else { hull.clone() };
+        *hull = before.start.min(written.start)..before.end.max(written.end);
+        *bytes += written.end - written.start;
+        if *bytes >= WRITEBACK_AFTER {
+            sys::start_writeback(&self.file, std::mem::take(&mut self.dirty).0);
+        }
+    }
+
+    /// Fills `into` as far as the file goes, and says how far that was.
+    pub fn read(&mut self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+        let mut done = 0;
+        while done < into.len() {
+            match self.file.read_at(&mut into[done..], offset + done as u64) {
+                Ok(0) => break,
+                Ok(more) => done += more,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(done)
+    }
+
+    /// The first part of `range` that is not a hole, if there is one.
+    pub fn next_data(&self, range: Range<u64>) -> Option<Range<u64>> {
+        let seek = |offset: u64, whence| lseek(&self.file, offset as i64, whence);
+        let start = match seek(range.start, Whence::SeekData) {
+            Err(Errno::ENXIO) => return None,
+            found => found.map_or(range.start, |start| start as u64),
+        };
+        let end = seek(start, Whence::SeekHole).map_or(range.end, |end| range.end.min(end as u64));
+        (start < end).then_some(start..end)
+    }
+
+    /// Copies `range` of `source` to the same place here, where there must be only zeros so far.
+    /// Holes stay holes, and a file system that can share the blocks does.
+    pub fn copy(&mut self, source: &mut Self, mut range: Range<u64>) -> io::Result<()> {
+        while !range.is_empty()
+            && let Some(data) = source.next_data(range.clone())
+        {
+            range.start = data.end;
+            let rest = self.copy_in_kernel(source, data);
+            self.copy_through_memory(source, rest)?;
+        }
+        Ok(())
+    }
+
+    /// Gives what the kernel would not copy. A real error shows when that is tried in another way.
+    fn copy_in_kernel(&mut self, source: &Self, mut range: Range<u64>) -> Range<u64> {
+        // Other file systems take a lock on the whole file for it, or copy a few pages at a time.
+        let is_worth_it = self.is_local() || self.kind == statfs::NFS_SUPER_MAGIC;
+        while is_worth_it && !range.is_empty() {
+            let (mut from, mut to) = (range.start as i64, range.start as i64);
+            let length = (range.end - range.start).min(4 * WRITEBACK_AFTER) as usize;
+            match copy_file_range(&source.file, Some(&mut from), &self.file, Some(&mut to), length)
+            {
+                Ok(1..) => self.note_dirty(range.start..to as u64),
+                _ => break,
+            }
+            range.start = to as u64;
+        }
+        range
+    }
+
+    fn copy_through_memory(&mut self, source: &mut Self, range: Range<u64>) -> io::Result<()> {
+        let mut buffer = Mapped::default();
+        for offset in range.clone().step_by(LEAST_DIRECT) {
+            buffer.resize((range.end - offset).min(LEAST_DIRECT as u64) as usize);
+            let length = source.read(offset, &mut buffer)?;
+            // Some file systems do not say where their holes are.
+            if buffer[..length].iter().any(|byte| *byte != 0) {
+                self.write(offset, &buffer[..length])?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,253 @@
+//! A job's draft of a file: finding or making it, leaving it, and making it the file.
+//!
+//! All the opens of one file in a job share one draft, and the last to be closed commits it. One
+//! rank of each open does what is here. Every race is decided by a change to a directory, which the
+//! file system's server makes, and none by a lock or a clock.
+
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown, symlink};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use super::hidden::{HiddenDir, KeepAlive, ids_in, is_missing, make_dir_like};
+use super::inherited::CHUNK;
+use super::job::{self, JOB, STARTED};
+use super::location::Location;
+use super::state::State;
+use super::{Pause, if_present, sys};
+
+/// How long another job may be about to replace the file, before it is taken for dead.
+const PATIENCE_WITH_CLOSING: Duration = Duration::from_secs(1);
+
+/// What the link to a draft says of it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Label {
+    pub id: u64,
+    /// When it was made.
+    made: u64,
+    /// How many bytes of the old file it began with.
+    pub inherited: u64,
+}
+
+impl Label {
+    fn text(self) -> String {
+        format!("{:016x}.{:x}.{:x}", self.id, self.made, self.inherited)
+    }
+
+    fn read(link: &Path) -> io::Result<Option<Self>> {
+        let Some(text) = if_present(fs::read_link(link))? else { return Ok(None) };
+        let text = text.to_string_lossy();
+        let mut numbers = text.split('.').map(|it| u64::from_str_radix(it, 16).unwrap_or(0));
+        let [id, made, inherited] = std::array::from_fn(|_| numbers.next().unwrap_or(0));
+        Ok(Some(Self { id, made, inherited }))
+    }
+}
+
+/// The place for this job's draft of one version of a file.
+pub struct Slot {
+    pub dir: HiddenDir,
+    link: PathBuf,
+    /// The draft that is in it.
+    pub label: Option<Label>,
+}
+
+impl Slot {
+    /// Finds the slot for the file with this `inode`, which is zero if there is no file. It passes
+    /// over the drafts of earlier jobs that had the same name, and over those that were revoked.
+    pub fn find(location: &Location, inode: u64) -> io::Result<Self> {
+        let (dir, mut number) = (HiddenDir::of(location), 0);
+        loop {
+            let link = dir.join(format!("{:016x}.{inode:x}.{number}", *JOB));
+            let label = Label::read(&link)?;
+            let is_live = |Label { id, made, .. }| {
+                (made >= *STARTED || KeepAlive::covers(&dir.state(id)))
+                    && !(is_missing(&dir.data(id)) && is_missing(&dir.closing_data(id)))
+            };
+            if label.is_none_or(is_live) {
+                return Ok(Self { dir, link, label });
+            }
+            // A draft that has just ended takes its link with it, and that slot is free again.
+            number += u32::from(Label::read(&link)? == label);
+        }
+    }
+
+    /// Joins the draft that is in the slot. Fails with `NotFound` if that is being committed.
+    pub fn join(self, label: Label) -> io::Result<Membership> {
+        let open = job::random();
+        File::create_new(handle_path(&self.dir, label.id, open))?;
+        Ok(Membership::new(self, label, open))
+    }
+
+    /// Makes a draft that starts as the first `inherited` bytes of the `old` file. Fails with
+    /// `AlreadyExists` if another open has been quicker.
+    pub fn create(
+        self,
+        parent: &Path,
+        old: Option<&File>,
+        inherited: u64,
+    ) -> io::Result<Membership> {
+        let (label, open) =
+            (Label { id: job::random(), made: job::now(), inherited }, job::random());
+        let built = self.build(&fs::metadata(parent)?, old, label, open);
+        match built.and_then(|()| symlink(label.text(), &self.link)) {
+            // A request that was sent twice reports failure although it has succeeded.
+            Err(error) if Label::read(&self.link).ok() != Some(Some(label)) => {
+                self.dir.clear(&[label.id]);
+                Err(error)
+            }
+            _ => Ok(Membership::new(self, label, open)),
+        }
+    }
+
+    fn build(
+        &self,
+        parent: &Metadata,
+        old: Option<&File>,
+        label: Label,
+        open: u64,
+    ) -> io::Result<()> {
+        let (dir, Label { id, inherited, .. }) = (&self.dir, label);
+        dir.make(parent)?;
+        for subdirectory in ["", "new", "handles"] {
+            make_dir_like(&dir.draft(id).join(subdirectory), parent)?;
+        }
+        State::create(&dir.state(id), inherited.div_ceil(CHUNK))?;
+        File::create_new(handle_path(dir, id, open))?;
+        // A draft of an existing file is private until it is given that file's permissions.
+        let mode = if old.is_some() { 0o600 } else { 0o666 };
+        let data = File::options().write(true).create_new(true).mode(mode).open(dir.data(id))?;
+        if inherited > 0 { data.set_len(inherited) } else { Ok(()) }
+    }
+}
+
+fn handle_path(dir: &HiddenDir, id: u64, open: u64) -> PathBuf {
+    dir.draft(id).join(format!("handles/{open:016x}"))
+}
+
+/// One open's part in a draft.
+pub struct Membership {
+    pub dir: HiddenDir,
+    link: PathBuf,
+    pub label: Label,
+    open: u64,
+    _keep_alive: KeepAlive,
+}
+
+impl Membership {
+    fn new(Slot { dir, link, .. }: Slot, label: Label, open: u64) -> Self {
+        let _keep_alive = KeepAlive::start(open, dir.state(label.id));
+        Self { dir, link, label, open, _keep_alive }
+    }
+
+    /// Says whether this was the last open. If so, no other can join, and the caller must [end](Self::end)
+    /// the draft.
+    pub fn leave(&self) -> io::Result<bool> {
+        if_present(fs::remove_file(handle_path(&self.dir, self.label.id, self.open)))?;
+        match fs::remove_dir(self.dir.draft(self.label.id).join("handles")) {
+            Ok(()) => Ok(true),
+            Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(false),
+            // Another open left at the same time, or the draft has been removed.
+            Err(error) => if_present(Err(error)).map(|_: Option<()>| false),
+        }
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        is_missing(&self.dir.data(self.label.id))
+    }
+
+    /// Removes what is left of the draft, and the `losers` with it.
+    pub fn end(&self, mut losers: Vec<u64>) {
+        if Label::read(&self.link).ok() == Some(Some(self.label)) {
+            fs::remove_file(&self.link).ok();
+        }
+        losers.retain(|id| *id != self.label.id);
+        losers.push(self.label.id);
+        self.dir.clear(&losers);
+    }
+
+    /// Makes the draft, which is open as `new`, the file at `location`, unless that is no longer
+    /// the `old` one. Gives the other drafts, which can then never be committed. Fails with
+    /// `AlreadyExists` if another file is there, and with `NotFound` if the draft has been revoked.
+    pub fn replace(
+        &self,
+        location: &Location,
+        old: Option<&File>,
+        new: &File,
+    ) -> io::Result<Vec<u64>> {
+        let (dir, target) = (&self.dir, &location.target);
+        old.map(|old| copy_permissions(old, new)).transpose()?;
+        new.sync_all()?;
+        self.become_the_one_closing(|| check_unreplaced(target, old))?;
+        check_unreplaced(target, old)?;
+        let losers = dir.drafts();
+        if let Err(error) = fs::rename(dir.closing_data(self.label.id), target)
+            && inode_at(target)? != new.metadata()?.ino()
+        {
+            return Err(error);
+        }
+        match File::open(location.dir()).and_then(|dir| dir.sync_all()) {
+            // The directory cannot be synced, or not by this user.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::InvalidInput | ErrorKind::PermissionDenied
+                ) => {}
+            synced => synced?,
+        }
+        Ok(losers)
+    }
+
+    /// A directory can be renamed onto another only if that is empty. So one draft at a time is in
+    /// `closing`, and it stays there until it is the file or has been revoked.
+    fn become_the_one_closing(&self, may_win: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        let (dir, id, mut pause) = (&self.dir, self.label.id, Pause::default());
+        loop {
+            let Err(error) = fs::rename(dir.draft(id).join("new"), dir.closing()) else {
+                return Ok(());
+            };
+            if !matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists) {
+                return if is_missing(&dir.closing_data(id)) { Err(error) } else { Ok(()) };
+            }
+            may_win()?;
+            if pause.total > 60 * PATIENCE_WITH_CLOSING {
+                return Err(ErrorKind::ResourceBusy.into());
+            }
+            if pause.total > PATIENCE_WITH_CLOSING {
+                ids_in(&dir.closing()).into_iter().for_each(|other| dir.revoke(other));
+            }
+            pause.wait();
+        }
+    }
+}
+
+/// The inode of the file at `path`, or zero. Opening it makes NFS ask its server.
+pub fn inode_at(path: &Path) -> io::Result<u64> {
+    let found = File::open(path).and_then(|file| file.metadata()).or_else(|_| fs::metadata(path));
+    Ok(if_present(found)?.map_or(0, |found| found.ino()))
+}
+
+/// A file that has only been removed or renamed is no obstacle. Since `old` is open, no other file
+/// has its inode.
+pub fn check_unreplaced(target: &Path, old: Option<&File>) -> io::Result<()> {
+    let old = old.map(File::metadata).transpose()?.map_or(0, |old| old.ino());
+    match inode_at(target)? {
+        found if found == 0 || found == old => Ok(()),
+        _ => Err(ErrorKind::AlreadyExists.into()),
+    }
+}
+
+/// Only root can keep another user's ownership, and only a member of its group the group.
+fn copy_permissions(old: &File, new: &File) -> io::Result<()> {
+    let (wanted, has) = (old.metadata()?, new.metadata()?);
+    let mut mode = wanted.mode() & 0o777;
+    if (wanted.uid(), wanted.gid()) != (has.uid(), has.gid())
+        && fchown(new, Some(wanted.uid()), Some(wanted.gid())).is_err()
+        && fchown(new, None, Some(wanted.gid())).is_err()
+    {
+        // Another group gets no more than everybody had.
+        mode &= !0o070 | mode << 3;
+    }
+    sys::copy_attributes(old, new);
+    new.set_permissions(Permissions::from_mode(mode))
+}

@@ -1,0 +1,218 @@
+//! The hidden directory that lies beside a file while any job is writing that file.
+//!
+//! | name in `.sheaf-open.HASH/` | contents |
+//! | --- | --- |
+//! | `ID/new/ID` | a draft: what will be the file |
+//! | `ID/state` | what its handles tell each other. Its date shows that the job is alive |
+//! | `ID/handles/` | a file for each open that is writing it |
+//! | `JOB.INODE.N` | a symbolic link that names a job's draft of the file with that inode |
+//! | `closing/ID` | the one draft that may replace the file now |
+//!
+//! A draft becomes the file only by a rename from a name that contains its `ID`, and that is never
+//! made again. So removing that name revokes the draft, however long its job has been paused.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Once;
+use std::time::{Duration, SystemTime};
+
+use nix::fcntl::AT_FDCWD;
+use nix::sys::stat::{UtimensatFlags, utimensat};
+use nix::sys::time::TimeSpec;
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::location::Location;
+
+const PREFIX: &str = ".sheaf-open.";
+/// How often a job dates the drafts that it has open.
+const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(10);
+/// A draft that has not been dated for this long is a dead job's.
+pub const SILENCE: Duration = Duration::from_secs(20 * 60);
+/// The same, for a job that finds the file system full.
+pub const SILENCE_WHEN_FULL: Duration = Duration::from_secs(60);
+
+/// The state files that this process dates, by the numbers of the opens that want that.
+static KEPT_ALIVE: Mutex<BTreeMap<u64, PathBuf>> = Mutex::new(BTreeMap::new());
+
+#[derive(Debug, Clone)]
+pub struct HiddenDir(PathBuf);
+
+impl HiddenDir {
+    pub fn of(location: &Location) -> Self {
+        let hash = xxh3_128(location.target.file_name().unwrap_or_default().as_bytes());
+        Self(location.dir().join(format!("{PREFIX}{hash:032x}")))
+    }
+
+    pub fn join(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.0.join(name)
+    }
+
+    pub fn draft(&self, id: u64) -> PathBuf {
+        self.join(format!("{id:016x}"))
+    }
+
+    pub fn data(&self, id: u64) -> PathBuf {
+        self.draft(id).join(format!("new/{id:016x}"))
+    }
+
+    pub fn state(&self, id: u64) -> PathBuf {
+        self.draft(id).join("state")
+    }
+
+    pub fn closing(&self) -> PathBuf {
+        self.join("closing")
+    }
+
+    pub fn closing_data(&self, id: u64) -> PathBuf {
+        self.closing().join(format!("{id:016x}"))
+    }
+
+    /// Makes it, unless it is there. Where all users may make files, it must not be another's.
+    pub fn make(&self, parent: &fs::Metadata) -> io::Result<()> {
+        match make_dir_like(&self.0, parent) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                let found = fs::symlink_metadata(&self.0)?;
+                let is_trusted =
+                    !is_sticky(parent) || found.uid() == nix::unistd::geteuid().as_raw();
+                if found.is_dir() && is_trusted {
+                    Ok(())
+                } else {
+                    Err(ErrorKind::PermissionDenied.into())
+                }
+            }
+            made => made,
+        }
+    }
+
+    /// The drafts that are in it. Recent changes may not show.
+    pub fn drafts(&self) -> Vec<u64> {
+        ids_in(&self.0)
+    }
+
+    /// Makes sure that a draft never becomes the file, unless it has already.
+    pub fn revoke(&self, id: u64) {
+        // In the order in which the draft has these names.
+        fs::remove_file(self.data(id)).ok();
+        fs::remove_file(self.closing_data(id)).ok();
+    }
+
+    /// Removes `drafts` and then whatever is no longer needed, which may be the directory itself.
+    pub fn clear(&self, drafts: &[u64]) {
+        for &id in drafts {
+            self.revoke(id);
+            fs::remove_dir_all(self.draft(id)).ok();
+        }
+        fs::remove_dir(self.closing()).ok();
+        if fs::remove_dir(&self.0).is_ok() {
+            return;
+        }
+        for entry in entries(&self.0) {
+            let named = fs::read_link(entry.path()).ok().and_then(|text| parse_id(&text));
+            if named.is_some_and(|id| drafts.contains(&id) || is_missing(&self.draft(id))) {
+                fs::remove_file(entry.path()).ok();
+            }
+        }
+        fs::remove_dir(&self.0).ok();
+    }
+
+    /// Removes the drafts of all files in the same directory that have been silent for so long.
+    /// The time is that of the live draft `id`, so that only the file system's clock counts.
+    pub fn remove_dead_neighbours(&self, id: u64, silence: Duration) {
+        let date = |path: &Path| fs::symlink_metadata(path).and_then(|it| it.modified()).ok();
+        touch(&self.state(id));
+        let Some((now, dir)) = date(&self.state(id)).zip(self.0.parent()) else { return };
+        let is_old = |date: SystemTime| now.duration_since(date).is_ok_and(|age| age > silence);
+        for entry in entries(dir) {
+            if entry.file_name().as_bytes().starts_with(PREFIX.as_bytes())
+                && entry.file_type().is_ok_and(|kind| kind.is_dir())
+                && date(&entry.path()).is_some_and(is_old) | (entry.path() == self.0)
+            {
+                let other = Self(entry.path());
+                let last_alive = |id| date(&other.state(id)).or_else(|| date(&other.draft(id)));
+                let mut dead = other.drafts();
+                dead.retain(|id| last_alive(*id).is_some_and(is_old));
+                other.clear(&dead);
+            }
+        }
+    }
+
+    /// Whether this process has yet to look for dead jobs' drafts in the same directory.
+    pub fn is_first_visit(&self) -> bool {
+        static VISITED: Mutex<BTreeSet<u128>> = Mutex::new(BTreeSet::new());
+        VISITED.lock().insert(xxh3_128(self.0.parent().unwrap_or(&self.0).as_os_str().as_bytes()))
+    }
+}
+
+fn is_sticky(dir: &fs::Metadata) -> bool {
+    dir.mode() & libc::S_ISVTX != 0
+}
+
+pub fn is_missing(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_err_and(|error| super::is_absence(&error))
+}
+
+/// Makes a directory that whoever may replace files in `parent` may also clear.
+pub fn make_dir_like(dir: &Path, parent: &fs::Metadata) -> io::Result<()> {
+    fs::create_dir(dir)?;
+    if parent.mode() & 0o022 != 0 && !is_sticky(parent) {
+        std::os::unix::fs::lchown(dir, None, Some(parent.gid())).ok();
+        fs::set_permissions(dir, Permissions::from_mode(parent.mode() | 0o700)).ok();
+    }
+    Ok(())
+}
+
+fn entries(dir: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    fs::read_dir(dir).into_iter().flatten().map_while(Result::ok)
+}
+
+/// The number with which the name of a draft, or the text of a link to it, begins.
+fn parse_id(name: &Path) -> Option<u64> {
+    u64::from_str_radix(name.to_str()?.get(..16)?, 16).ok()
+}
+
+pub fn ids_in(dir: &Path) -> Vec<u64> {
+    let names = entries(dir).map(|entry| entry.file_name()).filter(|name| name.len() == 16);
+    names.filter_map(|name| parse_id(name.as_ref())).collect()
+}
+
+fn touch(path: &Path) {
+    let now = &TimeSpec::UTIME_NOW;
+    utimensat(AT_FDCWD, path, now, now, UtimensatFlags::NoFollowSymlink).ok();
+}
+
+/// Dates a state file from another thread, until it is dropped.
+pub struct KeepAlive(u64);
+
+impl KeepAlive {
+    pub fn start(open: u64, state: PathBuf) -> Self {
+        static THREAD: Once = Once::new();
+        KEPT_ALIVE.lock().insert(open, state);
+        THREAD.call_once(|| _ = std::thread::Builder::new().name("sheaf".into()).spawn(keep_alive));
+        Self(open)
+    }
+
+    /// Whether this process is keeping that state file alive.
+    pub fn covers(state: &Path) -> bool {
+        KEPT_ALIVE.lock().values().any(|kept| kept == state)
+    }
+}
+
+impl Drop for KeepAlive {
+    fn drop(&mut self) {
+        KEPT_ALIVE.lock().remove(&self.0);
+    }
+}
+
+fn keep_alive() {
+    sheaf_net::os::block_signals();
+    loop {
+        std::thread::sleep(KEEP_ALIVE_EVERY);
+        let states: BTreeSet<_> = KEPT_ALIVE.lock().values().cloned().collect();
+        states.iter().for_each(|state| touch(state));
+    }
+}

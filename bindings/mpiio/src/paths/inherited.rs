@@ -1,0 +1,182 @@
+//! The bytes that a draft has from the old file, and has not copied yet.
+//!
+//! A draft starts as one hole. Each chunk of the old file is copied into it just before the first
+//! write to a part of that chunk, or else at the close. A chunk that one write covers is never
+//! copied. Until then, reads of the chunk go to the old file.
+//!
+//! A chunk changes hands under the lock of its group, which is a file that exists while it is held.
+//! Nobody takes a lock away: its holder is in the same job, and holds it only for one copy.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::PathBuf;
+
+use super::data::DataFile;
+use super::state::State;
+use super::{Pause, share_of};
+use crate::mpi::Comm;
+
+pub const CHUNK: u64 = 1 << 20;
+/// Chunks in a group.
+const GROUP: usize = 16;
+const GROUP_BYTES: u64 = GROUP as u64 * CHUNK;
+
+pub struct Inherited {
+    old: DataFile,
+    state: State,
+    /// Where the locks are made.
+    dir: PathBuf,
+    /// Nothing is inherited from this offset on.
+    end: u64,
+    /// Groups that are known to inherit nothing.
+    copied: BTreeSet<u64>,
+}
+
+/// Which chunks of one group are inherited.
+struct Group {
+    start: u64,
+    /// As in the state file, and as far as that goes.
+    bytes: Vec<u8>,
+}
+
+impl Group {
+    /// The range of each chunk that is inherited and meets `range`, with its place in the group.
+    fn meeting(&self, range: Range<u64>) -> impl Iterator<Item = (usize, Range<u64>)> {
+        let chunk =
+            |index| self.start + index as u64 * CHUNK..self.start + (index as u64 + 1) * CHUNK;
+        let inherited = (0..self.bytes.len()).filter(|index| self.bytes[*index] == 0);
+        let chunks = inherited.map(move |index| (index, chunk(index)));
+        chunks.filter(move |(_, chunk)| !overlap(chunk, &range).is_empty())
+    }
+}
+
+fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
+    a.start.max(b.start)..a.end.min(b.end)
+}
+
+impl Inherited {
+    /// The first `length` bytes of `old`.
+    pub fn new(old: DataFile, length: u64, state: State, dir: PathBuf) -> Self {
+        Self { old, state, dir, end: length, copied: BTreeSet::new() }
+    }
+
+    fn groups_in(&self, range: &Range<u64>) -> Range<u64> {
+        let range = overlap(range, &(0..self.end));
+        if range.is_empty() {
+            0..0
+        } else {
+            range.start / GROUP_BYTES..range.end.div_ceil(GROUP_BYTES)
+        }
+    }
+
+    fn group(&mut self, number: u64) -> io::Result<Group> {
+        let (start, mut bytes) = (number * GROUP_BYTES, Vec::new());
+        if start < self.end && !self.copied.contains(&number) {
+            bytes.resize(GROUP, 0);
+            let count = self.state.chunks(start / CHUNK, &mut bytes)?;
+            bytes.truncate(count);
+            if count < GROUP {
+                self.end = self.end.min(start + count as u64 * CHUNK);
+            }
+            if !bytes.contains(&0) {
+                self.copied.insert(number);
+            }
+        }
+        Ok(Group { start, bytes })
+    }
+
+    /// Copies the chunks that meet `hull`, except for the part `overwritten`, which the caller then
+    /// writes. If that write fails, the draft must not be committed.
+    pub fn prepare_write(
+        &mut self,
+        new: &mut DataFile,
+        hull: Range<u64>,
+        overwritten: Range<u64>,
+    ) -> io::Result<()> {
+        for number in self.groups_in(&hull) {
+            let mut pause = Pause::default();
+            while self.group(number)?.meeting(hull.clone()).next().is_some() {
+                let lock = self.dir.join(format!("lock.{number}"));
+                match File::create_new(&lock) {
+                    Err(error) if error.kind() == ErrorKind::AlreadyExists => pause.wait(),
+                    locked => {
+                        drop(locked?);
+                        let copied = self.copy_chunks(new, number, &hull, &overwritten);
+                        fs::remove_file(lock).and(copied)?;
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn copy_chunks(
+        &mut self,
+        new: &mut DataFile,
+        number: u64,
+        hull: &Range<u64>,
+        overwritten: &Range<u64>,
+    ) -> io::Result<()> {
+        let group = self.group(number)?;
+        let mut bytes = group.bytes.clone();
+        for (index, chunk) in group.meeting(hull.clone()) {
+            new.copy(&mut self.old, overlap(&chunk, &(0..overwritten.start.min(self.end))))?;
+            new.copy(&mut self.old, overlap(&chunk, &(overwritten.end..self.end)))?;
+            bytes[index] = 1;
+        }
+        new.flush()?;
+        self.state.set_chunks(group.start / CHUNK, &bytes)
+    }
+
+    /// Inherits nothing from `size` on. The caller then cuts the draft short there.
+    pub fn cut(&mut self, new: &mut DataFile, size: u64) -> io::Result<()> {
+        if size < self.end {
+            let rest = size..size.next_multiple_of(CHUNK);
+            self.prepare_write(new, rest.clone(), rest)?;
+            self.state.drop_chunks(size.div_ceil(CHUNK))?;
+            self.end = size;
+        }
+        Ok(())
+    }
+
+    /// Fills `into` from the draft as far as that goes, and says how far that was.
+    pub fn read(&mut self, new: &mut DataFile, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+        let (wanted, mut done) = (offset..offset + into.len() as u64, 0);
+        for number in self.groups_in(&wanted) {
+            for (_, chunk) in self.group(number)?.meeting(wanted.clone()) {
+                let part = overlap(&overlap(&chunk, &wanted), &(0..self.end));
+                let part = (part.start - offset) as usize..(part.end - offset) as usize;
+                fill(new, offset + done as u64, &mut into[done..part.start])?;
+                fill(&mut self.old, offset + part.start as u64, &mut into[part.clone()])?;
+                done = part.end;
+            }
+        }
+        Ok(done + new.read(offset + done as u64, &mut into[done..])?)
+    }
+
+    /// Copies this rank's share of all that is still inherited, and says how many bytes that was.
+    /// No other handle is writing any more.
+    pub fn copy_rest(&mut self, new: &mut DataFile, comm: Comm, length: u64) -> io::Result<u64> {
+        let groups = share_of(length.div_ceil(GROUP_BYTES), comm);
+        let (mut rest, mut copied) = (groups.start * GROUP_BYTES..groups.end * GROUP_BYTES, 0);
+        while let Some(data) = self.old.next_data(overlap(&rest, &(0..self.end))) {
+            for number in self.groups_in(&data) {
+                for (_, chunk) in self.group(number)?.meeting(data.clone()) {
+                    let part = overlap(&chunk, &data);
+                    copied += part.end - part.start;
+                    new.copy(&mut self.old, part)?;
+                }
+            }
+            rest.start = data.end;
+        }
+        Ok(copied)
+    }
+}
+
+/// Reads bytes that are within the draft. Another program may have cut the old file short.
+fn fill(file: &mut DataFile, offset: u64, into: &mut [u8]) -> io::Result<()> {
+    file.read(offset, into).map(|length| into[length..].fill(0))
+}

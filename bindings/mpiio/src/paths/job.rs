@@ -1,0 +1,49 @@
+//! Telling this job's drafts from those of other jobs, without a collective call.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use nix::time::{ClockId, clock_gettime};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A number that the processes of one launch share. An earlier launch may have had it too.
+pub static JOB: LazyLock<u64> =
+    LazyLock::new(|| sheaf::launch_name().map_or_else(random, |name| xxh3_64(name.as_bytes())));
+
+/// When this process started, as [`now`] counts. No rank leaves `MPI_Init` before all have started,
+/// so a draft that is older belongs to an earlier launch.
+pub static STARTED: LazyLock<u64> =
+    LazyLock::new(|| now().saturating_sub(age().map_or(u64::MAX, |age| age.as_millis() as u64)));
+
+/// Milliseconds since 1970.
+pub fn now() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// A number above zero.
+pub fn random() -> u64 {
+    RandomState::new().hash_one(std::process::id()).max(1)
+}
+
+fn age() -> Option<Duration> {
+    /// Of the fields that follow the program's name in `/proc/self/stat`. It counts hundredths.
+    const START_TIME: usize = 19;
+    let status = std::fs::read_to_string("/proc/self/stat").ok()?;
+    let start: u64 = status.rsplit_once(')')?.1.split_whitespace().nth(START_TIME)?.parse().ok()?;
+    let uptime = Duration::from(clock_gettime(ClockId::CLOCK_BOOTTIME).ok()?);
+    uptime.checked_sub(Duration::from_millis(start * 10))
+}
+
+/// Whether this process is one of the few in the job that do what not all need do.
+pub fn is_one_of_few() -> bool {
+    sheaf::launch_rank().is_none_or(|rank| rank.0.is_multiple_of(64))
+}
+
+/// What to add to a report that another job has replaced a file, which may have been this job.
+pub fn advice() -> &'static str {
+    match sheaf::launch_name() {
+        Some(_) => "",
+        None => "; if that was another rank of this job, give all its ranks one SHEAF_JOB",
+    }
+}

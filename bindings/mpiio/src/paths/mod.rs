@@ -1,0 +1,303 @@
+//! Files at ordinary paths, under the folders that `SHEAF_PATHS` lists.
+//!
+//! The file itself is the only record: there is no catalog, and no copy. While a job writes it, the
+//! bytes go to a *draft*, which is a [`hidden`] file beside it. Ranks write the draft at the same
+//! time, each by itself ([`direct`]) or through an [`exchange`], and the close renames it over the
+//! file ([`draft`]). What was not overwritten is copied as late as possible ([`inherited`]).
+//!
+//! Nothing waits in a buffer of this library's. The page cache gathers small writes, and so all the
+//! handles on a draft see each other's writes as soon as they would on any other file.
+
+mod bytes;
+mod closing;
+mod data;
+mod direct;
+mod draft;
+mod exchange;
+mod hidden;
+mod inherited;
+mod job;
+mod location;
+mod opening;
+mod state;
+mod sys;
+mod window;
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, fs};
+
+use sheaf::Memory;
+use sheaf::drafts::RunId;
+
+use self::draft::{Slot, inode_at};
+use self::exchange::Exchange;
+use self::hidden::{HiddenDir, SILENCE_WHEN_FULL};
+pub use self::location::Location;
+use self::opening::Opened;
+use self::state::{Flag, State};
+use crate::contents::{Contents, Runs};
+use crate::error::{Class, Error, Result};
+use crate::file::Mode;
+use crate::mpi::Comm;
+use crate::view::Access;
+
+/// One open of a file. A method that takes a `comm` is collective, and fails on all ranks or none.
+pub struct PathFile {
+    location: Location,
+    mode: Mode,
+    opened: Opened,
+    /// The same on all ranks of this open, and no other's.
+    id: u64,
+    stripe: u64,
+    /// Whether this rank has changed the draft, and whether it has since it last synced.
+    has_changed: bool,
+    needs_flush: bool,
+}
+
+impl PathFile {
+    pub fn open(comm: Comm, location: &Location, mode: Mode) -> Result<Self> {
+        let opened = Opened::new(comm, location, mode)?;
+        let [id, stripe] = comm.lead(|| Ok([job::random(), opened.stripe()]))?;
+        let location = location.clone();
+        let mut file =
+            Self { location, mode, opened, id, stripe, has_changed: false, needs_flush: false };
+        if mode.truncate {
+            file.resize(comm, 0, false).inspect_err(|_| file.abandon(comm))?;
+        }
+        Ok(file)
+    }
+
+    pub fn write_access(&mut self, comm: Comm, access: &Access, memory: &dyn Memory) -> Result<()> {
+        self.has_changed |= access.length > 0;
+        self.needs_flush |= access.length > 0;
+        let is_exchanged = self.is_exchanged(comm, access);
+        let written = if is_exchanged { Ok(()) } else { self.write_alone(access, memory) };
+        let Some(written) = self.after_direct(comm, is_exchanged, written, "write")? else {
+            return Ok(());
+        };
+        (self.has_changed, self.needs_flush) = (true, true);
+        let exchanged = (access, if is_exchanged { access.length } else { 0 });
+        let stored =
+            Exchange::run((comm, self.stripe), &mut self.opened.bytes, exchanged, memory, true);
+        comm.agree(written.and(stored).map_err(self.location.failure("write")))
+    }
+
+    /// A write that finds the file system full is made again, once dead jobs' drafts are gone.
+    fn write_alone(&mut self, access: &Access, memory: &dyn Memory) -> io::Result<()> {
+        let mut write = || direct::write(&mut self.opened.bytes, access, 0..access.length, memory);
+        match write() {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+            {
+                let dir = HiddenDir::of(&self.location);
+                dir.remove_dead_neighbours(self.opened.version.draft, SILENCE_WHEN_FULL);
+                direct::write(&mut self.opened.bytes, access, 0..access.length, memory)
+            }
+            written => written,
+        }
+    }
+
+    /// Reads up to the end of the file, and says how many bytes that was.
+    pub fn read_access(&mut self, comm: Comm, access: &Access, memory: &dyn Memory) -> Result<u64> {
+        let (is_exchanged, all) = (self.is_exchanged(comm, access), 0..access.length);
+        let bytes = &mut self.opened.bytes;
+        let found = match is_exchanged {
+            true => bytes.data.size().map(|size| access.position_of(size, all)),
+            false => direct::read(bytes, access, all, memory),
+        };
+        let length = *found.as_ref().unwrap_or(&0);
+        let Some(found) = self.after_direct(comm, is_exchanged, found.map(drop), "read")? else {
+            return Ok(length);
+        };
+        let exchanged = (access, if is_exchanged { length } else { 0 });
+        let loaded =
+            Exchange::run((comm, self.stripe), &mut self.opened.bytes, exchanged, memory, false);
+        comm.agree(found.and(loaded).map_err(self.location.failure("read"))).map(|()| length)
+    }
+
+    fn is_exchanged(&self, comm: Comm, access: &Access) -> bool {
+        comm.can_exchange() && exchange::is_worth_it(access, self.opened.bytes.data.is_local())
+    }
+
+    /// Ends a call with one reduction, if no rank has failed and none needs an exchange. If one
+    /// does need that, this gives `result` back.
+    fn after_direct(
+        &self,
+        comm: Comm,
+        is_exchanged: bool,
+        result: io::Result<()>,
+        verb: &str,
+    ) -> Result<Option<io::Result<()>>> {
+        match comm.max(if result.is_err() { 2 } else { is_exchanged.into() }) {
+            0 => Ok(None),
+            1 => Ok(Some(result)),
+            _ => comm.agree(result.map_err(self.location.failure(verb))).map(|()| None),
+        }
+    }
+
+    fn flush(&mut self, comm: Comm) -> Result<()> {
+        let needs_flush = std::mem::take(&mut self.needs_flush);
+        let flushed = if needs_flush { self.opened.bytes.data.flush() } else { Ok(()) };
+        comm.agree(flushed.map_err(self.location.failure("sync")))
+    }
+}
+
+impl Contents for PathFile {
+    fn id(&self) -> RunId {
+        RunId(self.id)
+    }
+
+    fn as_ordinary(&mut self) -> Option<&mut PathFile> {
+        Some(self)
+    }
+
+    fn write(&mut self, _: Comm, _: &dyn Runs, _: Arc<dyn Memory>) -> Result<()> {
+        unreachable!("an ordinary file is given whole accesses")
+    }
+
+    fn read(&mut self, _: Comm, _: &dyn Runs, _: Arc<dyn Memory>) -> Result<u64> {
+        unreachable!("an ordinary file is given whole accesses")
+    }
+
+    fn size(&mut self) -> Result<u64> {
+        self.opened.bytes.data.size().map_err(self.location.failure("read"))
+    }
+
+    fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
+        // No rank's earlier write may land after this.
+        self.flush(comm)?;
+        comm.lead(|| {
+            let old = self.size()?;
+            if size > old || (size < old && !only_grows) {
+                (self.has_changed, self.needs_flush) = (true, true);
+                self.opened.bytes.resize(size).map_err(self.location.failure("resize"))?;
+            }
+            Ok(())
+        })
+    }
+
+    fn publish(&mut self, _: Comm) -> Result<()> {
+        Ok(())
+    }
+
+    /// Lets all nodes see what was written. A crash would drop it, so it need not be durable.
+    /// A handle that only reads moves on to what the job, or anyone else, has written since.
+    fn sync(&mut self, comm: Comm) -> Result<()> {
+        if self.mode.writes {
+            return self.flush(comm);
+        }
+        let is_outdated =
+            || opening::find(&self.location).is_ok_and(|it| it != self.opened.version);
+        if comm.lead(|| Ok(u8::from(is_outdated())))? > 0
+            && let Ok(newer) = Opened::new(comm, &self.location, self.mode)
+        {
+            self.opened = newer;
+        }
+        Ok(())
+    }
+
+    /// Ends the open, whose ranks have just synced. The job's last close replaces the file.
+    fn commit(&mut self, comm: Comm, _: u64) -> Result<()> {
+        if self.mode.writes {
+            self.opened.close(comm, &self.location, self.has_changed)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Ends the open, and leaves the file as it was.
+    fn abandon(&mut self, comm: Comm) {
+        comm.max(0);
+        self.opened.abandon();
+        comm.max(0);
+    }
+}
+
+/// Removes a file, and this job's draft of it.
+pub fn delete(location: &Location) -> Result<()> {
+    let delete = || {
+        let Slot { dir, label, .. } = Slot::find(location, inode_at(&location.target)?)?;
+        let removed = fs::remove_file(&location.given);
+        let is_gone = removed.as_ref().err().is_none_or(is_absence);
+        let Some(label) = label.filter(|_| is_gone) else { return removed };
+        if_present(State::open(&dir.state(label.id), true).and_then(|it| it.raise(Flag::Deleted)))?;
+        dir.revoke(label.id);
+        Ok(())
+    };
+    delete().map_err(location.failure("delete"))
+}
+
+/// Whether this job is writing the file, so that what is at its path is out of date.
+pub fn is_being_written(location: &Location) -> bool {
+    opening::find(location).is_ok_and(|found| found.draft != 0)
+}
+
+impl Location {
+    /// What the program is told when the layer could not `verb` this file.
+    fn failure<'a>(&'a self, verb: &'a str) -> impl Fn(io::Error) -> Error + 'a {
+        move |error| {
+            let class = match error.kind() {
+                // Libraries open a file in order to learn whether it exists.
+                ErrorKind::NotFound if matches!(verb, "open" | "delete") => {
+                    return Class::NO_SUCH_FILE.quietly();
+                }
+                ErrorKind::AlreadyExists => return Class::FILE_EXISTS.quietly(),
+                ErrorKind::NotFound => {
+                    let why = "another job has replaced the file, or has taken this one for dead";
+                    return Class::FILE_IN_USE.because(format!("cannot {verb} {self}: {why}"));
+                }
+                ErrorKind::PermissionDenied => Class::ACCESS,
+                ErrorKind::ReadOnlyFilesystem => Class::READ_ONLY,
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+                    Class::NO_SPACE
+                }
+                ErrorKind::NotADirectory | ErrorKind::IsADirectory | ErrorKind::InvalidFilename => {
+                    Class::BAD_FILE
+                }
+                _ => Class::IO,
+            };
+            class.because(format!("cannot {verb} {self}: {error}"))
+        }
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.given.display().fmt(formatter)
+    }
+}
+
+/// NFS calls a name that is gone stale.
+fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
+}
+
+fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if is_absence(&error) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// This rank's part of `count` things.
+fn share_of(count: u64, comm: Comm) -> Range<u64> {
+    let each = count.div_ceil(comm.size.into());
+    count.min(each * u64::from(comm.rank))..count.min(each * u64::from(comm.rank + 1))
+}
+
+/// Waits between tries, for longer each time.
+#[derive(Default)]
+struct Pause {
+    total: Duration,
+}
+
+impl Pause {
+    fn wait(&mut self) {
+        let time = (self.total / 4).clamp(Duration::from_micros(50), Duration::from_millis(200));
+        std::thread::sleep(time);
+        self.total += time;
+    }
+}

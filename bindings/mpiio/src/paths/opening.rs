@@ -1,0 +1,196 @@
+//! Opening a file on all the ranks of a communicator, so that all have the very same one.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
+
+use bytemuck::{Pod, Zeroable};
+use nix::unistd::{AccessFlags, eaccess};
+
+use super::bytes::Bytes;
+use super::data::DataFile;
+use super::draft::{Membership, Slot, inode_at};
+use super::hidden::{HiddenDir, SILENCE, is_missing};
+use super::inherited::Inherited;
+use super::location::Location;
+use super::state::State;
+use super::window::WINDOW;
+use super::{Pause, if_present, is_absence, job};
+use crate::error::{Class, Result};
+use crate::file::Mode;
+use crate::mpi::Comm;
+
+/// How long a node may fail to see what rank zero sees. NFS remembers a name for up to a minute.
+const PATIENCE_WITH_CACHES: Duration = Duration::from_secs(70);
+/// Some file systems report far more, which would leave a file to too few writers.
+const LARGEST_STRIPE: u64 = 16 << 20;
+
+/// What rank zero has found, and tells the others.
+#[repr(C)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
+pub struct Version {
+    /// Of the file at the path, or zero.
+    pub inode: u64,
+    /// The job's draft of it, or zero.
+    pub draft: u64,
+    /// How many bytes of the file that draft began with.
+    pub inherited: u64,
+}
+
+/// One rank's part in an open.
+pub struct Opened {
+    pub version: Version,
+    pub bytes: Bytes,
+    /// On rank zero of an open for writing.
+    pub writer: Option<Writer>,
+}
+
+pub struct Writer {
+    pub membership: Membership,
+    pub state: State,
+    /// The file that was at the path.
+    pub old: Option<File>,
+}
+
+impl Opened {
+    pub fn new(comm: Comm, location: &Location, mode: Mode) -> Result<Self> {
+        let (mut writer, mut pause) = (None, Pause::default());
+        loop {
+            let version = comm.lead(|| match &writer {
+                Some((version, _)) => Ok(*version),
+                None if mode.writes => Ok(writer.insert(begin(comm, location, mode)?).0),
+                None => find(location).map_err(location.failure("open")),
+            })?;
+            let bytes = match open_bytes(location, version, mode.writes) {
+                // The file has just been replaced, or this node's cache is stale.
+                Err(error) if is_absence(&error) && pause.total < PATIENCE_WITH_CACHES => Ok(None),
+                Err(error) if is_absence(&error) => Err(Class::IO.because(format!(
+                    "cannot open {location}: rank {} does not see the file that rank 0 does; \
+                     the folders in SHEAF_PATHS must be shared by all nodes",
+                    comm.rank
+                ))),
+                opened => opened.map(Some).map_err(location.failure("open")),
+            };
+            if comm.max(u64::from(!matches!(bytes, Ok(Some(_))))) == 0
+                && let Ok(Some(bytes)) = bytes
+            {
+                return Ok(Self { version, bytes, writer: writer.map(|(_, writer)| writer) });
+            }
+            let agreed = comm.agree(bytes);
+            let is_outdated = |(version, writer): &mut (Version, Writer)| {
+                agreed.is_err()
+                    || writer.membership.is_revoked()
+                    || inode_at(&location.target).ok() != Some(version.inode)
+            };
+            writer.take_if(is_outdated).inspect(|(_, writer)| writer.withdraw());
+            agreed?;
+            pause.wait();
+        }
+    }
+
+    /// The boundaries on which to divide the file among writers. They only affect speed.
+    pub fn stripe(&self) -> u64 {
+        let reported = self.bytes.data.file.metadata().map_or(0, |found| found.blksize());
+        reported.clamp(WINDOW, LARGEST_STRIPE).next_multiple_of(WINDOW)
+    }
+}
+
+impl Writer {
+    /// Leaves a draft that this open has not used.
+    fn withdraw(&self) {
+        if self.membership.leave().unwrap_or(false) {
+            self.membership.end(Vec::new());
+        }
+    }
+}
+
+/// What a reader gets: the job's draft if it has one, and otherwise the file.
+pub fn find(location: &Location) -> io::Result<Version> {
+    loop {
+        let inode = inode_at(&location.target)?;
+        match Slot::find(location, inode)?.label {
+            Some(it) => return Ok(Version { inode, draft: it.id, inherited: it.inherited }),
+            // A draft has become the file between the two looks.
+            None if inode_at(&location.target)? != inode => {}
+            None if inode == 0 => return Err(ErrorKind::NotFound.into()),
+            None => return Ok(Version { inode, ..Version::default() }),
+        }
+    }
+}
+
+/// Joins the job's draft, or makes it. If that is being committed, this waits for the new file.
+fn begin(comm: Comm, location: &Location, mode: Mode) -> Result<(Version, Writer)> {
+    let mut pause = Pause::default();
+    let (version, writer) = loop {
+        match try_begin(location, mode).map_err(location.failure("open"))? {
+            Some(begun) => break begun,
+            None => pause.wait(),
+        }
+    };
+    // Where each rank has a file of its own, a few of them are enough to look.
+    let dir = &writer.membership.dir;
+    if (comm.size > 1 || job::is_one_of_few()) && dir.is_first_visit() {
+        dir.remove_dead_neighbours(version.draft, SILENCE);
+    }
+    Ok((version, writer))
+}
+
+fn try_begin(location: &Location, mode: Mode) -> io::Result<Option<(Version, Writer)>> {
+    let old = if_present(File::open(&location.target))?;
+    let found = old.as_ref().map(File::metadata).transpose()?;
+    let (inode, length) = found.map_or((0, 0), |found| (found.ino(), found.len()));
+    let slot = Slot::find(location, inode)?;
+    let is_current = || inode_at(&location.target).map(|now| now == inode);
+    match (old.is_some() || slot.label.is_some(), old.is_some()) {
+        (true, _) if mode.exclusive => return Err(ErrorKind::AlreadyExists.into()),
+        (false, _) if !mode.create && is_current()? => return Err(ErrorKind::NotFound.into()),
+        (_, true) => {
+            _ = if_present(eaccess(&location.target, AccessFlags::W_OK).map_err(Into::into))?
+        }
+        _ => {}
+    }
+    let is_joining = slot.label.is_some();
+    let membership = match slot.label {
+        Some(label) => slot.join(label),
+        None => slot.create(location.dir(), old.as_ref(), length),
+    };
+    let opened = membership.and_then(|membership| {
+        let state = State::open(&membership.dir.state(membership.label.id), true)?;
+        Ok(Writer { membership, state, old })
+    });
+    let writer = match opened {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(None),
+        Err(error) if is_absence(&error) && !is_missing(location.dir()) => return Ok(None),
+        opened => opened?,
+    };
+    // The job's last draft may have become the file after this open had looked at the file.
+    if !is_joining && !is_current()? {
+        writer.withdraw();
+        return Ok(None);
+    }
+    let label = writer.membership.label;
+    Ok(Some((Version { inode, draft: label.id, inherited: label.inherited }, writer)))
+}
+
+fn open_bytes(location: &Location, version: Version, writes: bool) -> io::Result<Bytes> {
+    let Version { inode, draft, inherited } = version;
+    let open_old = || {
+        let old = DataFile::open(&location.target, false)?;
+        if old.file.metadata()?.ino() == inode {
+            Ok(old)
+        } else {
+            Err(io::Error::from(ErrorKind::NotFound))
+        }
+    };
+    if draft == 0 {
+        return Ok(Bytes { data: open_old()?, inherited: None });
+    }
+    let dir = HiddenDir::of(location);
+    let data = DataFile::open_shared(&dir.data(draft), writes)?;
+    let inherit = || {
+        let state = State::open(&dir.state(draft), writes)?;
+        io::Result::Ok(Inherited::new(open_old()?, inherited, state, dir.draft(draft)))
+    };
+    Ok(Bytes { data, inherited: (inherited > 0).then(inherit).transpose()? })
+}

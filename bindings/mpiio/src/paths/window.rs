@@ -1,0 +1,137 @@
+//! The part of the file that one rank holds in a round of an exchange.
+
+use std::io;
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+
+use super::bytes::Bytes;
+use crate::layout::Strides;
+use crate::mapped::Mapped;
+
+/// Bytes in a window. Windows start at multiples of this.
+pub const WINDOW: u64 = 1 << 20;
+
+/// [`Strides`] that lie within a window, as they are sent.
+#[repr(C)]
+#[derive(Debug, Clone, Copy, Pod, Zeroable)]
+pub struct Strided {
+    start: u32,
+    length: u32,
+    stride: u32,
+    count: u32,
+}
+
+impl Strided {
+    /// Adds `runs` to a list for the window at offset `window`. Says whether they ascend within it.
+    pub fn append(list: &mut Vec<Self>, window: u64, runs: Strides) -> bool {
+        let Strides { length, count, .. } = runs;
+        let (start, stride) = (runs.start - window as i64, if count > 1 { runs.stride } else { 0 });
+        let end =
+            i128::from(start) + i128::from(stride) * i128::from(count - 1) + i128::from(length);
+        if start < 0 || stride < 0 || end > WINDOW.into() {
+            return false;
+        }
+        let [start, length, stride, count] =
+            [start as u64, length, stride as u64, count].map(|it| it as u32);
+        match list.last_mut().filter(|last| count == 1 && last.length == length) {
+            Some(last) if last.count == 1 && start > last.start => {
+                (last.stride, last.count) = (start - last.start, 2)
+            }
+            Some(last) if last.start + last.count * last.stride == start => last.count += 1,
+            _ => list.push(Self { start, length, stride, count }),
+        }
+        true
+    }
+
+    /// Calls `copy` with the place of each run in the window, and in the bytes that are sent.
+    fn each(list: &[Self], mut copy: impl FnMut(Range<usize>, Range<usize>)) {
+        let mut packed = 0;
+        for runs in list {
+            let mut each_of_length = |length: usize| {
+                for index in 0..runs.count as usize {
+                    let start = runs.start as usize + index * runs.stride as usize;
+                    copy(start..start + length, packed..packed + length);
+                    packed += length;
+                }
+            };
+            // A copy whose length is a constant is one instruction, and not a call.
+            match runs.length {
+                4 => each_of_length(4),
+                8 => each_of_length(8),
+                length => each_of_length(length as usize),
+            }
+        }
+    }
+}
+
+pub struct Window {
+    bytes: Mapped,
+    /// A bit for each byte that has been given.
+    given: Vec<u64>,
+}
+
+impl Window {
+    pub fn new() -> Self {
+        let mut bytes = Mapped::default();
+        bytes.resize(WINDOW as usize);
+        Self { bytes, given: vec![0; WINDOW as usize / 64] }
+    }
+
+    pub fn put(&mut self, list: &[Strided], packed: &[u8]) {
+        let (bytes, given) = (&mut *self.bytes, &mut *self.given);
+        Strided::each(list, |place, part| {
+            bytes[place.clone()].copy_from_slice(&packed[part]);
+            let mut at = place.start;
+            while at < place.end {
+                let bits = (place.end - at).min(64 - at % 64);
+                given[at / 64] |= u64::MAX >> (64 - bits) << (at % 64);
+                at += bits;
+            }
+        });
+    }
+
+    pub fn get(&self, list: &[Strided], packed: &mut [u8]) {
+        let bytes = &*self.bytes;
+        Strided::each(list, |place, part| packed[part].copy_from_slice(&bytes[place]));
+    }
+
+    /// Reads the bytes from `within` on of the window at `offset`.
+    pub fn load(&mut self, file: &mut Bytes, offset: u64, within: usize) -> io::Result<()> {
+        let found = file.read(offset + within as u64, &mut self.bytes[within..])?;
+        self.bytes[within + found..].fill(0);
+        Ok(())
+    }
+
+    /// Writes the bytes that have been given, and no others, to the window at `offset`.
+    pub fn store(&mut self, file: &mut Bytes, offset: u64) -> io::Result<()> {
+        let (count, start, end) = self.runs().fold((0, usize::MAX, 0), |(count, start, _), run| {
+            (count + 1, start.min(run.start), run.end)
+        });
+        if count == 0 {
+            return Ok(());
+        }
+        let pieces = self.runs().map(|run| (offset + run.start as u64, &self.bytes[run]));
+        let stored = file.write_pieces(offset + start as u64..offset + end as u64, count, pieces);
+        self.given.fill(0);
+        stored
+    }
+
+    fn runs(&self) -> impl Iterator<Item = Range<usize>> {
+        let mut end = 0;
+        std::iter::from_fn(move || {
+            let start = self.find(end, 0)?;
+            end = self.find(start, u64::MAX).unwrap_or(WINDOW as usize);
+            Some(start..end)
+        })
+    }
+
+    /// The first bit from `from` on that differs from those of `skipped`.
+    fn find(&self, from: usize, skipped: u64) -> Option<usize> {
+        let words = self.given.get(from / 64..)?.iter().map(|word| word ^ skipped).enumerate();
+        let mut words =
+            words.map(|(at, it)| (at, if at == 0 { it >> (from % 64) << (from % 64) } else { it }));
+        let (index, word) = words.find(|(_, word)| *word != 0)?;
+        Some((from / 64 + index) * 64 + word.trailing_zeros() as usize)
+    }
+}

@@ -1,0 +1,58 @@
+//! Parts of an access, by their *positions*: the count of its bytes that come before them.
+
+use std::ops::Range;
+
+use sheaf::Memory;
+
+use super::Access;
+use crate::layout::Strides;
+
+impl Access {
+    /// The offset in the file of the byte at `position`, and how many bytes follow it there.
+    pub fn run_at(&self, position: u64) -> (u64, u64) {
+        let (offset, length) = self.file.run_at(self.start + position);
+        (offset as u64, length.min(self.length - position))
+    }
+
+    /// The address of the byte at `position`, and how many bytes follow it there.
+    pub fn address_at(&self, position: u64) -> (u64, u64) {
+        let (address, length) = self.memory.run_at(position);
+        (address as u64, length)
+    }
+
+    /// The first of the `positions` that is at `offset` of the file or beyond, or else their end.
+    /// If the view does not ascend, it is any position in that range.
+    pub fn position_of(&self, offset: u64, positions: Range<u64>) -> u64 {
+        let Range { start: mut low, end: mut high } = positions;
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.run_at(middle).0 < offset { low = middle + 1 } else { high = middle }
+        }
+        low
+    }
+
+    /// Visits the runs that `positions` have in the file.
+    pub fn walk(&self, positions: Range<u64>, mut visit: impl FnMut(Strides)) {
+        self.file.walk(self.start + positions.start, self.start + positions.end, &mut visit);
+    }
+
+    /// Fills `packed` with the bytes from `position` on.
+    pub fn pack(&self, position: u64, memory: &dyn Memory, packed: &mut [u8]) {
+        self.walk_memory(position, packed.len(), |at, part| memory.read(at, &mut packed[part]));
+    }
+
+    /// Gives `packed` to the application, as the bytes from `position` on.
+    pub fn unpack(&self, position: u64, memory: &dyn Memory, packed: &[u8]) {
+        self.walk_memory(position, packed.len(), |at, part| memory.write(at, &packed[part]));
+    }
+
+    fn walk_memory(&self, position: u64, length: usize, mut copy: impl FnMut(u64, Range<usize>)) {
+        let mut done = 0;
+        self.memory.walk(position, position + length as u64, &mut |runs| {
+            for address in runs.starts() {
+                copy(address as u64, done..done + runs.length as usize);
+                done += runs.length as usize;
+            }
+        });
+    }
+}

@@ -1,0 +1,132 @@
+/* Several handles on one file under SHEAF_PATHS, which is the current directory. */
+#include "check.h"
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define WORLD MPI_COMM_WORLD
+enum { CREATE = MPI_MODE_CREATE | MPI_MODE_RDWR, MIB = 1 << 20 };
+
+static int class_of(int code) {
+    MPI_Error_class(code, &code);
+    return code;
+}
+
+static MPI_File opened(MPI_Comm comm, const char *path, int mode) {
+    MPI_File file;
+    OK(MPI_File_open(comm, path, mode, MPI_INFO_NULL, &file));
+    return file;
+}
+
+static void put(MPI_File file, MPI_Offset offset, int value) {
+    OK(MPI_File_write_at(file, offset, &value, 1, MPI_INT, MPI_STATUS_IGNORE));
+}
+
+static int get(MPI_File file, MPI_Offset offset) {
+    int value = -1;
+    OK(MPI_File_read_at(file, offset, &value, 1, MPI_INT, MPI_STATUS_IGNORE));
+    return value;
+}
+
+/* As another program would see it. */
+static int peek(const char *path, long offset) {
+    int value = -1;
+    FILE *file = fopen(path, "r");
+    if (file && !fseek(file, offset, SEEK_SET) && fread(&value, sizeof value, 1, file) != 1) value = -1;
+    if (file) fclose(file);
+    return value;
+}
+
+/* Nothing orders the opens and closes, so they meet drafts that are being made and committed. */
+static void each_rank_opens_by_itself(void) {
+    enum { TURNS = 12 };
+    for (int turn = 0; turn < TURNS; turn++) {
+        MPI_File file = opened(MPI_COMM_SELF, "each", CREATE);
+        put(file, (turn * RANKS + rank) * 50000, turn * RANKS + rank + 1);
+        OK(MPI_File_close(&file));
+    }
+    MPI_Barrier(WORLD);
+    for (int at = 0; at < TURNS * RANKS; at++) CHECK(peek("each", at * 50000) == at + 1);
+}
+
+static void the_last_close_commits(void) {
+    MPI_File file = opened(MPI_COMM_SELF, "last", CREATE);
+    put(file, 4 * rank, rank + 1);
+    for (int turn = 0; turn < RANKS; turn++) {
+        MPI_Barrier(WORLD);
+        CHECK(access("last", F_OK) != 0);
+        MPI_Barrier(WORLD);
+        if (turn == rank) OK(MPI_File_close(&file));
+    }
+    MPI_Barrier(WORLD);
+    for (int at = 0; at < RANKS; at++) CHECK(peek("last", 4 * at) == at + 1);
+}
+
+static void sync_barrier_sync(MPI_File file) {
+    OK(MPI_File_sync(file));
+    MPI_Barrier(WORLD);
+    OK(MPI_File_sync(file));
+}
+
+static void other_handles_see_synced_writes(void) {
+    MPI_File file = opened(WORLD, "seen", CREATE);
+    put(file, rank * MIB, 7);
+    OK(MPI_File_close(&file));
+    /* Rank 1 opens before there is a draft, 2 and 3 after. */
+    if (rank == 1) file = opened(MPI_COMM_SELF, "seen", MPI_MODE_RDONLY);
+    if (rank == 1) CHECK(get(file, 0) == 7);
+    MPI_Barrier(WORLD);
+    if (rank == 0) file = opened(MPI_COMM_SELF, "seen", MPI_MODE_RDWR);
+    MPI_Barrier(WORLD);
+    if (rank > 1) file = opened(MPI_COMM_SELF, "seen", rank == 2 ? MPI_MODE_RDWR : MPI_MODE_RDONLY);
+    for (int turn = 0; turn < 3; turn++) {
+        if (rank == 0) put(file, turn * 2 * MIB, 8 + turn);
+        sync_barrier_sync(file);
+        CHECK(get(file, turn * 2 * MIB) == 8 + turn && get(file, MIB) == 7);
+        CHECK(peek("seen", 0) == 7);
+        MPI_Barrier(WORLD);
+    }
+    OK(MPI_File_close(&file));
+    MPI_Barrier(WORLD);
+    CHECK(peek("seen", 0) == 8 && peek("seen", 3 * MIB) == 7 && peek("seen", 4 * MIB) == 10);
+}
+
+static void modes_and_deleting(void) {
+    MPI_File file, other;
+    CHECK(class_of(MPI_File_open(WORLD, "gone", MPI_MODE_RDWR, MPI_INFO_NULL, &file)) == MPI_ERR_NO_SUCH_FILE);
+    CHECK(class_of(MPI_File_open(WORLD, "no/gone", CREATE, MPI_INFO_NULL, &file)) == MPI_ERR_NO_SUCH_FILE);
+    CHECK(class_of(MPI_File_delete("gone", MPI_INFO_NULL)) == MPI_ERR_NO_SUCH_FILE);
+    MPI_Barrier(WORLD);
+    file = opened(WORLD, "gone", CREATE | MPI_MODE_EXCL);
+    CHECK(class_of(MPI_File_open(WORLD, "gone", CREATE | MPI_MODE_EXCL, MPI_INFO_NULL, &other)) == MPI_ERR_FILE_EXISTS);
+    put(file, 0, 1);
+    if (rank == 3) OK(MPI_File_delete("gone", MPI_INFO_NULL));
+    OK(MPI_File_close(&file));
+    CHECK(access("gone", F_OK) != 0);
+    file = opened(WORLD, "gone", CREATE);
+    OK(MPI_File_close(&file));
+    file = opened(WORLD, "gone", CREATE | MPI_MODE_DELETE_ON_CLOSE);
+    put(file, 0, 1);
+    OK(MPI_File_close(&file));
+    CHECK(access("gone", F_OK) != 0);
+}
+
+static void an_open_that_changes_nothing_leaves_the_very_file(void) {
+    struct stat before, after;
+    OK(stat("seen", &before));
+    MPI_File file = opened(WORLD, "seen", MPI_MODE_RDWR);
+    OK(MPI_File_set_size(file, before.st_size));
+    CHECK(get(file, 0) == 8);
+    OK(MPI_File_close(&file));
+    OK(stat("seen", &after));
+    CHECK(before.st_ino == after.st_ino);
+}
+
+int main(void) {
+    begin();
+    each_rank_opens_by_itself();
+    the_last_close_commits();
+    other_handles_see_synced_writes();
+    modes_and_deleting();
+    an_open_that_changes_nothing_leaves_the_very_file();
+    return MPI_Finalize();
+}
