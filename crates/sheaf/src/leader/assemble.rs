@@ -170,14 +170,17 @@ impl Leader {
             return self.stay_published_in(files).await;
         }
         let Context { host, ledger, .. } = &self.context;
-        // The root notices an outage up to one check later than the others do.
+        // An outage may have begun while the last answer was on its way.
         let patience = self.settings.link_silence() - 2 * RECHECK;
         loop {
+            let last_answer = host.now();
             host.sleep(RECHECK).await;
-            let publish = || self.publish_if_lost(run);
-            if let Err(failure) = ledger.ask_through_recovery(patience, publish).await {
-                // Nodes that have not given up may still complete the job.
-                ledger.insist(publish).await;
+            let Err(unknown) = self.publish_if_lost(run).await else { continue };
+            // Nodes that have not given up may still complete the job.
+            ledger.insist(|| self.publish_if_lost(run)).await;
+            // All of the outage counts, since the root may have been slower than others to see it.
+            let failure = Failure::from(unknown);
+            if failure.status != Status::Unavailable || host.now() - last_answer >= patience {
                 return failure;
             }
         }
