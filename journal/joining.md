@@ -73,7 +73,9 @@ writes must wait. To make that rare, a new run is kept in memory as soon as the 
 
 At first any job on one node could read in that way on a full folder. The simulator objected that such a job went on
 refusing saves after space had been freed. A single rank now moves its run to the folder when it next saves. Several ranks
-could not agree on when that had happened, so they are refused when they join.
+could not agree on when that had happened, so they are refused when they join. For a while they could still read from a
+read-only folder. But if their leader died in a read, some could see success and others `SHEAF_PEER_LOST`, against promise 2.
+So now only a single rank reads without writing.
 
 Trying real failures found three more things:
 

@@ -89,11 +89,12 @@ impl Setup {
         assert!(fs::read(out.path().join("f")).unwrap() == vec![1; SIZE]);
     }
 
-    /// A job on one node restarts but cannot save, and one on several cannot join.
+    /// A single rank restarts but cannot save, and several cannot join.
     fn assert_only_reads(&self, status: u8, cause: &str) {
         self.assert_readable();
-        mentions(&self.run(1), &[&format!("from 1, save {status}:"), cause]);
-        mentions(&self.run(3), &[&format!("join {status}:"), cause]);
+        let alone = succeeds(&mut self.sheaf("run -n 1 ./program"));
+        mentions(&alone, &[&format!("from 1, save {status}:"), cause]);
+        self.assert_cannot_join(status, cause);
     }
 
     fn assert_cannot_join(&self, status: u8, cause: &str) {
@@ -196,9 +197,7 @@ fn far_over_its_quota() {
 
         let mut setup = Setup::used(format);
         setup.over_quota_while(setup.rig.store());
-        setup.assert_readable();
-        setup.assert_cannot_join(6, "quota");
-        mentions(&succeeds(&mut setup.sheaf("run -n 1 ./program")), &["from 1, save 6:", "quota"]);
+        setup.assert_only_reads(6, "quota");
         mentions(&fails(&mut setup.sheaf("rm f")), &["quota"]);
         setup.wrapper.clear();
         assert_eq!(setup.run(3), "from 1, save 0: ");

@@ -4,8 +4,8 @@
 //! write that, no node can tell another. So a leader that has waited for a while tries to write a
 //! file itself. Each then meets the same error, and gives its ranks the same failure.
 //!
-//! If only the catalog refuses the root, the run is kept in memory, and can read but not save. A job
-//! that is wholly on one node needs no file, and so can read from a folder that takes nothing at all.
+//! If only the catalog refuses the root, the run is kept in memory. That is enough to tell every rank
+//! why it cannot join. A job of one rank has nobody to agree with, so it joins and can read.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -89,14 +89,13 @@ impl Leader {
         }
     }
 
-    /// Refuses a run that is kept in memory, unless there is something for it to read. A first run
-    /// should learn that it cannot save now, and not after it has computed its first checkpoint.
+    /// Refuses a run that is kept in memory, unless it is one rank with something to read. Several
+    /// ranks could not agree on an outcome if their leader died. And a first run should learn now
+    /// that it cannot save, and not after it has computed its first checkpoint.
     pub(super) async fn check_usable(&self) -> Result<(), Failure> {
         let ledger = &self.context.ledger;
         let Some(refusal) = ledger.refusal() else { return Ok(()) };
-        // Space may be freed, and several ranks could not agree on when their run had left memory.
-        let would_never_save = refusal.status == Status::NoSpace && !self.may_save_after(&refusal);
-        if would_never_save
+        if self.settings.size > 1
             || !allows_reading(&refusal)
             || self.ask_catalog(|| ledger.snapshot()).await?.files.is_empty()
         {
