@@ -94,6 +94,5 @@ On a local disk it found nothing. On CephFS, with `ceph-fuse`, it found two thin
   it for one node only, and 2 seeds in 10,000 then lost a job. It now has both faults: this one, and a node that is cut off from everything.
 - A server that loses acknowledged changes while clients live on, as Lustre can when it evicts one during a recovery.
 - A client that refuses a `rename` or a `link` from its own cache, without asking the server.
-- `FILE.sheaf.json` is not in the simulator. Its renames and the file's are synced together, so a file system that reorders changes within one
-  directory could leave the wrong description after a power cut, until the next save or restart.
+- `FILE.sheaf.json` is not in the simulator. Its renames and the file's are each synced before the next, but no test cuts the power between them.
 - A `sheaf rm` that dies can leave a file listed and readable through Sheaf, but without `DIR/FILE`. Run it again.

@@ -113,15 +113,24 @@ impl Folder {
     pub async fn publish(&self, attempt: AttemptId, file: &FileName) -> Result<(), Failure> {
         let (files, target) = (&self.files, flat_path(file)?);
         let ([before, after], description) = (staged_descriptions(attempt), description_of(target));
+        let sync = async || if_present(files.sync_dir(parent_dir(target)).await).map(drop);
         let publish = async {
             self.rename_once(&before, &description).await?;
+            // A power cut may undo one rename and keep a later one, which would pair a file with
+            // the description of another.
+            if if_present(files.kind(&description).await)?.is_some() {
+                sync().await?;
+            }
             self.rename_once(&staged_path(attempt), target).await?;
+            if if_present(files.kind(&after).await)?.is_some() {
+                sync().await?;
+            }
             self.rename_once(&after, &description).await?;
             self.host.step(Step::Published).await;
             if self.host.flawed(Flaw::UnsyncedRename) {
                 return Ok(());
             }
-            if_present(files.sync_dir(parent_dir(target)).await).map(drop)
+            sync().await
         };
         publish.await.map_err(files.failure("replace", target))
     }
