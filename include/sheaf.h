@@ -128,6 +128,53 @@ int sheaf_begin_save(sheaf_job *job, const char *file, uint64_t checkpoint,
 int sheaf_begin_write(sheaf_job *job, const char *file, uint64_t checkpoint, uint64_t file_size,
                       const sheaf_piece *pieces, size_t count, const void *buffer, int mode);
 
+/* The names of one array's axes, in the order of its shape. Axes that have the same name, in any
+ * array, must have the same length. */
+typedef struct {
+    const char *array;
+    const char *names[SHEAF_MAX_AXES]; /* one for each axis, and NULL after those */
+} sheaf_dimensions;
+
+/* The type of an attribute that is a terminated string of UTF-8. */
+enum { SHEAF_TEXT = 100 };
+
+/* An attribute, such as an array's units or the model's time. Integers are stored as int64_t, and
+ * floats as double. */
+typedef struct {
+    const char *array; /* whose it is, or NULL for the checkpoint's */
+    const char *name;  /* 1 to 255 bytes of UTF-8; of two with one name, the later counts */
+    int type;          /* SHEAF_TEXT, or a type of cells that is not complex */
+    const void *value;
+    size_t count; /* how many numbers there are; 0 means 1 */
+} sheaf_attribute;
+
+/* Declare this once, as a layout is. Each save copies the values that it points at then. */
+typedef struct {
+    const sheaf_dimensions *dimensions;
+    size_t dimension_count;
+    const sheaf_attribute *attributes;
+    size_t attribute_count;
+} sheaf_metadata;
+
+/* As sheaf_save and sheaf_begin_save, with dimension names and attributes, or none if `metadata` is
+ * NULL. Every rank gives the same, in any order, or all get SHEAF_INVALID. None is inherited. */
+int sheaf_save_with(sheaf_job *job, const char *file, uint64_t checkpoint,
+                    const sheaf_array *arrays, size_t count, const sheaf_metadata *metadata);
+int sheaf_begin_save_with(sheaf_job *job, const char *file, uint64_t checkpoint,
+                          const sheaf_array *arrays, size_t count, const sheaf_metadata *metadata,
+                          int mode);
+
+/* An attribute, or the name of an axis (from 0), in the checkpoint that the last sheaf_load read.
+ * That load need not have asked for the array. These are not collective.
+ *
+ * `type` is SHEAF_TEXT, SHEAF_INT64, or SHEAF_FLOAT64, which takes integers too. *count says for how
+ * many numbers or bytes there is room, and is set to how many there are, a text's terminator
+ * included. With NULL for `value` or `name`, only *count is set. SHEAF_INVALID if there is no such
+ * thing, it has another type, or it does not fit. */
+int sheaf_get_attribute(sheaf_job *job, const char *array, const char *name, int type, void *value,
+                        size_t *count);
+int sheaf_get_dimension(sheaf_job *job, const char *array, int axis, char *name, size_t *count);
+
 /* 1 if sheaf_wait would return at once, and otherwise 0. Another rank may not know yet. */
 int sheaf_test(sheaf_job *job);
 

@@ -9,7 +9,7 @@ module sheaf
   private
   public :: sheaf_join, sheaf_join_as, sheaf_leave, sheaf_rank, sheaf_size, sheaf_last_error
   public :: sheaf_save, sheaf_load, sheaf_begin_save, sheaf_test, sheaf_wait
-  public :: sheaf_write_all, sheaf_read_all
+  public :: sheaf_write_all, sheaf_read_all, sheaf_get_attribute, sheaf_get_dimension
 
   integer, parameter, public :: SHEAF_OK = 0, SHEAF_INVALID = 1, SHEAF_NOT_COMMITTED = 2, &
     SHEAF_EXPIRED = 3, SHEAF_PEER_LOST = 4, SHEAF_UNAVAILABLE = 5, SHEAF_NO_SPACE = 6, &
@@ -17,7 +17,7 @@ module sheaf
 
   integer, parameter :: MAX_AXES = 8, ORDER_C = 0, ORDER_FORTRAN = 1
   integer, parameter :: INT32 = 3, INT64 = 4, FLOAT32 = 9, FLOAT64 = 10
-  integer, parameter :: COMPLEX64 = 11, COMPLEX128 = 12
+  integer, parameter :: COMPLEX64 = 11, COMPLEX128 = 12, UTF8 = 100
 
   type, public :: sheaf_job
     private
@@ -37,9 +37,45 @@ module sheaf
     type(c_ptr) :: refusal = c_null_ptr
   end type
 
+  type, bind(c) :: c_dimensions
+    type(c_ptr) :: array = c_null_ptr, names(MAX_AXES) = c_null_ptr
+  end type
+
+  type, bind(c) :: c_attribute
+    type(c_ptr) :: array = c_null_ptr, name = c_null_ptr
+    integer(c_int) :: type = 0
+    type(c_ptr) :: value = c_null_ptr
+    integer(c_size_t) :: count = 0
+  end type
+
+  type, bind(c) :: c_metadata
+    type(c_ptr) :: dimensions = c_null_ptr
+    integer(c_size_t) :: dimension_count = 0
+    type(c_ptr) :: attributes = c_null_ptr
+    integer(c_size_t) :: attribute_count = 0
+  end type
+
+  ! What a c_metadata points at.
+  type :: metadata_lists
+    type(c_dimensions), allocatable :: dimensions(:)
+    type(c_attribute), allocatable :: attributes(:)
+  end type
+
+  type :: dimension_name
+    character(kind=c_char, len=:), allocatable :: text
+  end type
+
   type :: variable
     type(sheaf_array) :: array
     character(kind=c_char, len=:), allocatable :: name, refusal
+    type(dimension_name), allocatable :: dimensions(:)
+  end type
+
+  ! `array` is empty for an attribute of the checkpoint.
+  type :: attribute
+    character(kind=c_char, len=:), allocatable :: array, name
+    integer :: type = 0, count = 0
+    integer(c_int8_t), allocatable :: bytes(:)
   end type
 
   ! The variables of a checkpoint, and this rank's block of each.
@@ -47,16 +83,32 @@ module sheaf
     ! While this is set, what is added is stored as the C array that has its axes in reverse.
     logical :: c_order = .false.
     type(variable), allocatable, private :: variables(:)
+    type(attribute), allocatable, private :: attributes(:)
   contains
     procedure, private :: add_int32, add_int64, add_float32, add_float64
     procedure, private :: add_complex64, add_complex128
-    ! call layout%add(name, data [, shape, start] [, halo] [, halo_after])
+    ! call layout%add(name, data [, shape, start] [, halo] [, halo_after] [, dimensions])
     !
     ! `data` is a block, whose first cell inside the halo has the index `start`, counted from 1, in
     ! an array of `shape`. Without those two it is a whole array or a scalar, the same on all ranks.
     ! `halo` cells are skipped at both ends of each axis, unless `halo_after` gives the far end's.
+    ! `dimensions` has a name for each axis.
     generic :: add => add_int32, add_int64, add_float32, add_float64, add_complex64, add_complex128
+    procedure, private :: set_text, set_int32, set_int64, set_float32, set_float64
+    ! call layout%set_attribute(name, value [, array])
+    !
+    ! Sets an attribute of the checkpoint, or of one array, for the saves that follow. `value` is a
+    ! text, a number or a list of numbers, and is copied. All ranks set the same.
+    generic :: set_attribute => set_text, set_int32, set_int64, set_float32, set_float64
   end type
+
+  ! call sheaf_get_attribute(job, name, value, status [, array])
+  !
+  ! An attribute of the checkpoint that the last sheaf_load read. `value` is an allocatable text, or a
+  ! number of 64 bits, or a list that is long enough for all the attribute's numbers.
+  interface sheaf_get_attribute
+    module procedure get_text, get_int64, get_float64
+  end interface
 
   abstract interface
     integer(c_int) function of_job(job) bind(c)
@@ -83,24 +135,46 @@ module sheaf
       type(c_ptr), intent(out) :: job
     end function
 
-    integer(c_int) function c_save(job, file, checkpoint, arrays, count) bind(c, name="sheaf_save")
+    integer(c_int) function c_save(job, file, checkpoint, arrays, count, metadata) &
+        bind(c, name="sheaf_save_with")
       import
       type(c_ptr), value :: job
       character(kind=c_char), intent(in) :: file(*)
       integer(c_int64_t), value :: checkpoint
       type(sheaf_array) :: arrays(*)
       integer(c_size_t), value :: count
+      type(c_metadata) :: metadata
     end function
 
-    integer(c_int) function c_begin_save(job, file, checkpoint, arrays, count, mode) &
-        bind(c, name="sheaf_begin_save")
+    integer(c_int) function c_begin_save(job, file, checkpoint, arrays, count, metadata, mode) &
+        bind(c, name="sheaf_begin_save_with")
       import
       type(c_ptr), value :: job
       character(kind=c_char), intent(in) :: file(*)
       integer(c_int64_t), value :: checkpoint
       type(sheaf_array) :: arrays(*)
       integer(c_size_t), value :: count
+      type(c_metadata) :: metadata
       integer(c_int), value :: mode
+    end function
+
+    integer(c_int) function c_get_attribute(job, array, name, type, value, count) &
+        bind(c, name="sheaf_get_attribute")
+      import
+      type(c_ptr), value :: job, array, value
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int), value :: type
+      integer(c_size_t), intent(inout) :: count
+    end function
+
+    integer(c_int) function c_get_dimension(job, array, axis, name, count) &
+        bind(c, name="sheaf_get_dimension")
+      import
+      type(c_ptr), value :: job
+      character(kind=c_char), intent(in) :: array(*)
+      integer(c_int), value :: axis
+      character(kind=c_char), intent(inout) :: name(*)
+      integer(c_size_t), intent(inout) :: count
     end function
 
     integer(c_int) function c_load(job, file, checkpoint, arrays, count) bind(c, name="sheaf_load")
@@ -192,7 +266,10 @@ contains
     integer(c_int64_t), intent(in) :: checkpoint
     type(sheaf_layout), intent(in), target :: layout
     integer, intent(out) :: status
-    status = c_save(job%handle, c_text(file), checkpoint, arrays(layout), length(layout))
+    type(metadata_lists), target :: lists
+    type(c_metadata) :: metadata
+    call describe(layout, lists, metadata)
+    status = c_save(job%handle, c_text(file), checkpoint, arrays(layout), length(layout), metadata)
   end subroutine
 
   ! The variables may change as soon as this returns, unless `snapshot` is false. Then they must
@@ -204,11 +281,14 @@ contains
     type(sheaf_layout), intent(in), target :: layout
     logical, intent(in), optional :: snapshot
     integer(c_int) :: mode, ignored
+    type(metadata_lists), target :: lists
+    type(c_metadata) :: metadata
+    call describe(layout, lists, metadata)
     mode = 1
     if (present(snapshot)) mode = merge(1, 0, snapshot)
     ! This fails only without a job, and then so does sheaf_wait.
     ignored = c_begin_save(job%handle, c_text(file), checkpoint, arrays(layout), length(layout), &
-      mode)
+      metadata, mode)
   end subroutine
 
   ! Whether sheaf_wait would return at once.
@@ -256,6 +336,78 @@ contains
       size(pieces, kind=c_size_t), buffer)
   end subroutine
 
+  ! The name of an array's axis, counted from 1, in the checkpoint that the last sheaf_load read.
+  subroutine sheaf_get_dimension(job, array, axis, name, status)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: array
+    integer, intent(in) :: axis
+    character(len=:), allocatable, intent(out) :: name
+    integer, intent(out) :: status
+    character(kind=c_char, len=256) :: found
+    integer(c_size_t) :: count
+    count = len(found)
+    status = c_get_dimension(job%handle, c_text(array), int(axis - 1, c_int), found, count)
+    name = ""
+    if (status == SHEAF_OK) name = found(:count - 1)
+  end subroutine
+
+  subroutine get(job, name, type, value, count, status, array)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: name
+    integer, intent(in) :: type
+    type(c_ptr), value :: value
+    integer(c_size_t), intent(inout) :: count
+    integer, intent(out) :: status
+    character(len=*), intent(in), optional :: array
+    character(kind=c_char, len=:), allocatable, target :: owner
+    type(c_ptr) :: whose
+    whose = c_null_ptr
+    if (present(array)) then
+      owner = c_text(array)
+      whose = c_loc(owner)
+    end if
+    status = c_get_attribute(job%handle, whose, c_text(name), int(type, c_int), value, count)
+  end subroutine
+
+  subroutine get_text(job, name, value, status, array)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: name
+    character(len=:), allocatable, intent(out) :: value
+    integer, intent(out) :: status
+    character(len=*), intent(in), optional :: array
+    character(kind=c_char, len=:), allocatable, target :: found
+    integer(c_size_t) :: count
+    count = 0
+    value = ""
+    call get(job, name, UTF8, c_null_ptr, count, status, array)
+    if (status /= SHEAF_OK) return
+    allocate(character(kind=c_char, len=count) :: found)
+    call get(job, name, UTF8, c_loc(found), count, status, array)
+    value = found(:count - 1)
+  end subroutine
+
+  subroutine get_int64(job, name, value, status, array)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: name
+    integer(c_int64_t), intent(inout), contiguous, target :: value(..)
+    integer, intent(out) :: status
+    character(len=*), intent(in), optional :: array
+    integer(c_size_t) :: count
+    count = size(value, kind=c_size_t)
+    call get(job, name, INT64, c_loc(value), count, status, array)
+  end subroutine
+
+  subroutine get_float64(job, name, value, status, array)
+    type(sheaf_job), intent(in) :: job
+    character(len=*), intent(in) :: name
+    real(c_double), intent(inout), contiguous, target :: value(..)
+    integer, intent(out) :: status
+    character(len=*), intent(in), optional :: array
+    integer(c_size_t) :: count
+    count = size(value, kind=c_size_t)
+    call get(job, name, FLOAT64, c_loc(value), count, status, array)
+  end subroutine
+
   pure function c_text(text)
     character(len=*), intent(in) :: text
     character(kind=c_char, len=len_trim(text) + 1) :: c_text
@@ -281,13 +433,118 @@ contains
     end do
   end function
 
-  subroutine add(layout, name, type, data, is_dense, shape, start, halo, halo_after)
+  ! Points `metadata` at `lists`, and those at the layout's dimension names and attributes.
+  subroutine describe(layout, lists, metadata)
+    type(sheaf_layout), intent(in), target :: layout
+    type(metadata_lists), intent(out), target :: lists
+    type(c_metadata), intent(out) :: metadata
+    integer :: at, axis, named
+    allocate(lists%dimensions(length(layout) + 1))
+    named = 0
+    do at = 1, int(length(layout))
+      if (.not. allocated(layout%variables(at)%dimensions)) cycle
+      named = named + 1
+      lists%dimensions(named)%array = c_loc(layout%variables(at)%name)
+      do axis = 1, size(layout%variables(at)%dimensions)
+        lists%dimensions(named)%names(axis) = c_loc(layout%variables(at)%dimensions(axis)%text)
+      end do
+    end do
+    metadata = c_metadata(c_loc(lists%dimensions), named)
+    if (.not. allocated(layout%attributes)) return
+
+    allocate(lists%attributes(size(layout%attributes)))
+    do at = 1, size(layout%attributes)
+      associate (from => layout%attributes(at), to => lists%attributes(at))
+        to = c_attribute(name=c_loc(from%name), type=from%type, count=from%count)
+        if (len(from%array) > 0) to%array = c_loc(from%array)
+        if (from%count > 0) to%value = c_loc(from%bytes)
+      end associate
+    end do
+    metadata%attributes = c_loc(lists%attributes)
+    metadata%attribute_count = size(lists%attributes)
+  end subroutine
+
+  ! Copies `count` items of `width` bytes each.
+  subroutine set(layout, name, type, value, count, width, array)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    integer, intent(in) :: type, count, width
+    type(*), intent(in), target :: value(..)
+    character(len=*), intent(in), optional :: array
+    type(attribute) :: new
+    type(attribute), allocatable :: longer(:)
+    integer(c_int8_t), pointer :: bytes(:)
+    integer :: at
+
+    new%name = c_text(name)
+    new%array = ""
+    if (present(array)) new%array = c_text(array)
+    new%type = type
+    new%count = count
+    if (count > 0) then
+      call c_f_pointer(c_loc(value), bytes, [count * width])
+      new%bytes = bytes
+    end if
+
+    if (.not. allocated(layout%attributes)) allocate(layout%attributes(0))
+    do at = 1, size(layout%attributes)
+      if (layout%attributes(at)%name == new%name .and. layout%attributes(at)%array == new%array) exit
+    end do
+    if (at > size(layout%attributes)) then
+      allocate(longer(at))
+      longer(:at - 1) = layout%attributes
+      call move_alloc(longer, layout%attributes)
+    end if
+    layout%attributes(at) = new
+  end subroutine
+
+  subroutine set_text(layout, name, value, array)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name, value
+    character(len=*), intent(in), optional :: array
+    call set(layout, name, UTF8, transfer(c_text(value), [0_c_int8_t]), len_trim(value) + 1, 1, array)
+  end subroutine
+
+  subroutine set_int32(layout, name, value, array)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    integer(c_int32_t), intent(in), contiguous :: value(..)
+    character(len=*), intent(in), optional :: array
+    call set(layout, name, INT32, value, size(value), 4, array)
+  end subroutine
+
+  subroutine set_int64(layout, name, value, array)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    integer(c_int64_t), intent(in), contiguous :: value(..)
+    character(len=*), intent(in), optional :: array
+    call set(layout, name, INT64, value, size(value), 8, array)
+  end subroutine
+
+  subroutine set_float32(layout, name, value, array)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    real(c_float), intent(in), contiguous :: value(..)
+    character(len=*), intent(in), optional :: array
+    call set(layout, name, FLOAT32, value, size(value), 4, array)
+  end subroutine
+
+  subroutine set_float64(layout, name, value, array)
+    class(sheaf_layout), intent(inout) :: layout
+    character(len=*), intent(in) :: name
+    real(c_double), intent(in), contiguous :: value(..)
+    character(len=*), intent(in), optional :: array
+    call set(layout, name, FLOAT64, value, size(value), 8, array)
+  end subroutine
+
+  subroutine add(layout, name, type, data, is_dense, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     integer, intent(in) :: type
     type(*), target :: data(..)
     logical, intent(in) :: is_dense
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
+    character(len=*), intent(in), optional :: dimensions(:)
     type(variable) :: new
     type(variable), allocatable :: longer(:)
     integer :: axes, axis
@@ -308,6 +565,7 @@ contains
     call take(shape, "shape", 0, new%array%shape)
     call take(start, "start", 1, new%array%start)
     if (layout%c_order) call reverse(new%array)
+    if (present(dimensions)) call name_axes()
 
     allocate(longer(length(layout) + 1))
     if (allocated(layout%variables)) longer(:size(longer) - 1) = layout%variables
@@ -332,6 +590,17 @@ contains
       end if
     end subroutine
 
+    subroutine name_axes()
+      if (size(dimensions) /= axes) then
+        new%refusal = c_text("needs one entry in dimensions for each axis")
+        return
+      end if
+      allocate(new%dimensions(axes))
+      do axis = 1, axes
+        new%dimensions(merge(axes + 1 - axis, axis, layout%c_order))%text = c_text(dimensions(axis))
+      end do
+    end subroutine
+
     subroutine reverse(array)
       type(sheaf_array), intent(inout) :: array
       array%order = ORDER_C
@@ -345,51 +614,63 @@ contains
 
   ! In these, intent(inout) has the compiler refuse an expression, which would not outlive the call.
 
-  subroutine add_int32(layout, name, data, shape, start, halo, halo_after)
+  subroutine add_int32(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     integer(c_int32_t), intent(inout), target :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
-    call add(layout, name, INT32, data, is_contiguous(data), shape, start, halo, halo_after)
+    character(len=*), intent(in), optional :: dimensions(:)
+    call add(layout, name, INT32, data, is_contiguous(data), shape, start, halo, halo_after, &
+      dimensions)
   end subroutine
 
-  subroutine add_int64(layout, name, data, shape, start, halo, halo_after)
+  subroutine add_int64(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     integer(c_int64_t), intent(inout), target :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
-    call add(layout, name, INT64, data, is_contiguous(data), shape, start, halo, halo_after)
+    character(len=*), intent(in), optional :: dimensions(:)
+    call add(layout, name, INT64, data, is_contiguous(data), shape, start, halo, halo_after, &
+      dimensions)
   end subroutine
 
-  subroutine add_float32(layout, name, data, shape, start, halo, halo_after)
+  subroutine add_float32(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     real(c_float), intent(inout), target :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
-    call add(layout, name, FLOAT32, data, is_contiguous(data), shape, start, halo, halo_after)
+    character(len=*), intent(in), optional :: dimensions(:)
+    call add(layout, name, FLOAT32, data, is_contiguous(data), shape, start, halo, halo_after, &
+      dimensions)
   end subroutine
 
-  subroutine add_float64(layout, name, data, shape, start, halo, halo_after)
+  subroutine add_float64(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     real(c_double), intent(inout), target :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
-    call add(layout, name, FLOAT64, data, is_contiguous(data), shape, start, halo, halo_after)
+    character(len=*), intent(in), optional :: dimensions(:)
+    call add(layout, name, FLOAT64, data, is_contiguous(data), shape, start, halo, halo_after, &
+      dimensions)
   end subroutine
 
-  subroutine add_complex64(layout, name, data, shape, start, halo, halo_after)
+  subroutine add_complex64(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     complex(c_float_complex), intent(inout), target :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
-    call add(layout, name, COMPLEX64, data, is_contiguous(data), shape, start, halo, halo_after)
+    character(len=*), intent(in), optional :: dimensions(:)
+    call add(layout, name, COMPLEX64, data, is_contiguous(data), shape, start, halo, halo_after, &
+      dimensions)
   end subroutine
 
-  subroutine add_complex128(layout, name, data, shape, start, halo, halo_after)
+  subroutine add_complex128(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout
     character(len=*), intent(in) :: name
     complex(c_double_complex), intent(inout), target :: data(..)
     integer, intent(in), optional, dimension(:) :: shape, start, halo, halo_after
-    call add(layout, name, COMPLEX128, data, is_contiguous(data), shape, start, halo, halo_after)
+    character(len=*), intent(in), optional :: dimensions(:)
+    call add(layout, name, COMPLEX128, data, is_contiguous(data), shape, start, halo, halo_after, &
+      dimensions)
   end subroutine
 end module

@@ -14,6 +14,7 @@ program contract
   call every_type()
   call mistakes()
   call pieces()
+  call metadata()
   call sheaf_leave(job, status)
 
 contains
@@ -84,6 +85,58 @@ contains
       call expect(status == SHEAF_INVALID, words(at))
       call expect(index(sheaf_last_error(), trim(words(at))) > 0, words(at))
     end do
+  end subroutine
+
+  subroutine metadata()
+    type(sheaf_layout) :: original, layout, nothing
+    character(len=:), allocatable :: text
+    real(real64) :: time, reals(3)
+    integer(int64) :: integers(3)
+    integer :: flags(5) = [1, -1, 2, -1, 3]
+    call original%add("u", whole, dimensions=["x  ", "lat"])
+    original%c_order = .true.
+    call original%add("v", whole, dimensions=["x  ", "lat"])
+    call original%set_attribute("time", 0)
+    call original%set_attribute("units", "m/s  ", array="u")
+    call original%set_attribute("units", "", array="v")
+    call original%set_attribute("flags", flags(::2), array="u")
+    call original%set_attribute("range", [0.5, 1.5], array="v")
+    layout = original
+    call layout%set_attribute("time", 2.5_real64)
+    call layout%set_attribute("step", 2_int64**40)
+    call sheaf_begin_save(job, "h", 1_int64, layout)
+    call sheaf_wait(job, status)
+    call expect(status == SHEAF_OK, "save with metadata")
+
+    number = 0
+    time = 0
+    call sheaf_load(job, "h", number, nothing, status)
+    call sheaf_get_attribute(job, "time", time, status)
+    call expect(status == SHEAF_OK .and. nint(2 * time) == 5, "time")
+    call sheaf_get_attribute(job, "step", integers(1), status)
+    call expect(status == SHEAF_OK .and. integers(1) == 2_int64**40, "step")
+    call sheaf_get_attribute(job, "flags", integers, status, array="u")
+    call expect(status == SHEAF_OK .and. all(integers == [1, 2, 3]), "flags")
+    reals = 0
+    call sheaf_get_attribute(job, "range", reals(::2), status, array="v")
+    call expect(status == SHEAF_OK .and. all(nint(2 * reals) == [1, 0, 3]), "range")
+    call sheaf_get_attribute(job, "range", time, status, array="v")
+    call expect(status == SHEAF_INVALID, "no room")
+    call sheaf_get_attribute(job, "units", text, status, array="u")
+    call expect(status == SHEAF_OK .and. text == "m/s" .and. len(text) == 3, "units")
+    call sheaf_get_attribute(job, "units", text, status)
+    call expect(status == SHEAF_INVALID, "no such attribute")
+    call sheaf_get_dimension(job, "u", 1, text, status)
+    call expect(status == SHEAF_OK .and. text == "x" .and. len(text) == 1, "dimension")
+    call sheaf_get_dimension(job, "v", 1, text, status)
+    call expect(status == SHEAF_OK .and. text == "lat", "dimension in C's order")
+
+    call layout%set_attribute("time", me)
+    call sheaf_save(job, "h", 2_int64, layout, status)
+    call expect(index(sheaf_last_error(), "has attribute time = ") > 0, "disagreement")
+    if (me == 1) call original%add("w", whole, dimensions=["x"])
+    call sheaf_save(job, "h", 2_int64, original, status)
+    call expect(index(sheaf_last_error(), "one entry in dimensions") > 0, "too few dimensions")
   end subroutine
 
   subroutine pieces()

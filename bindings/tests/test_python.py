@@ -3,6 +3,7 @@
 import io
 import json
 import os
+import pickle
 import sys
 import tracemalloc
 import weakref
@@ -11,7 +12,7 @@ from unittest import mock
 import h5py
 import numpy as np
 import sheaf
-from numpy.testing import assert_array_equal
+from numpy.testing import assert_array_equal, assert_equal
 from rig import REPOSITORY, ClusterTest
 
 TYPES = "i1 i2 i4 i8 u1 u2 u4 u8 f4 f8 c8 c16".split()
@@ -44,6 +45,24 @@ class Python(ClusterTest):
             assert_array_equal(loaded[name], array, strict=True)
         self.assertTrue(loaded["fortran"].flags.f_contiguous)
         self.assertEqual(list(sheaf.load("f", 1, ["i2"])), ["i2"])
+
+    def test_dimensions_and_attributes_come_back(self):
+        attrs = {"units": "°C", "range": np.array([-1.5, 2], "f4"), "flag": np.uint8(3), "on": True}
+        block = sheaf.Block(np.ones((2, 3)), (2, 3), (0, 0), dims=("y", "x"), attrs=attrs)
+        arrays = {"t": block, "x": sheaf.Whole(np.arange(3), ["x"]), "bare": np.array(1)}
+        sheaf.save("f", 1, arrays, attrs={"time": 0.5, "levels": [1, 2]})
+        self.job.begin_save("f", 2, arrays, attrs={"time": 1.5}).wait()
+        first, second = self.job.find("f", 1), pickle.loads(pickle.dumps(self.job.find("f")))
+        assert_equal([first.attrs, second.attrs], [{"time": 0.5, "levels": [1, 2]}, {"time": 1.5}])
+        self.assertEqual([one.dims for one in second.arrays.values()], [(), ("y", "x"), ("x",)])
+        assert_equal(second.arrays["t"].attrs, attrs)
+        self.assertEqual(self.job.load_into("f", arrays), 2)
+
+        for bad in None, b"bytes", ["a", "b"], [[1]], [], 1j, 2**63, np.uint64(2**63):
+            with self.assertRaisesRegex(sheaf.Invalid, "attribute .?bad"):
+                self.job.save("f", 3, {}, {"bad": bad})
+        with self.assertRaisesRegex(sheaf.Invalid, "dims of x"):
+            self.job.begin_save("f", 3, {"x": sheaf.Whole(np.eye(2), "yx")}).wait()
 
     def test_a_block_is_loaded_inside_its_halo(self):
         whole, mine = np.asfortranarray(np.arange(30).reshape(5, 6)), np.full((4, 5), -1, order="F")

@@ -8,7 +8,7 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from ._arrays import Arrays, Block, Stored
+from ._arrays import Arrays, Block, Stored, Whole
 from ._errors import (
     Conflict,
     Corrupt,
@@ -23,9 +23,11 @@ from ._errors import (
 )
 from ._file import File
 from ._job import Checkpoint, Cluster, Job, Saving
+from ._metadata import Attrs
 
 __all__ = [
     "Arrays",
+    "Attrs",
     "Block",
     "Checkpoint",
     "Conflict",
@@ -42,16 +44,19 @@ __all__ = [
     "Saving",
     "Stored",
     "Unavailable",
+    "Whole",
     "load",
     "open",
     "save",
 ]
 
 
-def save(file: str, checkpoint: int, arrays: Arrays, cluster: Cluster = None) -> None:
+def save(
+    file: str, checkpoint: int, arrays: Arrays, cluster: Cluster = None, attrs: Attrs | None = None
+) -> None:
     """Saves arrays from this process alone."""
     with Job.alone(cluster) as job:
-        job.save(file, checkpoint, arrays)
+        job.save(file, checkpoint, arrays, attrs)
 
 
 def load(

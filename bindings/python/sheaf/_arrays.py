@@ -1,11 +1,13 @@
 """Numpy arrays as blocks. Nothing here copies an array: what would need that is an error."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
+
+from ._metadata import Attrs, PlainMetadata, plain_attrs, plain_dims
 
 Order: TypeAlias = Literal["C", "F"]
 
@@ -16,6 +18,7 @@ class Block:
 
     `data` is contiguous in `order`, and includes the halo, which is neither saved nor loaded.
     `halo` gives the cells at each end of every axis, or a (before, after) pair for each axis.
+    `dims` has a name for each axis, and `attrs` the array's attributes, the same on every rank.
     """
 
     data: NDArray[Any]
@@ -23,10 +26,21 @@ class Block:
     start: Sequence[int]
     halo: int | Sequence[tuple[int, int]] = 0
     order: Order = "C"
+    dims: Sequence[str] = ()
+    attrs: Attrs = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Whole:
+    """An array that is the same on every rank, with a name for each axis, and attributes."""
+
+    data: NDArray[Any] | np.generic
+    dims: Sequence[str] = ()
+    attrs: Attrs = field(default_factory=dict)
 
 
 # A plain array or a numpy scalar is whole, and the same on every rank.
-Arrays: TypeAlias = Mapping[str, Block | NDArray[Any] | np.generic]
+Arrays: TypeAlias = Mapping[str, Block | Whole | NDArray[Any] | np.generic]
 
 
 @dataclass(frozen=True)
@@ -37,6 +51,8 @@ class Stored:
     shape: tuple[int, ...]
     order: Order
     offset: int
+    dims: tuple[str, ...] = ()
+    attrs: Attrs = field(default_factory=dict, hash=False)
 
 
 class Described(NamedTuple):
@@ -57,7 +73,20 @@ def describe(arrays: Arrays, stored: Mapping[str, Stored] | None = None) -> list
     ]
 
 
-def _whole(name: str, data: NDArray[Any] | np.generic, stored: Mapping[str, Stored]) -> Described:
+def describe_metadata(arrays: Arrays, attrs: Attrs | None) -> PlainMetadata:
+    """The dimension names and attributes for a save."""
+    of_arrays = [
+        (name, plain_dims(name, value.dims), plain_attrs(value.attrs))
+        for name, value in arrays.items()
+        if isinstance(value, Block | Whole)
+    ]
+    return plain_attrs(attrs or {}), of_arrays
+
+
+def _whole(
+    name: str, value: Whole | NDArray[Any] | np.generic, stored: Mapping[str, Stored]
+) -> Described:
+    data = value.data if isinstance(value, Whole) else value
     element = _element(name, data)
     # An array such as one of shape (5, 1) is in both orders, and so suits whichever is stored.
     wants_fortran = name in stored and stored[name].order == "F"

@@ -13,8 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
-from ._arrays import Arrays, Stored, describe
+from ._arrays import Arrays, Order, Stored, describe, describe_metadata
 from ._errors import Error, Expired, Invalid
+from ._metadata import Attrs, numpy_attrs
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -33,16 +34,31 @@ class Communicator(Protocol):
 
 
 class Checkpoint:
-    """One checkpoint, never mistaken for another that comes to have its name and number."""
+    """One checkpoint, never mistaken for another that comes to have its name and number.
+
+    It can be pickled, so that another process reads this very checkpoint.
+    """
 
     def __init__(self, pinned: _native.Pinned) -> None:
         self._pinned = pinned
         self.number = pinned.number
         self.size = pinned.size
-        self.arrays = {
-            name: Stored(np.dtype(element), tuple(shape), "F" if is_fortran else "C", offset)
-            for name, element, is_fortran, shape, offset in pinned.arrays
-        }
+        attrs, of_arrays = pinned.metadata
+        self.attrs = numpy_attrs(attrs)
+        metadata = {name: (tuple(dims), numpy_attrs(attrs)) for name, dims, attrs in of_arrays}
+        self.arrays: dict[str, Stored] = {}
+        for name, element, is_fortran, shape, offset in pinned.arrays:
+            order: Order = "F" if is_fortran else "C"
+            dims, own_attrs = metadata.get(name, ((), {}))
+            stored = Stored(np.dtype(element), tuple(shape), order, offset, dims, own_attrs)
+            self.arrays[name] = stored
+
+    def __reduce__(self) -> tuple[Callable[[bytes], "Checkpoint"], tuple[bytes]]:
+        return _checkpoint_from_bytes, (self._pinned.to_bytes(),)
+
+
+def _checkpoint_from_bytes(pinned: bytes) -> Checkpoint:
+    return Checkpoint(_native.Pinned.from_bytes(pinned))
 
 
 class Saving:
@@ -93,16 +109,29 @@ class Job:
         """A job of one rank, on this folder or cluster file, or where the environment says."""
         return cls(_native.Job((cluster_file(cluster), f"python-{uuid.uuid4()}")))
 
-    def save(self, file: str, checkpoint: int, arrays: Arrays) -> None:
-        """Returns once the arrays are durable. Every rank names every array."""
-        self._together(lambda: self._job.save(file, checkpoint, describe(arrays)))
+    def save(self, file: str, checkpoint: int, arrays: Arrays, attrs: Attrs | None = None) -> None:
+        """Returns once the arrays are durable. Every rank names every array.
+
+        `attrs` are those of the checkpoint, such as the model's time, and the same on every rank.
+        """
+
+        def save() -> None:
+            self._job.save(file, checkpoint, describe(arrays), describe_metadata(arrays, attrs))
+
+        self._together(save)
 
     def begin_save(
-        self, file: str, checkpoint: int, arrays: Arrays, snapshot: bool = True
+        self,
+        file: str,
+        checkpoint: int,
+        arrays: Arrays,
+        snapshot: bool = True,
+        attrs: Attrs | None = None,
     ) -> Saving:
         """Begins to save. Without a snapshot, the arrays must not change until it has ended."""
         try:
-            return Saving(self._job.begin_save(file, checkpoint, describe(arrays), snapshot))
+            blocks, metadata = describe(arrays), describe_metadata(arrays, attrs)
+            return Saving(self._job.begin_save(file, checkpoint, blocks, metadata, snapshot))
         except Exception as error:
             return Saving(self._job.begin_refusal(str(error)))
 

@@ -5,6 +5,8 @@
 
 #![allow(unsafe_code)]
 
+mod metadata;
+
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
@@ -15,6 +17,8 @@ use sheaf::{
     Block, Buffers, Checkpoint, Element, Failure, Location, Order, Outcome, Piece, Rank, Settings,
     Status, View, ViewMut,
 };
+
+use crate::metadata::PlainMetadata;
 
 /// The exception that stands for a failure.
 fn raise(Failure { status, message }: Failure) -> PyErr {
@@ -100,6 +104,21 @@ impl Pinned {
         });
         arrays.collect()
     }
+
+    #[getter]
+    fn metadata(&self) -> PlainMetadata {
+        self.0.arrays.metadata().into()
+    }
+
+    /// For another process.
+    fn to_bytes(&self) -> Vec<u8> {
+        self.0.to_bytes()
+    }
+
+    #[staticmethod]
+    fn from_bytes(bytes: &[u8]) -> PyResult<Self> {
+        sheaf::Pinned::from_bytes(bytes).map(Self).map_err(raise)
+    }
 }
 
 #[pyclass(frozen)]
@@ -181,9 +200,13 @@ impl Job {
         file: &str,
         checkpoint: u64,
         arrays: Vec<Described>,
+        metadata: PlainMetadata,
     ) -> PyResult<u64> {
+        let (checkpoint, metadata) = (Checkpoint(checkpoint), metadata.into());
         with_views(&arrays, false, |views| {
-            self.call(py, |joined| number(joined.job.save(file, Checkpoint(checkpoint), &views)))
+            self.call(py, |joined| {
+                number(joined.job.save_with(file, checkpoint, &views, &metadata))
+            })
         })
     }
 
@@ -193,14 +216,16 @@ impl Job {
         file: &str,
         checkpoint: u64,
         arrays: Vec<Described>,
+        metadata: PlainMetadata,
         snapshot: bool,
     ) -> PyResult<Saving> {
+        let (checkpoint, metadata) = (Checkpoint(checkpoint), metadata.into());
         let buffers = if snapshot { Buffers::Snapshot } else { Buffers::Lent };
         // One lock covers beginning and keeping, so that no thread can come between the two.
         let (saving, _released) = self.call(py, |Joined { job, lent }| {
             let saving = with_views(&arrays, false, |views| {
                 // SAFETY: what is lent is kept until a later save has begun, or the job is gone.
-                Ok(unsafe { job.begin_save_from(buffers, file, Checkpoint(checkpoint), &views) })
+                Ok(unsafe { job.begin_save_from(buffers, file, checkpoint, &views, metadata) })
             });
             let is_replaced = saving.is_ok() && !snapshot;
             Ok((saving, if is_replaced { std::mem::replace(lent, arrays) } else { arrays }))

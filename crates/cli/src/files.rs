@@ -4,10 +4,10 @@ use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use serde_json::json;
 use sheaf_coordinator::Verdict;
-use sheaf_core::arrays::Array;
+use sheaf_core::arrays::{Array, ArrayMetadata, Attributes};
 use sheaf_core::records::{File, Kept};
 use sheaf_core::{Checkpoint, Failure, FileName, Report};
 use sheaf_local::options::LocationOption;
@@ -72,6 +72,8 @@ struct ListedCheckpoint {
     committed: String,
     report: Report,
     arrays: Vec<ListedArray>,
+    #[serde(serialize_with = "as_map", skip_serializing_if = "Attributes::is_empty")]
+    attributes: Attributes,
 }
 
 #[derive(Serialize, PartialEq)]
@@ -79,6 +81,14 @@ struct ListedArray {
     #[serde(flatten)]
     array: Array,
     offset: u64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    dimensions: Vec<String>,
+    #[serde(serialize_with = "as_map", skip_serializing_if = "Attributes::is_empty")]
+    attributes: Attributes,
+}
+
+fn as_map<S: Serializer>(attributes: &Attributes, serializer: S) -> Result<S::Ok, S::Error> {
+    attributes.for_json().serialize(serializer)
 }
 
 impl From<(FileName, File)> for ListedFile {
@@ -86,9 +96,21 @@ impl From<(FileName, File)> for ListedFile {
         let list = |Kept { number, size, declared, time, report, arrays, .. }| {
             let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time);
             let committed = humantime::format_rfc3339_seconds(time).to_string();
-            let arrays =
-                arrays.iter().map(|(array, offset)| ListedArray { array: array.clone(), offset });
-            ListedCheckpoint { number, size, declared, committed, report, arrays: arrays.collect() }
+            let attributes = arrays.metadata().attributes.clone();
+            let arrays = arrays.iter().map(|(array, offset)| {
+                let ArrayMetadata { dimensions, attributes } =
+                    arrays.metadata().array(&array.name).clone();
+                ListedArray { array: array.clone(), offset, dimensions, attributes }
+            });
+            ListedCheckpoint {
+                number,
+                size,
+                declared,
+                committed,
+                report,
+                arrays: arrays.collect(),
+                attributes,
+            }
         };
         Self { name, checkpoints: file.kept.into_iter().map(list).collect() }
     }
@@ -135,18 +157,34 @@ impl fmt::Display for Listing {
 }
 
 impl ListedFile {
-    /// Shows each list of arrays once, under the checkpoints that have it.
+    /// Shows each list of arrays once, under the checkpoints that have it, and then their attributes.
     fn show_arrays(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let alike = self.checkpoints.chunk_by(|one, next| one.arrays == next.arrays);
         for checkpoints in alike.filter(|checkpoints| !checkpoints[0].arrays.is_empty()) {
             let numbers: Vec<_> = checkpoints.iter().map(|one| one.number.to_string()).collect();
             write!(formatter, "\n\nArrays in {} {}", self.name, numbers.join(", "))?;
-            for ListedArray { array, .. } in &checkpoints[0].arrays {
+            for ListedArray { array, dimensions, attributes, .. } in &checkpoints[0].arrays {
                 write!(formatter, "\n  {array}")?;
+                if !dimensions.is_empty() {
+                    write!(formatter, " along {}", dimensions.join(", "))?;
+                }
+                show_attributes(formatter, "    ", attributes)?;
             }
+        }
+        for checkpoint in self.checkpoints.iter().filter(|it| !it.attributes.is_empty()) {
+            write!(formatter, "\n\nAttributes of {} {}", self.name, checkpoint.number)?;
+            show_attributes(formatter, "  ", &checkpoint.attributes)?;
         }
         Ok(())
     }
+}
+
+fn show_attributes(
+    formatter: &mut fmt::Formatter<'_>,
+    indent: &str,
+    attributes: &Attributes,
+) -> fmt::Result {
+    attributes.iter().try_for_each(|(name, value)| write!(formatter, "\n{indent}{name} = {value}"))
 }
 
 /// Remove a file with all its checkpoints, and free its space

@@ -151,7 +151,8 @@ impl<'a> Conduct<'a> {
                 self.attempt.report.saved_by = Some(self.attempt.id);
                 // Pieces that add up to the whole file leave nothing to inherit, or else overlap.
                 let inherited = base.as_ref().filter(|_| inherit && demand.bytes < size);
-                let inherited = inherited.filter(|base| arrays.is_empty() || base.arrays == arrays);
+                let inherited = inherited
+                    .filter(|base| arrays.is_empty() || base.arrays.layout() == arrays.layout());
                 let save = async {
                     self.attempt.create_image(&file, size, base.as_ref(), &arrays).await?;
                     self.save_over(&file, demand, size, inherited).await

@@ -5,6 +5,7 @@ use sheaf_core::arrays::{Array, Contents, Element, MAX_ARRAYS, Order};
 use sheaf_core::codec::Malformed;
 
 use crate::fields::{decode_list, encode_list};
+use crate::metadata::{MetadataSchema, decode_metadata};
 
 #[derive(Message)]
 struct ArraySchema {
@@ -49,7 +50,7 @@ pub fn encode_arrays(arrays: &Contents) -> Vec<u8> {
     }))
 }
 
-pub fn decode_arrays(list: &[u8]) -> Result<Contents, Malformed> {
+pub fn decode_arrays(list: &[u8], metadata: Option<MetadataSchema>) -> Result<Contents, Malformed> {
     let arrays = decode_list(list, MAX_ARRAYS, |array: ArraySchema| {
         let element = Element::ALL.into_iter().find(|known| element_code(*known) == array.element);
         Ok(Array {
@@ -61,5 +62,8 @@ pub fn decode_arrays(list: &[u8]) -> Result<Contents, Malformed> {
     })?;
     // The order decides where each array is in the file, so a list out of order is not sorted.
     let is_sorted = arrays.is_sorted_by(|a, b| a.name < b.name);
-    Contents::new(arrays).ok().filter(|_| is_sorted).ok_or(Malformed("list of arrays"))
+    let arrays =
+        Contents::new(arrays).ok().filter(|_| is_sorted).ok_or(Malformed("list of arrays"))?;
+    let Some(metadata) = metadata else { return Ok(arrays) };
+    arrays.with_metadata(decode_metadata(metadata)?).map_err(|_| Malformed("metadata"))
 }

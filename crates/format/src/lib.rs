@@ -25,6 +25,7 @@ mod fields;
 pub mod folder;
 mod ids;
 mod image;
+mod metadata;
 mod outcome;
 pub mod server;
 

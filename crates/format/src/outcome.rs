@@ -12,6 +12,7 @@ use sheaf_core::{Call, Checkpoint, Failure, Outcome, Phases, Report, Status, Tra
 use crate::arrays::{decode_arrays, encode_arrays};
 use crate::fields::{nanoseconds, optional, required};
 use crate::ids::AttemptSchema;
+use crate::metadata::{MetadataSchema, encode_metadata};
 
 #[derive(Message)]
 pub struct ReportSchema {
@@ -28,6 +29,8 @@ pub struct ReportSchema {
     bytes: u64,
     #[prost(message, optional, tag = 6)]
     metrics: Option<MetricsSchema>,
+    #[prost(message, optional, tag = 7)]
+    metadata: Option<MetadataSchema>,
 }
 
 /// Figures that are only ever shown.
@@ -63,6 +66,7 @@ impl From<&Report> for ReportSchema {
             file_size: report.file_size,
             saved_by: report.saved_by.map(Into::into),
             arrays: encode_arrays(&report.arrays),
+            metadata: encode_metadata(report.arrays.metadata()),
             bytes: report.bytes,
             metrics: Some(MetricsSchema {
                 pieces: report.pieces,
@@ -89,7 +93,7 @@ impl TryFrom<ReportSchema> for Report {
             checkpoint: Checkpoint(report.checkpoint),
             file_size: report.file_size,
             saved_by: optional(report.saved_by, "attempt")?,
-            arrays: decode_arrays(&report.arrays)?,
+            arrays: decode_arrays(&report.arrays, report.metadata)?,
             bytes: report.bytes,
             pieces: metrics.pieces,
             phases: Phases {

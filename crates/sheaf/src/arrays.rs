@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::sync::Arc;
 
-use sheaf_core::arrays::{Block, Contents, Rows};
-use sheaf_core::codec::encode;
+use sheaf_core::arrays::{Block, Contents, Metadata, Rows};
+use sheaf_core::codec::{decode, encode};
 use sheaf_core::table::Table;
 use sheaf_core::{AttemptId, Checkpoint, Failure, Outcome, Piece, Rank, Status};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
@@ -32,9 +32,25 @@ pub struct Pinned {
     pub number: Checkpoint,
     /// The size of the file in it.
     pub size: u64,
-    /// Its arrays.
+    /// Its arrays, with their dimension names and attributes.
     pub arrays: Contents,
     pub(crate) saved_by: Option<AttemptId>,
+}
+
+impl Pinned {
+    /// Bytes from which another process with the same version of Sheaf can make it again.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let Self { file, number, size, arrays, saved_by } = self;
+        encode(&(file, number, size, arrays, saved_by))
+    }
+
+    /// The reverse of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Failure> {
+        let foreign =
+            |_| Status::Invalid.because("this version of Sheaf did not pin that checkpoint");
+        let (file, number, size, arrays, saved_by) = decode(bytes).map_err(foreign)?;
+        Ok(Self { file, number, size, arrays, saved_by })
+    }
 }
 
 impl Job {
@@ -42,9 +58,22 @@ impl Job {
     /// may list several blocks of one. Cells that no rank holds keep their values if the previous
     /// checkpoint had the same arrays, and are otherwise zero.
     pub fn save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Outcome {
+        self.save_with(file, checkpoint, views, &Metadata::default())
+    }
+
+    /// As [`Self::save`], with dimension names and attributes. Every rank gives the same.
+    pub fn save_with(
+        &mut self,
+        file: &str,
+        checkpoint: Checkpoint,
+        views: &[View<'_>],
+        metadata: &Metadata,
+    ) -> Outcome {
         let (rank, holdings) = (self.rank(), Holdings::new(views.iter().copied()));
         // SAFETY: the views are borrowed for the whole call.
-        self.run(async |member| unsafe { save(member, rank, file, checkpoint, &holdings).await })
+        self.run(async |member| unsafe {
+            save(member, rank, file, checkpoint, &holdings, metadata).await
+        })
     }
 
     /// Loads blocks of the arrays of a checkpoint, or of the newest. Ranks may ask for different
@@ -56,6 +85,7 @@ impl Job {
         checkpoint: Option<Checkpoint>,
         views: &mut [ViewMut<'_>],
     ) -> Outcome {
+        self.loaded = None;
         loop {
             let pinned = self.pin(file, checkpoint)?;
             match self.load_pinned(&pinned, views) {
@@ -78,9 +108,16 @@ impl Job {
         let holdings = Holdings::new(views.iter().map(|view| view.0));
         let rows = holdings.rows(&pinned.arrays, |_| true);
         // SAFETY: the views are borrowed exclusively for the whole call.
-        self.run(async |member| unsafe {
+        let outcome = self.run(async |member| unsafe {
             call_with_rows(member, Request::LoadPinned(pinned), rows).await
-        })
+        });
+        self.loaded = outcome.is_ok().then(|| pinned.arrays.clone());
+        outcome
+    }
+
+    /// The metadata of the checkpoint from which arrays were last loaded, if that load succeeded.
+    pub fn loaded_metadata(&self) -> Option<&Metadata> {
+        self.loaded.as_ref().map(Contents::metadata)
     }
 
     /// As [`Self::read_all`], from a checkpoint that has been found already.
@@ -138,8 +175,11 @@ pub(crate) async unsafe fn save(
     file: &str,
     number: Checkpoint,
     holdings: &Holdings,
+    metadata: &Metadata,
 ) -> Outcome {
-    let arrays = match Contents::new(holdings.blocks.iter().map(|block| block.array().clone())) {
+    let arrays = holdings.blocks.iter().map(|block| block.array().clone());
+    let arrays = holdings.flaw.clone().map_or_else(|| Contents::new(arrays), Err);
+    let arrays = match arrays.and_then(|arrays| arrays.with_metadata(metadata.clone())) {
         Ok(arrays) => arrays,
         Err(why) => return member.refuse(Status::Invalid.because(why)).await,
     };

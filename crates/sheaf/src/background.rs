@@ -17,7 +17,7 @@ use crate::exiting::block_on;
 use crate::job::{call_with_buffer, internal_error};
 use crate::log::log_failure;
 use crate::memory::Region;
-use crate::{Job, Member, Request, View};
+use crate::{Job, Member, Metadata, Request, View};
 
 /// Copies begin at multiples of this, which suits every type and the processor's cache.
 const ALIGNMENT: usize = 64;
@@ -106,11 +106,24 @@ impl Background {
 impl Job {
     /// Takes a snapshot of `views`, and begins to [`save`](Self::save) that.
     pub fn begin_save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Saving {
-        // SAFETY: a snapshot needs the views only until this returns.
-        unsafe { self.begin_save_from(Buffers::Snapshot, file, checkpoint, views) }
+        self.begin_save_with(file, checkpoint, views, &Metadata::default())
     }
 
-    /// Begins to [`save`](Self::save).
+    /// Takes a snapshot of `views`, and begins to [`save_with`](Self::save_with) that.
+    pub fn begin_save_with(
+        &mut self,
+        file: &str,
+        checkpoint: Checkpoint,
+        views: &[View<'_>],
+        metadata: &Metadata,
+    ) -> Saving {
+        // SAFETY: a snapshot needs the views only until this returns.
+        unsafe {
+            self.begin_save_from(Buffers::Snapshot, file, checkpoint, views, metadata.clone())
+        }
+    }
+
+    /// Begins to [`save_with`](Self::save_with).
     ///
     /// # Safety
     /// Memory that is lent must stay valid and unchanged until the save has ended.
@@ -120,6 +133,7 @@ impl Job {
         file: &str,
         checkpoint: Checkpoint,
         views: &[View<'_>],
+        metadata: Metadata,
     ) -> Saving {
         let (rank, file, mut holdings) =
             (self.rank(), file.to_owned(), Holdings::new(views.iter().copied()));
@@ -129,7 +143,7 @@ impl Job {
         }
         // SAFETY: the job keeps its snapshot until the save has ended, and the caller what it lent.
         self.begin(async move |member| unsafe {
-            arrays::save(member, rank, &file, checkpoint, &holdings).await
+            arrays::save(member, rank, &file, checkpoint, &holdings, &metadata).await
         })
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::Context;
+use sheaf_core::arrays::Contents;
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Status};
 use sheaf_net::os::{Location, Runtime, Site};
@@ -24,6 +25,8 @@ pub struct Job {
     pub(crate) background: Background,
     pub(crate) member: Arc<Mutex<Member>>,
     pub(crate) runtime: Arc<Runtime>,
+    /// What the checkpoint holds that was loaded last, if that load succeeded.
+    pub(crate) loaded: Option<Contents>,
     settings: Settings,
     _buffers: ReleaseBuffers,
 }
@@ -49,7 +52,7 @@ impl Job {
         let member = block_on(&runtime, Member::join(context, settings, &site.scope()))?;
         let (member, runtime) = (Arc::new(Mutex::new(member)), Arc::new(runtime));
         let (background, settings) = (Background::default(), settings.clone());
-        Ok(Self { background, member, runtime, settings, _buffers: ReleaseBuffers })
+        Ok(Self { background, member, runtime, loaded: None, settings, _buffers: ReleaseBuffers })
     }
 
     /// This rank.

@@ -45,7 +45,9 @@ pub use member::Member;
 pub use memory::Memory;
 pub use request::Request;
 pub use settings::Settings;
-pub use sheaf_core::arrays::{Array, Block, Contents, Element, Order};
+pub use sheaf_core::arrays::{
+    Array, ArrayMetadata, Attributes, Block, Contents, Element, Metadata, Order, Value,
+};
 pub use sheaf_core::folder::{FolderOptions, Format};
 pub use sheaf_core::plan::Domains;
 pub use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Report, Status};

@@ -67,6 +67,9 @@ in_both_formats! {
         an_import_inherits_nothing,
         an_import_takes_more_pieces_than_can_be_mapped,
         an_import_finds_its_direction_and_its_number;
+    metadata:
+        each_checkpoint_has_its_own_metadata_and_still_inherits_cells,
+        metadata_that_is_wrong_or_differs_on_one_rank_is_refused_on_all;
     mount:
         files_appear_under_their_names_as_they_are_saved_and_removed,
         an_open_file_stays_its_checkpoint_until_it_is_closed,

@@ -94,6 +94,12 @@ pub fn arrays_and_the_background_keep_their_contract() {
 }
 
 #[test]
+fn dimensions_and_attributes_keep_their_contract() {
+    let rig = rig_with("crates/cli/tests/e2e/metadata.c");
+    assert_eq!(succeeds(&mut rig.sheaf("run -n 3 --nodes 2 -- ./program")), "");
+}
+
+#[test]
 pub fn a_job_spans_launchers() {
     let rig = rig_with("examples/checkpoint.c");
     let share =

@@ -28,6 +28,7 @@ mod in_job;
 mod interfaces;
 mod joining;
 mod launcher;
+mod metadata;
 mod mount;
 mod mount_faults;
 mod old_files;

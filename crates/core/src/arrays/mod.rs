@@ -5,6 +5,7 @@
 //! save, and is committed in the checkpoint's record.
 
 mod block;
+mod metadata;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::block::{Block, Rows};
+pub use self::metadata::{ArrayMetadata, Attributes, Metadata, Value};
 use crate::codec::{at_most, checked, encode};
 use crate::{Failure, MAX_FILE_SIZE, Status};
 
@@ -102,10 +104,12 @@ impl Array {
     }
 
     fn is_sound(&self) -> bool {
-        (1..=MAX_NAME).contains(&self.name.len())
-            && !self.name.contains(char::is_control)
-            && self.shape.len() <= MAX_AXES
+        is_printable_name(&self.name) && self.shape.len() <= MAX_AXES
     }
+}
+
+fn is_printable_name(name: &str) -> bool {
+    (1..=MAX_NAME).contains(&name.len()) && !name.contains(char::is_control)
 }
 
 /// Such as `t: float64(360, 180)`, or `t: float64[180][360]` for the same bytes in C order.
@@ -121,14 +125,19 @@ impl fmt::Display for Array {
     }
 }
 
-/// The arrays of one checkpoint. A checkpoint of plain pieces has none.
+/// The arrays of one checkpoint, and their metadata. A checkpoint of plain pieces has none.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(remote = "Self", transparent)]
-pub struct Contents(#[serde(deserialize_with = "shared")] Arc<[Array]>);
+#[serde(remote = "Self")]
+pub struct Contents {
+    #[serde(deserialize_with = "shared")]
+    arrays: Arc<[Array]>,
+    /// Absent if it would be empty, so that a checkpoint without any takes no memory for it.
+    metadata: Option<Arc<Metadata>>,
+}
 
 checked! {
     /// It is in order, and within the limits.
-    contents: Contents => contents.check().is_ok()
+    contents: Contents => contents.check().is_ok() && contents.metadata.as_ref().is_none_or(|it| !it.is_empty())
 }
 
 fn shared<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Arc<[Array]>, D::Error> {
@@ -141,63 +150,82 @@ impl Contents {
         let mut arrays: Vec<_> = arrays.into_iter().collect();
         arrays.sort_by(|a, b| a.name.cmp(&b.name));
         arrays.dedup();
-        let contents = Self(arrays.into());
+        let contents = Self { arrays: arrays.into(), metadata: None };
         contents.check().map(|()| contents)
     }
 
+    /// The same arrays with this `metadata`, or what is wrong with that.
+    pub fn with_metadata(self, metadata: Metadata) -> Result<Self, String> {
+        let metadata = metadata.without_blanks();
+        metadata.check(&self.arrays)?;
+        Ok(Self { metadata: (!metadata.is_empty()).then(|| Arc::new(metadata)), ..self })
+    }
+
+    /// The same arrays with no metadata. Two checkpoints that agree in this have the same layout.
+    pub fn layout(&self) -> Self {
+        Self { arrays: self.arrays.clone(), metadata: None }
+    }
+
+    /// The dimension names and attributes.
+    pub fn metadata(&self) -> &Metadata {
+        self.metadata.as_deref().unwrap_or(Metadata::none())
+    }
+
     fn check(&self) -> Result<(), String> {
-        if let Some(Array { name, .. }) = self.0.iter().find(|array| !array.is_sound()) {
+        if let Some(Array { name, .. }) = self.arrays.iter().find(|array| !array.is_sound()) {
             return Err(format!(
                 "array {name:?} must have a printable name of 1 to {MAX_NAME} bytes, and at most \
                  {MAX_AXES} axes"
             ));
         }
-        if let Some([one, other]) = self.0.windows(2).find(|pair| pair[0].name >= pair[1].name) {
+        if let Some([one, other]) = self.arrays.windows(2).find(|pair| pair[0].name >= pair[1].name)
+        {
             return Err(format!("it has both {one} and {other}"));
         }
-        if self.0.len() > MAX_ARRAYS || self.listed_bytes() > MAX_LIST_BYTES {
+        if self.arrays.len() > MAX_ARRAYS || self.listed_bytes() > MAX_LIST_BYTES {
             return Err(format!(
                 "it lists {} arrays in {} bytes, and the limits are {MAX_ARRAYS} and \
                  {MAX_LIST_BYTES}; use several files",
-                self.0.len(),
+                self.arrays.len(),
                 self.listed_bytes()
             ));
         }
         match self.file_size() <= MAX_FILE_SIZE {
-            true => Ok(()),
+            true => self.metadata().check(&self.arrays),
             false => Err("its arrays add up to more than 2^60 bytes".into()),
         }
     }
 
     fn listed_bytes(&self) -> usize {
-        encode(&self.0).len()
+        encode(&self.arrays).len()
     }
 
     /// Refuses a list that is too long for a file's record to have `keep` like it.
     pub fn check_room(&self, keep: u32) -> Result<(), Failure> {
-        let (bytes, room) = (self.listed_bytes(), MAX_KEPT_LIST_BYTES / keep.max(1) as usize);
-        if self.is_empty() || bytes <= room {
+        let bytes = self.listed_bytes() + self.metadata().listed_bytes();
+        let room = MAX_KEPT_LIST_BYTES / keep.max(1) as usize;
+        if *self == Self::default() || bytes <= room {
             return Ok(());
         }
         Err(Status::Invalid.because(format!(
-            "the list of arrays takes {bytes} bytes, and a cluster that keeps {keep} checkpoints \
-             has room for {room}; use several files"
+            "the list of arrays and their attributes takes {bytes} bytes, and a cluster that keeps \
+             {keep} checkpoints has room for {room}; use several files"
         )))
     }
 
     /// Whether there are no arrays.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.arrays.is_empty()
     }
 
     /// The size of the file that holds them.
     pub fn file_size(&self) -> u64 {
-        self.0.iter().map(Array::bytes).fold(0, u64::saturating_add)
+        self.arrays.iter().map(Array::bytes).fold(0, u64::saturating_add)
     }
 
     /// Each array, with its offset in the file.
     pub fn iter(&self) -> impl Iterator<Item = (&Array, u64)> {
-        self.0
+        self.arrays
             .iter()
             .scan(0, |next, array| Some((array, std::mem::replace(next, *next + array.bytes()))))
     }
@@ -223,14 +251,19 @@ impl Contents {
         wanted.map(locate).collect()
     }
 
-    /// The first array in which two lists differ, as each has it.
+    /// The first array or attribute in which two lists differ, as each has it.
     pub(crate) fn difference(&self, other: &Self) -> Option<[String; 2]> {
         let lists = [self, other];
         let lone = |list: &Self, other: &Self| {
-            list.0.iter().find(|array| !other.0.contains(array)).map(|array| array.name.clone())
+            list.arrays
+                .iter()
+                .find(|array| !other.arrays.contains(array))
+                .map(|array| array.name.clone())
         };
-        let name = lone(self, other).or_else(|| lone(other, self))?;
-        Some(lists.map(|list| match list.0.iter().find(|array| array.name == name) {
+        let Some(name) = lone(self, other).or_else(|| lone(other, self)) else {
+            return self.metadata().difference(other.metadata());
+        };
+        Some(lists.map(|list| match list.arrays.iter().find(|array| array.name == name) {
             Some(array) => array.to_string(),
             None => format!("no array {name}"),
         }))
@@ -241,8 +274,9 @@ impl Contents {
 impl fmt::Display for Contents {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         const SHOWN: usize = 8;
-        let names: Vec<_> = self.0.iter().take(SHOWN).map(|array| array.name.as_str()).collect();
-        match self.0.len() {
+        let names: Vec<_> =
+            self.arrays.iter().take(SHOWN).map(|array| array.name.as_str()).collect();
+        match self.arrays.len() {
             0 => write!(formatter, "no arrays"),
             1..=SHOWN => write!(formatter, "only {}", names.join(", ")),
             count => write!(formatter, "only {} and {} more", names.join(", "), count - SHOWN),

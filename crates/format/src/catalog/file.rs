@@ -11,6 +11,7 @@ use crate::arrays::{decode_arrays, encode_arrays};
 use crate::blob::RootSchema;
 use crate::fields::{checked, decode_list, encode_list, optional, required};
 use crate::ids::AttemptSchema;
+use crate::metadata::{MetadataSchema, encode_metadata};
 use crate::outcome::ReportSchema;
 
 #[derive(Message)]
@@ -116,6 +117,8 @@ struct CheckpointSchema {
     /// A list of arrays.
     #[prost(bytes = "vec", tag = 8)]
     arrays: Vec<u8>,
+    #[prost(message, optional, tag = 9)]
+    metadata: Option<MetadataSchema>,
 }
 
 /// A list of [`CheckpointSchema`].
@@ -129,6 +132,7 @@ pub fn encode_checkpoints(checkpoints: &[Kept]) -> Vec<u8> {
         report: Some((&kept.report).into()),
         root: Some((&kept.root).into()),
         arrays: encode_arrays(&kept.arrays),
+        metadata: encode_metadata(kept.arrays.metadata()),
     }))
 }
 
@@ -142,7 +146,7 @@ pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<Kept>, Malformed> {
             time: checkpoint.seconds_since_1970,
             report: optional(checkpoint.report, "report")?.unwrap_or_default(),
             root: required(checkpoint.root, "root")?,
-            arrays: decode_arrays(&checkpoint.arrays)?,
+            arrays: decode_arrays(&checkpoint.arrays, checkpoint.metadata)?,
         })
     })
 }

@@ -11,7 +11,7 @@ use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Pol
 use sheaf_core::folder::Format;
 use sheaf_core::last_seen::LastSeen;
 use sheaf_core::records::{Duty, Purpose, Rendezvous};
-use sheaf_core::{Checkpoint, RunId, ServerId, Status};
+use sheaf_core::{Checkpoint, Report, RunId, ServerId, Status};
 use sheaf_format::folder::FolderLogEntry;
 use sheaf_format::server::{CopyRecord, Stamp, Trailer, record};
 use sheaf_format::{FormatError, Stored};
@@ -59,6 +59,8 @@ impl Golden {
         use Status::*;
         self.check("run-new", samples::run(None, None));
         self.check("run-succeeded", samples::run(Some(Ok(samples::report())), Some("rank 3 died")));
+        let report = Report { arrays: samples::described_arrays(), ..samples::report() };
+        self.check("run-with-metadata", samples::run(Some(Ok(report)), None));
         for status in [
             Invalid,
             NotCommitted,
@@ -145,6 +147,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check("manifest-gathered", samples::gathered_manifest());
     golden.check("index", samples::index());
     golden.check("file", samples::file());
+    golden.check("file-with-metadata", samples::described_file());
     golden.check("job", Rendezvous { run: RunId(u64::MAX - 1), address: "n0:7000".into() });
     golden.check("duty", Duty { keeper: ServerId(300), renewals: 1 << 33 });
     golden.check_log();

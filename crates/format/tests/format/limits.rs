@@ -110,6 +110,7 @@ proptest! {
         change_a_byte(samples::manifest(), at, byte);
         change_a_byte(samples::index(), at, byte);
         change_a_byte(samples::file(), at, byte);
+        change_a_byte(samples::described_file(), at, byte);
         change_a_byte(samples::trailer(), at, byte);
         change_a_byte(samples::open_attempt(Purpose::Repair), at, byte);
         change_a_byte::<Run>(samples::run(Some(Ok(samples::report())), None), at, byte);

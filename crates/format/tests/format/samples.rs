@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_core::arrays::{Array, Contents, Element, Order};
+use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order, Value};
 use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{
@@ -86,6 +86,24 @@ fn arrays() -> Contents {
         shape: [360, 180, 3][..number % 4].into(),
     };
     Contents::new(elements.into_iter().enumerate().map(array)).unwrap()
+}
+
+/// The same arrays, with dimensions and with attributes of each type.
+pub fn described_arrays() -> Contents {
+    let mut metadata = Metadata::default();
+    metadata.attributes.set("time", 86_400.5).set("step", i64::MIN).set("comment", "");
+    metadata.array_mut("température 00").attribute("flags", Value::Integers(vec![-1, 0, 300]));
+    metadata.array_mut("température 01").dimensions(["x"]);
+    metadata
+        .array_mut("température 02")
+        .dimensions(["x", "y"])
+        .attribute("units", "°C")
+        .attribute("limits", Value::Reals(vec![-0.0, f64::INFINITY, f64::NAN]));
+    arrays().with_metadata(metadata).unwrap()
+}
+
+pub fn described_file() -> File {
+    File { kept: vec![Kept { arrays: described_arrays(), ..kept(60) }], ..File::default() }
 }
 
 pub fn report() -> Report {

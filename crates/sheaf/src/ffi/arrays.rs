@@ -8,6 +8,7 @@ use sheaf_core::arrays::{Block, Element, MAX_AXES, Order};
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Failure, Piece, Status};
 
+use super::metadata::{CMetadata, copy_metadata};
 use super::{guarded, list, text, the_job};
 use crate::log::log_failure;
 use crate::{Buffers, Job, Saving, View, ViewMut};
@@ -29,6 +30,11 @@ struct Described {
     refusal: *const c_char,
 }
 
+/// The type of cells that has this number in the header.
+pub(super) fn element(number: c_int) -> Option<Element> {
+    (1..).zip(Element::ALL).find_map(|(known, element)| (known == number).then_some(element))
+}
+
 impl Described {
     unsafe fn block(&self) -> Result<Block, String> {
         // SAFETY: the header requires a terminated string, if anything.
@@ -39,8 +45,7 @@ impl Described {
             return Err(format!("its array {name} {why}"));
         }
         let unknown = |what, value| format!("its array {name} cannot have {what} {value}");
-        let element = (1..).zip(Element::ALL).find(|(number, _)| *number == self.element);
-        let (_, element) = element.ok_or_else(|| unknown("type", self.element))?;
+        let element = element(self.element).ok_or_else(|| unknown("type", self.element))?;
         let order = [Order::C, Order::Fortran].get(self.order as usize);
         let order = *order.ok_or_else(|| unknown("order", self.order))?;
         let shape = self.shape.get(..self.axes as usize);
@@ -104,12 +109,29 @@ unsafe extern "C" fn sheaf_save(
     arrays: *const Described,
     count: usize,
 ) -> c_int {
+    // SAFETY: the header's requirements are passed on.
+    unsafe { sheaf_save_with(job, file, checkpoint, arrays, count, std::ptr::null()) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_save_with(
+    job: *mut Job,
+    file: *const c_char,
+    checkpoint: u64,
+    arrays: *const Described,
+    count: usize,
+    metadata: *const CMetadata,
+) -> c_int {
     guarded(|| {
         // SAFETY: the header's requirements are passed on.
-        let (job, arguments) = unsafe { (the_job(job)?, Arguments::new(file, arrays, count)) };
-        let outcome = match arguments {
-            Ok(arguments) => job.save(arguments.file, Checkpoint(checkpoint), &arguments.views()),
-            Err(why) => job.refuse(why),
+        let (job, arguments, metadata) = unsafe {
+            (the_job(job)?, Arguments::new(file, arrays, count), copy_metadata(metadata))
+        };
+        let outcome = match (arguments, metadata) {
+            (Ok(arguments), Ok(metadata)) => {
+                job.save_with(arguments.file, Checkpoint(checkpoint), &arguments.views(), &metadata)
+            }
+            (Err(why), _) | (_, Err(why)) => job.refuse(why),
         };
         log_failure(job.rank(), &outcome);
         outcome.map(drop)
@@ -128,6 +150,7 @@ unsafe extern "C" fn sheaf_load(
         // SAFETY: the header's requirements are passed on, and it requires a number, if anything.
         let (job, arguments, checkpoint) =
             unsafe { (the_job(job)?, Arguments::new(file, arrays, count), checkpoint.as_mut()) };
+        job.loaded = None;
         let outcome = match (arguments, checkpoint) {
             (Err(why), _) => job.refuse(why),
             (_, None) => job.refuse("its checkpoint pointer is null"),
@@ -163,12 +186,27 @@ unsafe extern "C" fn sheaf_begin_save(
     count: usize,
     mode: c_int,
 ) -> c_int {
+    // SAFETY: the header's requirements are passed on.
+    unsafe { sheaf_begin_save_with(job, file, checkpoint, arrays, count, std::ptr::null(), mode) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sheaf_begin_save_with(
+    job: *mut Job,
+    file: *const c_char,
+    checkpoint: u64,
+    arrays: *const Described,
+    count: usize,
+    metadata: *const CMetadata,
+    mode: c_int,
+) -> c_int {
     // SAFETY: the header's requirements are passed on, and it says how long lent memory must last.
     unsafe {
         begin(job, |job| {
             let arguments = Arguments::new(file, arrays, count)?;
-            let (file, views) = (arguments.file, arguments.views());
-            Ok(job.begin_save_from(buffers(mode)?, file, Checkpoint(checkpoint), &views))
+            let (file, views, metadata) =
+                (arguments.file, arguments.views(), copy_metadata(metadata)?);
+            Ok(job.begin_save_from(buffers(mode)?, file, Checkpoint(checkpoint), &views, metadata))
         })
     }
 }

@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 mod arrays;
+mod metadata;
 
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};

@@ -1,9 +1,10 @@
 //! `FILE.sheaf.json`: where the named arrays of a flat file are, for programs that do not link Sheaf.
 //!
 //! Two files cannot be replaced at one stroke. So if the arrays change, the description is first
-//! replaced by one that has none. A crash may leave that one, but never one that is wrong.
+//! replaced by one that has none, and if only their metadata does, by one that lacks that.
+//! A crash may leave that one, but never one that is wrong.
 
-use serde_json::json;
+use serde_json::{Map, json};
 use sheaf_core::arrays::{Array, Contents, Order};
 use sheaf_core::folder::staged_descriptions;
 use sheaf_core::{AttemptId, Failure};
@@ -18,8 +19,20 @@ fn description(arrays: &Contents) -> Vec<u8> {
         (name.clone(), array)
     };
     let byte_order = if cfg!(target_endian = "little") { "little" } else { "big" };
-    let arrays: serde_json::Map<_, _> = arrays.iter().map(describe).collect();
-    format!("{:#}\n", json!({ "version": 1, "byte_order": byte_order, "arrays": arrays })).into()
+    let layout: Map<_, _> = arrays.iter().map(describe).collect();
+    // Apart from the layout, whose entries are the arguments of `numpy.memmap`.
+    let metadata = arrays.metadata().arrays().map(|(name, array)| {
+        let attributes = array.attributes.for_json();
+        (name.to_owned(), json!({ "dimensions": array.dimensions, "attributes": attributes }))
+    });
+    let description = json!({
+        "version": 1,
+        "byte_order": byte_order,
+        "arrays": layout,
+        "metadata": Map::from_iter(metadata),
+        "attributes": arrays.metadata().attributes.for_json(),
+    });
+    format!("{description:#}\n").into()
 }
 
 impl Folder {
@@ -31,8 +44,9 @@ impl Folder {
         new: &Contents,
     ) -> Result<Vec<Unstaged>, Failure> {
         let ([before, after], none) = (staged_descriptions(attempt), Contents::default());
-        let before = (!old.is_empty() && old != new).then_some((before, &none));
-        let after = (!new.is_empty()).then_some((after, new));
+        let common = if old.layout() == new.layout() { old.layout() } else { Contents::default() };
+        let before = (*old != common && old != new).then_some((before, &common));
+        let after = (*new != none).then_some((after, new));
         let mut written = Vec::new();
         for (staged, arrays) in before.into_iter().chain(after) {
             let file = self.unstaged(attempt, staged);

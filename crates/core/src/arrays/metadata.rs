@@ -1,0 +1,317 @@
+//! Dimension names and attributes: what a checkpoint's arrays mean, as netCDF would say it.
+//!
+//! They have no effect on where cells are. Every save gives its own, and inherits none.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Array, MAX_NAME, is_printable_name};
+use crate::codec::encode;
+
+/// What one checkpoint's metadata may take of the catalog.
+const MAX_METADATA_BYTES: usize = 128 << 10;
+
+/// The value of an attribute. A list of one number stands for that number.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Value {
+    Text(String),
+    Integers(Vec<i64>),
+    Reals(Vec<f64>),
+}
+
+/// By bits, so that ranks can agree on a fill value of NaN.
+impl PartialEq for Value {
+    fn eq(&self, other: &Self) -> bool {
+        encode(self) == encode(other)
+    }
+}
+
+impl Eq for Value {}
+
+impl Hash for Value {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        encode(self).hash(hasher);
+    }
+}
+
+impl From<&str> for Value {
+    fn from(text: &str) -> Self {
+        Self::Text(text.to_owned())
+    }
+}
+
+impl From<i64> for Value {
+    fn from(number: i64) -> Self {
+        Self::Integers(vec![number])
+    }
+}
+
+impl From<f64> for Value {
+    fn from(number: f64) -> Self {
+        Self::Reals(vec![number])
+    }
+}
+
+/// Such as `"K"`, `3` or `0.0, 1.5`.
+impl fmt::Display for Value {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let list = match self {
+            Self::Text(text) => return write!(formatter, "{text:?}"),
+            Self::Integers(numbers) => format!("{numbers:?}"),
+            Self::Reals(numbers) => format!("{numbers:?}"),
+        };
+        formatter.write_str(list.trim_matches(['[', ']']))
+    }
+}
+
+/// A value in the form that JSON gives it.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Plain<'a> {
+    Text(&'a str),
+    Integer(i64),
+    Real(f64),
+    List(Vec<Self>),
+}
+
+impl<'a> From<&'a Value> for Plain<'a> {
+    fn from(value: &'a Value) -> Self {
+        let real = |number: &f64| match *number {
+            f64::INFINITY => Self::Text("Infinity"),
+            f64::NEG_INFINITY => Self::Text("-Infinity"),
+            number if number.is_nan() => Self::Text("NaN"),
+            number => Self::Real(number),
+        };
+        let mut list: Vec<_> = match value {
+            Value::Text(text) => vec![Self::Text(text)],
+            Value::Integers(numbers) => numbers.iter().copied().map(Self::Integer).collect(),
+            Value::Reals(numbers) => numbers.iter().map(real).collect(),
+        };
+        if list.len() == 1 { list.remove(0) } else { Self::List(list) }
+    }
+}
+
+/// The attributes of one array or of a checkpoint, in the order of their names.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attributes(Vec<(String, Value)>);
+
+impl Attributes {
+    /// Adds an attribute, or replaces the one that has this name.
+    pub fn set(&mut self, name: &str, value: impl Into<Value>) -> &mut Self {
+        let mut value = value.into();
+        if let Value::Reals(numbers) = &mut value {
+            // Processors and languages differ in the bits of their NaN.
+            numbers.iter_mut().filter(|number| number.is_nan()).for_each(|it| *it = f64::NAN);
+        }
+        match self.position(name) {
+            Ok(at) => self.0[at].1 = value,
+            Err(at) => self.0.insert(at, (name.to_owned(), value)),
+        }
+        self
+    }
+
+    fn position(&self, name: &str) -> Result<usize, usize> {
+        self.0.binary_search_by(|(known, _)| known.as_str().cmp(name))
+    }
+
+    /// The value of the attribute that has this name.
+    pub fn get(&self, name: &str) -> Option<&Value> {
+        self.position(name).ok().map(|at| &self.0[at].1)
+    }
+
+    /// Each name, with its value.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &Value)> {
+        self.0.iter().map(|(name, value)| (name.as_str(), value))
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// A map for JSON, which lacks three numbers. They become "NaN", "Infinity" and "-Infinity".
+    pub fn for_json(&self) -> impl Serialize {
+        self.iter().map(|(name, value)| (name, Plain::from(value))).collect::<BTreeMap<_, _>>()
+    }
+
+    fn check(&self, owner: &str) -> Result<(), String> {
+        for (name, value) in self.iter() {
+            let flaw = match value {
+                _ if !is_printable_name(name) => &format!("needs a name of 1 to {MAX_NAME} bytes"),
+                Value::Text(text) if text.contains('\0') => "has a null character",
+                Value::Integers(numbers) if numbers.is_empty() => "has no numbers",
+                Value::Reals(numbers) if numbers.is_empty() => "has no numbers",
+                _ => continue,
+            };
+            return Err(format!("its attribute {name:?} of {owner} {flaw}"));
+        }
+        match self.0.is_sorted_by(|a, b| a.0 < b.0) {
+            true => Ok(()),
+            false => Err(format!("the attributes of {owner} are out of order")),
+        }
+    }
+}
+
+/// What is said of one array.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ArrayMetadata {
+    /// A name for each axis, in the order of the array's shape, or none at all.
+    pub dimensions: Vec<String>,
+    /// Such as its units.
+    pub attributes: Attributes,
+}
+
+impl ArrayMetadata {
+    /// Names the array's axes.
+    pub fn dimensions(&mut self, names: impl IntoIterator<Item: AsRef<str>>) -> &mut Self {
+        self.dimensions = names.into_iter().map(|name| name.as_ref().to_owned()).collect();
+        self
+    }
+
+    /// Sets one of the array's attributes.
+    pub fn attribute(&mut self, name: &str, value: impl Into<Value>) -> &mut Self {
+        self.attributes.set(name, value);
+        self
+    }
+}
+
+/// The dimension names and attributes of one checkpoint. They are checked when it is saved.
+///
+/// ```
+/// let mut metadata = sheaf_core::arrays::Metadata::default();
+/// metadata.attributes.set("time", 3600.0);
+/// metadata.array_mut("height").dimensions(["y", "x"]).attribute("units", "m");
+/// ```
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Metadata {
+    /// Those of the checkpoint as a whole.
+    pub attributes: Attributes,
+    /// In the order of their names.
+    arrays: Vec<(String, ArrayMetadata)>,
+}
+
+impl Metadata {
+    pub(super) fn none() -> &'static Self {
+        static NONE: Metadata = Metadata { attributes: Attributes(Vec::new()), arrays: Vec::new() };
+        &NONE
+    }
+
+    fn position(&self, array: &str) -> Result<usize, usize> {
+        self.arrays.binary_search_by(|(known, _)| known.as_str().cmp(array))
+    }
+
+    /// What is said of an array, which may be nothing.
+    pub fn array(&self, name: &str) -> &ArrayMetadata {
+        static NOTHING: ArrayMetadata =
+            ArrayMetadata { dimensions: Vec::new(), attributes: Attributes(Vec::new()) };
+        self.position(name).map_or(&NOTHING, |at| &self.arrays[at].1)
+    }
+
+    /// The same, to be changed.
+    pub fn array_mut(&mut self, name: &str) -> &mut ArrayMetadata {
+        let at = self.position(name).unwrap_or_else(|at| {
+            self.arrays.insert(at, (name.to_owned(), ArrayMetadata::default()));
+            at
+        });
+        &mut self.arrays[at].1
+    }
+
+    /// Each array of which something is said.
+    pub fn arrays(&self) -> impl Iterator<Item = (&str, &ArrayMetadata)> {
+        self.arrays.iter().map(|(name, array)| (name.as_str(), array))
+    }
+
+    /// Whether nothing is said.
+    pub fn is_empty(&self) -> bool {
+        self.attributes.is_empty() && self.arrays.is_empty()
+    }
+
+    /// Drops the arrays of which nothing is said, so that saying the same compares as equal.
+    pub(super) fn without_blanks(mut self) -> Self {
+        self.arrays.retain(|(_, array)| *array != ArrayMetadata::default());
+        self
+    }
+
+    pub(super) fn listed_bytes(&self) -> usize {
+        if self.is_empty() { 0 } else { encode(self).len() }
+    }
+
+    /// Says what is wrong with it as a description of `arrays`, which are in the order of their names.
+    pub(super) fn check(&self, arrays: &[Array]) -> Result<(), String> {
+        if let bytes @ MAX_METADATA_BYTES.. = self.listed_bytes() {
+            return Err(format!(
+                "its dimensions and attributes take {bytes} bytes, and the limit is \
+                 {MAX_METADATA_BYTES}; save long lists as arrays"
+            ));
+        }
+        if !self.arrays.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err("its dimensions and attributes are out of order".into());
+        }
+        self.attributes.check("the checkpoint")?;
+        let mut first_users = BTreeMap::new();
+        for (name, ArrayMetadata { dimensions, attributes }) in self.arrays() {
+            let found = arrays.binary_search_by(|array| array.name.as_str().cmp(name));
+            let absent =
+                |_| format!("it has dimensions or attributes for {name:?}, but no such array");
+            let array = &arrays[found.map_err(absent)?];
+            attributes.check(name)?;
+            check_dimensions(array, dimensions, &mut first_users)?;
+        }
+        Ok(())
+    }
+
+    /// The first thing that two describe differently, as each has it.
+    pub(super) fn difference(&self, other: &Self) -> Option<[String; 2]> {
+        let both = [self.statements(), other.statements()];
+        let mut subjects = both.iter().flat_map(BTreeMap::keys);
+        let subject = subjects.find(|subject| both[0].get(*subject) != both[1].get(*subject))?;
+        Some(both.each_ref().map(|statements| match statements.get(subject) {
+            Some(value) => format!("{subject} = {value}"),
+            None => format!("no {subject}"),
+        }))
+    }
+
+    /// Each attribute and each list of dimensions in words, with its value.
+    fn statements(&self) -> BTreeMap<String, String> {
+        let of = |owner: &str, attributes: &Attributes| {
+            let statement =
+                |(name, value)| (format!("attribute {name}{owner}"), format!("{value}"));
+            attributes.iter().map(statement).collect::<BTreeMap<_, _>>()
+        };
+        let mut statements = of("", &self.attributes);
+        for (name, ArrayMetadata { dimensions, attributes }) in self.arrays() {
+            statements.extend(of(&format!(" of {name}"), attributes));
+            if !dimensions.is_empty() {
+                statements.insert(format!("dimensions of {name}"), format!("{dimensions:?}"));
+            }
+        }
+        statements
+    }
+}
+
+/// A dimension has one length. `first_users` has that of each so far, and the array that gave it.
+fn check_dimensions<'a>(
+    array: &'a Array,
+    dimensions: &'a [String],
+    first_users: &mut BTreeMap<&'a str, (u64, &'a Array)>,
+) -> Result<(), String> {
+    if !dimensions.is_empty() && dimensions.len() != array.shape.len() {
+        return Err(format!("its dimensions {dimensions:?} are not one for each axis of {array}"));
+    }
+    for (dimension, &length) in dimensions.iter().zip(&array.shape) {
+        if !is_printable_name(dimension) {
+            return Err(format!("a dimension of {array} needs a name of 1 to {MAX_NAME} bytes"));
+        }
+        let (known, first) = *first_users.entry(dimension).or_insert((length, array));
+        if known != length {
+            return Err(format!(
+                "its dimension {dimension} has {known} cells in {first}, but {length} in {array}"
+            ));
+        }
+    }
+    Ok(())
+}
