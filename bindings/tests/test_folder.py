@@ -8,6 +8,7 @@ import numpy as np
 import sheaf
 import test_compiled
 import test_python
+import test_xarray
 from numpy.testing import assert_array_equal
 from rig import ClusterTest
 
@@ -20,6 +21,10 @@ class Python(test_python.Python):
     folder_format = "segments"
     # It takes the key away from a cluster file.
     test_statuses_are_exceptions = None
+
+
+class Xarray(test_xarray.Xarray):
+    folder_format = "segments"
 
 
 class Flat(ClusterTest):
