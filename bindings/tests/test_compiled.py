@@ -1,8 +1,11 @@
 """The installed C and Fortran libraries under both MPI launchers, and the examples."""
 
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import matplotlib.image
 import numpy as np
+import xarray as xr
 from rig import PREFIX, REPOSITORY, ClusterTest
 
 HEAT = REPOSITORY / "examples/heat"
@@ -22,7 +25,8 @@ def heat_after(steps):
         along_y = p[inner, :-2, inner] + p[inner, 2:, inner]
         along_z = p[inner, inner, :-2] + p[inner, inner, 2:]
         t = ((along_x + along_y) + (along_z + t)) / 7
-    return np.int64(steps).tobytes() + t.tobytes(order="F")
+    time_and_axes = np.concatenate([[steps], *(np.arange(1.0, cells + 1) for cells in t.shape)])
+    return np.int64(steps).tobytes() + t.tobytes(order="F") + time_and_axes.tobytes()
 
 
 class Compiled(ClusterTest):
@@ -54,6 +58,17 @@ class Compiled(ClusterTest):
         self.survives_a_kill(
             "TMPDIR=$(mktemp -d -p $PWD) mpiexec.openmpi --allow-run-as-root --oversubscribe"
         )
+
+    def test_xarray_reads_and_plots_what_heat_has_saved(self):
+        self.succeeds(f"mpif90.mpich {FLAGS} {HEAT}/heat.f90 {LIBRARY} -o heat")
+        self.succeeds("mpiexec.mpich -n 2 ./heat heat 10")
+        with xr.open_dataset("heat", engine="sheaf", cluster=[*self.location.values()][0]) as heat:
+            self.assertEqual(heat.temperature.time, np.datetime64("2000-01-01T00:00:10"))
+            self.assertEqual(dict(heat.temperature.sizes), {"x": 96, "y": 80, "z": 64})
+            self.assertTrue(heat_after(10)[8:].startswith(heat.temperature.values.tobytes("F")))
+        self.succeeds(f"{sys.executable} {HEAT}/plot.py heat heat.png")
+        colours = np.unique(matplotlib.image.imread(self.folder / "heat.png").reshape(-1, 4), axis=0)
+        self.assertGreater(len(colours), 200)
 
     def test_the_module_keeps_its_contract(self):
         source = REPOSITORY / "bindings/tests/contract.f90"

@@ -1,5 +1,5 @@
 ! Heat spreads through a box whose walls are cold. Every tenth step is saved in the background, and
-! a later run carries on from the newest, on any number of ranks.
+! a later run carries on from the newest, on any number of ranks. plot.py draws the result.
 !
 !     mpif90 heat.f90 $(pkg-config --cflags --libs sheaf-fortran) -o heat
 !     mpiexec -n 8 ./heat FILE LAST_STEP
@@ -11,6 +11,7 @@ program heat
 
   integer, parameter :: cells(3) = [96, 80, 64], every = 10
   real(real64), allocatable, target :: t(:, :, :)
+  real(real64), target :: x(cells(1)), y(cells(2)), z(cells(3)), time = 0
   integer(int64), target :: step = 0
   integer(int64) :: last_step, newest = 0
   integer :: first(3), n(3), status
@@ -27,7 +28,9 @@ program heat
   call sheaf_join(job, status)
   call check()
   call layout%add("step", step)
-  call layout%add("temperature", t, shape=cells, start=first, halo=[1, 1, 1])
+  call layout%add("temperature", t, shape=cells, start=first, halo=[1, 1, 1], &
+                  dimensions=["x", "y", "z"])
+  call describe()
   call sheaf_load(job, file, newest, layout, status)
   if (status == SHEAF_NOT_COMMITTED) then
     call warm_up()
@@ -40,6 +43,7 @@ program heat
     call exchange_halos()
     call diffuse()
     step = step + 1
+    time = time + 1
     if (mod(step, int(every, int64)) == 0) then
       call finish_saving()
       call sheaf_begin_save(job, file, step, layout)
@@ -52,6 +56,27 @@ program heat
   call MPI_Finalize()
 
 contains
+
+  ! What xarray needs to label a plot, by the CF conventions.
+  subroutine describe()
+    call layout%set_attribute("title", "Heat in a cold box")
+    call layout%set_attribute("units", "degC", array="temperature")
+    call layout%set_attribute("coordinates", "time", array="temperature")
+    call layout%add("time", time)
+    call layout%set_attribute("units", "seconds since 2000-01-01", array="time")
+    call add_axis("x", x)
+    call add_axis("y", y)
+    call add_axis("z", z)
+  end subroutine
+
+  subroutine add_axis(name, centres)
+    character(len=*), intent(in) :: name
+    real(real64), intent(out), target :: centres(:)
+    integer :: i
+    centres = [(i, i = 1, size(centres))]
+    call layout%add(name, centres, dimensions=[name])
+    call layout%set_attribute("units", "cm", array=name)
+  end subroutine
 
   subroutine finish_saving()
     if (.not. is_saving) return
