@@ -91,9 +91,18 @@ fn lists_beyond_the_limits_are_neither_made_nor_decoded() {
         many(250, 250),
     ];
     for list in lists {
-        assert!(decode::<Contents>(&encode(&list)).is_err());
+        assert!(decode::<Contents>(&encode(&(&list, None::<Metadata>))).is_err());
         assert!(Contents::new(list).is_err());
     }
     let long = Contents::new(many(100, 100)).unwrap();
     assert!(long.check_room(2).is_ok() && long.check_room(100).is_err());
+}
+
+#[test]
+fn metadata_is_decoded_only_with_the_arrays_that_it_describes() {
+    let mut metadata = Metadata::default();
+    metadata.array_mut("t").dimensions(["x"]);
+    let decoded = |array| decode::<Contents>(&encode(&(vec![array], Some(&metadata))));
+    assert_eq!(decoded(array("t", &[3])).unwrap().metadata(), &metadata);
+    assert!(decoded(array("t", &[3, 3])).is_err() && decoded(array("s", &[3])).is_err());
 }
