@@ -58,6 +58,11 @@ static MPI_File open_stand_in(void) {
         return handle;
     }
     NATIVE(File_open)(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
+#ifdef MPICH
+    /* MPICH 4.0 takes no reference to the handler that a file inherits, yet drops one at the close. */
+    MPI_Errhandler referenced;
+    if (handle != MPI_FILE_NULL) PMPI_File_get_errhandler(handle, &referenced);
+#endif
     close(descriptor);
     unlink(path);
     return handle;

@@ -58,6 +58,22 @@ static void a_handler_changes_the_code(MPI_File file) {
 #endif
 }
 
+static int calls;
+
+static void count_call(MPI_File *file, int *code, ...) {
+    calls++;
+}
+
+/* MPI_FILE_NULL has the only reference to its handler, which must outlast opens that fail. */
+static void the_default_handler_is_called(void) {
+    MPI_File file;
+    MPI_Errhandler handler;
+    OK(MPI_File_create_errhandler(count_call, &handler));
+    OK(MPI_File_set_errhandler(MPI_FILE_NULL, handler) || MPI_Errhandler_free(&handler));
+    for (int i = 0; i < 3; i++) FAILS(try_open("missing", MPI_MODE_RDONLY, &file), NO_SUCH_FILE);
+    CHECK(calls == 3);
+}
+
 int main(int count, char **arguments) {
     begin();
     prefix = arguments[1];
@@ -71,5 +87,6 @@ int main(int count, char **arguments) {
     the_message_says_why(file);
     a_handler_changes_the_code(file);
     OK(MPI_File_close(&file));
+    the_default_handler_is_called();
     return MPI_Finalize();
 }
