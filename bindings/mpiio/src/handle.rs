@@ -33,6 +33,8 @@ pub struct Handle {
     has_started: bool,
     pub file: File,
     pub view: View,
+    /// Whether this rank has written through that view in an independent call.
+    has_written_alone: bool,
     /// The individual file pointer, as an offset of the view.
     pub position: i64,
     /// Where the shared pointer was last set, and how often it has been. The hub counts from there.
@@ -52,6 +54,7 @@ impl Handle {
             has_started: false,
             file,
             view: View::whole(),
+            has_written_alone: false,
             position,
             shared_origin: position,
             shared_epoch: 0,
@@ -92,6 +95,12 @@ impl Handle {
             .and(displacement)
             .and_then(|at| Ok((View::new(at as i64, wanted, mode.writes)?, at as i64)));
         let (view, displacement) = comm.agree(view)?;
+        // HDF5 takes a change of view for a barrier, when it makes collective calls as independent
+        // ones. Its metadata, which it writes with no view, can stay behind.
+        let must_show = std::mem::take(&mut self.has_written_alone) && !self.view.is_whole();
+        if mode.writes && comm.size > 1 && comm.max(must_show.into()) > 0 {
+            self.file.publish(true)?;
+        }
         (self.view, self.position) = (view, 0);
         self.set_shared(0);
         Ok(displacement)
@@ -137,6 +146,7 @@ impl Handle {
         if transfer.together {
             self.together();
         }
+        self.has_written_alone |= transfer.writes && !transfer.together;
         let (access, buffer) = match self.prepare(transfer, start, given) {
             Ok((access, buffer)) => (Ok(access), buffer),
             Err(error) => (Err(error), Buffer::empty()),

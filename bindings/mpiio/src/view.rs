@@ -73,6 +73,11 @@ impl View {
         Ok(Self { tiles, unit: unit.max(1), lone_tile: overlaps.then_some(size), representation })
     }
 
+    /// Whether it has every byte of the file.
+    pub fn is_whole(&self) -> bool {
+        self.tiles.size() > 0 && matches!(self.tiles.run_at(0), (0, MAX_FILE_SIZE..))
+    }
+
     /// How many elementary types there are in the `bytes` of one access.
     pub fn whole_units(&self, bytes: u64) -> Result<u64> {
         let why = "only a whole number of elementary types can be read or written";

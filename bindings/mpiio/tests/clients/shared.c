@@ -1,4 +1,4 @@
-/* The shared file pointer, ordered calls, and sequential files. */
+/* The shared file pointer, ordered calls, sequential files, and what a change of view shows. */
 #include "rules.h"
 
 #include <unistd.h>
@@ -95,11 +95,25 @@ static void sequential_files(void) {
     OK(MPI_File_close(&file));
 }
 
+/* As in HDF5 with H5FD_MPIO_INDIVIDUAL_IO, only changes of view are between writes and reads. */
+static void a_new_view_shows_what_was_written_through_the_last(void) {
+    MPI_File file = open_file("viewed", NEW);
+    for (int turn = 0; turn < 3; turn++) {
+        int mine = turn * RANKS + rank + 1, found[RANKS] = {0};
+        OK(view(file, 8 + rank * sizeof mine, MPI_BYTE, MPI_BYTE));
+        OK(MPI_File_write_at(file, 0, &mine, 1, MPI_INT, IGNORED) || view(file, 0, MPI_BYTE, MPI_BYTE));
+        OK(MPI_File_read_at(file, 8, found, RANKS, MPI_INT, IGNORED));
+        for (int i = 0; i < RANKS; i++) CHECK(found[i] == turn * RANKS + i + 1);
+    }
+    OK(MPI_File_close(&file));
+}
+
 int main(int count, char **arguments) {
     begin();
     prefix = arguments[1];
     every_record_gets_a_place_of_its_own();
     ordered_calls();
     sequential_files();
+    a_new_view_shows_what_was_written_through_the_last();
     return MPI_Finalize();
 }
