@@ -4,7 +4,8 @@
 #include <string.h>
 
 /* From pnetcdf.h, which need not be installed. */
-enum { NC_NOERR = 0, NC_EFILE = -204, NC_ENOENT = -220, NC_NOCLOBBER = 4, NC_FORMAT_UNKNOWN = -1 };
+enum { NC_NOERR = 0, NC_EFILE = -204, NC_ENOENT = -220, NC_NOCLOBBER = 4 };
+enum { NC_FORMAT_UNKNOWN = -1, NC_FORMAT_NETCDF4 = 3 };
 
 /* PnetCDF's own function. If a plug-in brought the library, only the caller's scope has it. */
 static void *in_pnetcdf(const char *name, void *caller) {
@@ -33,7 +34,25 @@ int ncmpi_create(MPI_Comm comm, const char *path, int mode, MPI_Info info, int *
     return status;
 }
 
-/* ncmpi_open begins with this. A file starts with "CDF" and the number of its format. */
+/* A classic file starts with "CDF" and the number of its format. A netCDF-4 file has HDF5's
+ * signature at byte 0, 512, 1024, or a higher power of two. */
+static int read_format(MPI_File handle, int *format) {
+    char found[8];
+    MPI_Status status;
+    *format = NC_FORMAT_UNKNOWN;
+    for (MPI_Offset at = 0; *format == NC_FORMAT_UNKNOWN; at = at ? 2 * at : 512) {
+        int length, class = PMPI_File_read_at(handle, at, found, sizeof found, MPI_BYTE, &status);
+        if (class != MPI_SUCCESS) return NC_EFILE;
+        PMPI_Get_count(&status, MPI_BYTE, &length);
+        if (length < (int)sizeof found) break;
+        if (at == 0 && memcmp(found, "CDF", 3) == 0 && memchr("\1\2\5", found[3], 3))
+            *format = found[3];
+        if (memcmp(found, "\211HDF\r\n\032\n", sizeof found) == 0) *format = NC_FORMAT_NETCDF4;
+    }
+    return NC_NOERR;
+}
+
+/* ncmpi_open begins with this. */
 int ncmpi_inq_file_format(const char *path, int *format) {
     if (!sheaf_name(path) && !(path && core_is_being_written(path))) {
         __typeof__(ncmpi_inq_file_format) *inquire =
@@ -41,12 +60,9 @@ int ncmpi_inq_file_format(const char *path, int *format) {
         return inquire ? inquire(path, format) : NC_EFILE;
     }
     MPI_File handle;
-    char start[4] = {0};
     int class = PMPI_File_open(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
     if (class != MPI_SUCCESS) return class == MPI_ERR_NO_SUCH_FILE ? NC_ENOENT : NC_EFILE;
-    class = PMPI_File_read_at(handle, 0, start, sizeof start, MPI_BYTE, MPI_STATUS_IGNORE);
+    int status = read_format(handle, format ? format : &(int){0});
     PMPI_File_close(&handle);
-    bool is_known = memcmp(start, "CDF", 3) == 0 && memchr("\1\2\5", start[3], 3);
-    if (format) *format = is_known ? start[3] : NC_FORMAT_UNKNOWN;
-    return class == MPI_SUCCESS ? NC_NOERR : NC_EFILE;
+    return status;
 }

@@ -45,3 +45,7 @@ class Rules(Rig):
 
     def test_fortran(self):
         self.check("rules.f90", fortran=struct.pack(">4i", *range(4)))
+
+
+class FolderRules(Rules):
+    folder_format = "segments"
