@@ -15,7 +15,7 @@ use parking_lot::MutexGuard;
 use crate::budget::State;
 use crate::buffer::Buffer;
 use crate::error::{Class, Error, Result};
-use crate::hub::{Connection, Request};
+use crate::hub::{Connection, Peers, Request};
 use crate::mpi::Comm;
 use crate::share::Share;
 use crate::view::Access;
@@ -26,6 +26,7 @@ const EACH_TRY: Duration = Duration::from_millis(10);
 
 thread_local! {
     static CONNECTION: RefCell<Option<Connection>> = const { RefCell::new(None) };
+    static PEERS: RefCell<Option<Peers>> = const { RefCell::new(None) };
 }
 
 /// The result of a call, once it has ended: how many bytes of the caller's memory it moved.
@@ -85,20 +86,27 @@ impl Drop for Worker {
 }
 
 fn run(comm: Comm, state: &State, messages: mpsc::Receiver<Message>) {
-    let mut numbers = 0..;
+    let (mut numbers, mut has_sought_peers) = (0.., false);
     for message in messages {
         match message {
             Message::Mark(mark) => _ = mark.set(()),
             Message::Call(Call { writes, access, completion }) => {
                 let number = numbers.next().unwrap_or_default();
                 let made = caught(|| match lock_together(comm, state, number) {
-                    Some(mut share) => make(&mut share, comm, writes, access),
+                    Some(mut share) => {
+                        let needs_peers = share.contents.as_ordinary().is_some();
+                        if needs_peers && !std::mem::replace(&mut has_sought_peers, true) {
+                            PEERS.set(with_hub(Peers::new).inspect_err(warn).ok().flatten());
+                        }
+                        make(&mut share, comm, writes, access)
+                    }
                     None => make(&mut state.lock(), Comm::ALONE, writes, access),
                 });
                 completion.set(made.and_then(|result| result)).ok();
             }
         }
     }
+    PEERS.take();
     state.lock().contents.release(comm);
 }
 
@@ -142,17 +150,32 @@ fn caught<T>(work: impl FnOnce() -> T) -> Result<T> {
         .map_err(|cause| error(cause).unwrap_or(Class::INTERNAL.quietly()))
 }
 
-/// Gives up the connection, so that this thread makes all further calls alone.
+/// Gives up the connections, so that this thread makes all further calls alone.
 fn warn(Error { message, .. }: &Error) {
+    PEERS.take();
     if let (Some(_), Some(why)) = (CONNECTION.take(), message) {
         Class::IO.because(format!("{why}. Nonblocking collective calls will be slower")).print();
     }
 }
 
+fn with_hub<T>(work: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
+    CONNECTION.with_borrow_mut(|connection| work(connection.as_mut().ok_or(Class::IO.quietly())?))
+}
+
 fn ask(request: Request, value: &[u8]) -> Result<Vec<u8>> {
-    CONNECTION.with_borrow_mut(|connection| {
-        connection.as_mut().ok_or(Class::IO.quietly())?.ask(request, value)
-    })
+    with_hub(|hub| hub.ask(request, value))
+}
+
+/// Whether this thread may [`swap`]. It is the same on all ranks.
+pub fn has_peers() -> bool {
+    PEERS.with_borrow(Option::is_some)
+}
+
+/// As [`Peers::swap`]. A failure unwinds the call.
+pub fn swap(sent: (u32, &[u8]), received: (u32, &mut [u8])) {
+    let swap = |peers: &mut Peers| with_hub(|hub| peers.swap(hub, sent, received));
+    let swapped = PEERS.with_borrow_mut(|peers| swap(peers.as_mut().ok_or(Class::IO.quietly())?));
+    swapped.unwrap_or_else(|error| resume_unwind(Box::new(error)))
 }
 
 /// One round with the other ranks' threads. A [`Comm`] cannot fail, so a failure unwinds the call.

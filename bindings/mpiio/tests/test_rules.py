@@ -43,9 +43,35 @@ class Rules(Rig):
     def test_nonblocking_collective_calls(self):
         self.check("overlapped.c", overlapped=array("i", [*range(400000), *range(4)]).tobytes())
 
+    def test_nonblocking_calls_of_tiny_pieces_by_five_ranks(self):
+        client = self.compile("mpicc.openmpi", "columns.c")
+        self.job("openmpi", 5, client, self.prefix("openmpi") + "columns", 300000)
+        self.assertTrue(self.written("openmpi", "columns") == array("q", range(1500000)).tobytes())
+
     def test_fortran(self):
         self.check("rules.f90", fortran=struct.pack(">4i", *range(4)))
 
 
 class FolderRules(Rules):
     folder_format = "segments"
+
+
+class PathRules(Rules):
+    has_paths = True
+
+    def prefix(self, mpi):
+        return f"{mpi}-"
+
+    def written(self, mpi, name):
+        return (self.dir / f"{mpi}-{name}").read_bytes()
+
+
+class Formats(Rig):
+    folder_format = "segments"
+
+    def test_pnetcdf_tells_a_netcdf4_file_from_one_that_is_no_netcdf(self):
+        client = self.compile("mpicc.openmpi", "pnetcdf_create.c", "-lpnetcdf")
+        for zeros, status in [(0, "NC_ENOTBUILT"), (1024, "NC_ENOTBUILT"), (100, "NC_ENOTNC")]:
+            (self.dir / "local").write_bytes(bytes(zeros) + b"\x89HDF\r\n\x1a\n")
+            self.sheaf("import", f"at-{zeros}", "local")
+            self.assertEqual(self.job("openmpi", 1, client, f"sheaf:at-{zeros}", "open").split(), [status])

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 
-use super::group::Reply;
 use crate::error::{Class, Result};
 
 /// The limit on making a connection. A request has none: like a call to MPI, it waits for a rank
@@ -18,13 +17,35 @@ pub const MAX_VALUE: u64 = 1 << 26;
 
 pub type Secret = [u8; 16];
 
+/// An address that can be sent as it is. The port is zero if its process could not listen.
+#[repr(C)]
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+pub struct Endpoint {
+    ip: [u8; 16],
+    port: u16,
+}
+
+impl From<SocketAddr> for Endpoint {
+    fn from(address: SocketAddr) -> Self {
+        let ip = match address.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        Self { ip: ip.octets(), port: address.port() }
+    }
+}
+
+impl From<Endpoint> for SocketAddr {
+    fn from(Endpoint { ip, port }: Endpoint) -> Self {
+        Self::new(Ipv6Addr::from(ip).to_canonical(), port)
+    }
+}
+
 /// How to reach the hub of one open file. Rank zero sends it to the others through MPI.
 #[repr(C)]
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 pub struct Invitation {
-    pub ip: [u8; 16],
-    /// Zero if there is no hub.
-    pub port: u16,
+    pub endpoint: Endpoint,
     /// Not zero if the hub can have a connection from every rank for nonblocking calls.
     pub has_room_for_all: u16,
     pub secret: Secret,
@@ -48,14 +69,27 @@ pub struct Header {
 /// [`Group`](super::group::Group) says what each does.
 #[derive(Clone, Copy)]
 pub enum Request {
-    Advance { epoch: u64, by: u64 },
-    LockToRead { start: u64, end: u64 },
-    LockToWrite { start: u64, end: u64 },
+    Advance {
+        epoch: u64,
+        by: u64,
+    },
+    LockToRead {
+        start: u64,
+        end: u64,
+    },
+    LockToWrite {
+        start: u64,
+        end: u64,
+    },
     Unlock,
-    Start { call: u64 },
+    Start {
+        call: u64,
+    },
     Max,
     Sum,
     Join,
+    /// Fails if rounds can no longer end.
+    Check,
 }
 
 impl Request {
@@ -69,6 +103,7 @@ impl Request {
             Self::Max => [5, 0, 0],
             Self::Sum => [6, 0, 0],
             Self::Join => [7, 0, 0],
+            Self::Check => [8, 0, 0],
         }
     }
 
@@ -82,6 +117,7 @@ impl Request {
             [5, ..] => Self::Max,
             [6, ..] => Self::Sum,
             [7, ..] => Self::Join,
+            [8, ..] => Self::Check,
             _ => return None,
         })
     }
@@ -99,7 +135,7 @@ impl Connection {
         Self { invitation, rank, stream: None }
     }
 
-    pub fn ask(&mut self, request: Request, value: &[u8]) -> Result<Reply> {
+    pub fn ask(&mut self, request: Request, value: &[u8]) -> Result<Vec<u8>> {
         let header = Header { words: request.encode(), length: value.len() as u64 };
         let reply = self.stream.take().map_or_else(|| self.connect(), Ok).and_then(|mut stream| {
             let reply = exchange(&mut stream, &[bytemuck::bytes_of(&header), value].concat())?;
@@ -107,7 +143,7 @@ impl Connection {
             Ok(reply)
         });
         reply.map_err(|error| {
-            let (rank, address) = (self.rank, self.address());
+            let (rank, address) = (self.rank, SocketAddr::from(self.invitation.endpoint));
             Class::IO.because(format!(
                 "rank {rank} cannot reach rank 0 of its file at {address}: {error}. \
                  SHEAF_INTERFACE chooses the network"
@@ -115,26 +151,29 @@ impl Connection {
         })
     }
 
-    fn address(&self) -> SocketAddr {
-        let ip = IpAddr::from(Ipv6Addr::from(self.invitation.ip)).to_canonical();
-        SocketAddr::new(ip, self.invitation.port)
+    pub fn hello(&self) -> Hello {
+        Hello { secret: self.invitation.secret, rank: self.rank.into() }
+    }
+
+    /// This end's address, once there has been a request.
+    pub fn own_ip(&self) -> io::Result<IpAddr> {
+        Ok(self.stream.as_ref().ok_or(io::ErrorKind::NotConnected)?.local_addr()?.ip())
     }
 
     fn connect(&self) -> io::Result<TcpStream> {
-        if self.invitation.port == 0 {
+        if self.invitation.endpoint.port == 0 {
             return Err(io::Error::other("it could not listen"));
         }
-        let mut stream = TcpStream::connect_timeout(&self.address(), CONNECTING)?;
+        let mut stream = TcpStream::connect_timeout(&self.invitation.endpoint.into(), CONNECTING)?;
         stream.set_nodelay(true)?;
-        let hello = Hello { secret: self.invitation.secret, rank: self.rank.into() };
-        exchange(&mut stream, bytemuck::bytes_of(&hello))?;
+        exchange(&mut stream, bytemuck::bytes_of(&self.hello()))?;
         Ok(stream)
     }
 }
 
-fn exchange(stream: &mut TcpStream, message: &[u8]) -> io::Result<Reply> {
+fn exchange(stream: &mut TcpStream, message: &[u8]) -> io::Result<Vec<u8>> {
     stream.write_all(message)?;
-    let (mut length, mut reply) = ([0; 8], Reply::new());
+    let (mut length, mut reply) = ([0; 8], Vec::new());
     stream.read_exact(&mut length)?;
     let length = u64::from_le_bytes(length);
     match stream.take(length).read_to_end(&mut reply)? as u64 == length {

@@ -1,10 +1,12 @@
 //! What the hub keeps for the ranks of one open file. It does no I/O and reads no clock.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use tokio::sync::oneshot::{Receiver, Sender, channel};
 
-pub type Reply = Vec<u8>;
+/// All the ranks of a round share one.
+pub type Reply = Arc<[u8]>;
 
 /// How the values of a round make its result.
 #[derive(Debug, Clone, Copy)]
@@ -38,7 +40,7 @@ pub struct Group {
     late: (u64, usize),
     round: Vec<(u32, Vec<u8>, Sender<Reply>)>,
     /// Whether a rank has left that took part in rounds. No further round can end.
-    is_broken: bool,
+    pub is_broken: bool,
 }
 
 impl Group {
@@ -74,7 +76,7 @@ impl Group {
                 && other.bytes.start < lock.bytes.end
         };
         if lock.waiter.is_some() && !older.iter().any(conflicts) {
-            lock.waiter.take().map(|waiter| waiter.send(Reply::new()));
+            lock.waiter.take().map(|waiter| waiter.send(Reply::default()));
         }
     }
 
@@ -84,7 +86,7 @@ impl Group {
         let (waiter, answer) = channel();
         if call < self.next_call {
             self.late.1 = self.late.1.saturating_sub(usize::from(call == self.late.0));
-            waiter.send(vec![0]).ok();
+            waiter.send([0].into()).ok();
             return answer;
         }
         self.started.push(waiter);
@@ -107,7 +109,7 @@ impl Group {
 
     fn decide(&mut self, call: u64, together: bool) {
         self.next_call = call + 1;
-        self.started.drain(..).for_each(|waiter| drop(waiter.send(vec![together.into()])));
+        self.started.drain(..).for_each(|waiter| drop(waiter.send([u8::from(together)].into())));
     }
 
     /// Answers once every rank has given a value, and fails if that can no longer happen.
@@ -163,7 +165,7 @@ mod tests {
         group.unlock(0);
         assert_eq!((writer.try_recv(), later_reader.try_recv()), (Err(Empty), Err(Empty)));
         group.unlock(1);
-        assert_eq!((writer.try_recv(), later_reader.try_recv()), (Ok(vec![]), Err(Empty)));
+        assert_eq!((writer.try_recv(), later_reader.try_recv()), (Ok([].into()), Err(Empty)));
         group.unlock(2);
         assert!(later_reader.try_recv().is_ok());
     }
@@ -174,25 +176,25 @@ mod tests {
         let mut early = group.start(0);
         assert_eq!(early.try_recv(), Err(Empty));
         group.stop_waiting(0);
-        assert_eq!(early.try_recv(), Ok(vec![0]));
+        assert_eq!(early.try_recv(), Ok([0].into()));
         for call in [1, 0, 1] {
-            assert_eq!(group.start(call).try_recv(), Ok(vec![0]));
+            assert_eq!(group.start(call).try_recv(), Ok([0].into()));
         }
         let mut early = group.start(2);
         group.stop_waiting(1);
-        assert_eq!((group.start(2).try_recv(), early.try_recv()), (Ok(vec![1]), Ok(vec![1])));
+        assert_eq!((group.start(2).try_recv(), early.try_recv()), (Ok([1].into()), Ok([1].into())));
     }
 
     #[test]
     fn a_rank_that_leaves_fails_the_round_and_later_calls_go_alone() {
         let mut group = Group::new(2);
         let mut second = group.contribute(1, vec![2], Combination::Joined);
-        assert_eq!(group.contribute(0, vec![1], Combination::Joined).try_recv(), Ok(vec![1, 2]));
-        assert_eq!(second.try_recv(), Ok(vec![1, 2]));
+        assert_eq!(group.contribute(0, vec![1], Combination::Joined).try_recv(), Ok([1, 2].into()));
+        assert_eq!(second.try_recv(), Ok([1, 2].into()));
         let mut stranded = group.contribute(0, vec![1], Combination::Joined);
         group.break_rounds();
         assert_eq!(stranded.try_recv(), Err(Closed));
         assert_eq!(group.contribute(0, vec![], Combination::Joined).try_recv(), Err(Closed));
-        assert_eq!(group.start(7).try_recv(), Ok(vec![0]));
+        assert_eq!(group.start(7).try_recv(), Ok([0].into()));
     }
 }

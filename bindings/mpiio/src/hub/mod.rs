@@ -2,14 +2,15 @@
 //!
 //! Each of those needs an answer while other ranks are computing, or on a thread that may not call
 //! MPI. So rank zero of a file has a thread, the hub, to which the others connect if they need it.
-//! The hub stores nothing that outlasts the open, and no byte of the file passes through it.
+//! The hub stores nothing that outlasts the open. Bulk data does not pass through it.
 
 mod connection;
 mod group;
+mod peers;
 mod service;
 
 use std::io::{self, Read};
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
@@ -20,6 +21,7 @@ pub use self::connection::{Connection, Request};
 use self::connection::{Invitation, Secret};
 use self::group::Group;
 pub use self::group::number;
+pub use self::peers::Peers;
 use crate::error::Result;
 use crate::mpi::Comm;
 
@@ -98,14 +100,10 @@ fn invite(group: &Arc<Mutex<Group>>, size: u32, is_one_machine: bool) -> io::Res
     };
     let mut secret = Secret::default();
     std::fs::File::open("/dev/urandom")?.read_exact(&mut secret)?;
-    let port = service::offer(ip, secret, group)?.port();
-    let ip = match ip {
-        IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
-        IpAddr::V6(ip) => ip.octets(),
-    };
-    // Most of rank zero's descriptors are left to the program, and to the calls themselves.
-    let has_room_for_all = (u64::from(size) <= descriptor_limit() / 4).into();
-    Ok(Invitation { ip, port, has_room_for_all, secret })
+    let endpoint = service::offer(ip, secret, group)?.into();
+    // Rank zero may need four descriptors for each rank. As many are left to the program, and to the calls themselves.
+    let has_room_for_all = (u64::from(size) <= descriptor_limit() / 8).into();
+    Ok(Invitation { endpoint, has_room_for_all, secret })
 }
 
 #[cfg(test)]
@@ -122,5 +120,28 @@ mod tests {
         for rank in 0..2 {
             assert!(Connection::new(invitation, rank).ask(lock, &[]).is_ok());
         }
+    }
+
+    #[test]
+    fn peers_swap_and_none_waits_for_a_rank_that_has_left() {
+        let group = Arc::new(Mutex::new(Group::new(3)));
+        let invitation = invite(&group, 3, true).expect("loopback is there");
+        let run = |rank: u32| {
+            let mut hub = Connection::new(invitation, rank);
+            hub.ask(Request::Start { call: 0 }, &[])?;
+            let mut peers = Peers::new(&mut hub)?.expect("each reaches the next");
+            // More than the sockets hold, so that sending first would hang.
+            let (sent, mut received) = (vec![rank as u8; 16 << 20], vec![9; 16 << 20]);
+            let (next, previous) = ((rank + 1) % 3, (rank + 2) % 3);
+            peers.swap(&mut hub, (next, &sent), (previous, &mut received))?;
+            assert!(received.iter().all(|byte| u32::from(*byte) == previous));
+            hub.ask(Request::Max, &[])?;
+            // Rank 2 leaves. Rank 0 has a connection from it, and rank 1 has none.
+            assert!(rank == 2 || peers.swap(&mut hub, (0, &[]), (2, &mut [0])).is_err());
+            Result::<()>::Ok(())
+        };
+        std::thread::scope(|scope| {
+            (0..3).for_each(|rank| drop(scope.spawn(move || run(rank).expect("all goes well"))));
+        });
     }
 }

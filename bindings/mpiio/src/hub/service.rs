@@ -20,6 +20,9 @@ use super::group::{Combination, Group, Reply};
 /// usual skew between ranks, and running out of it costs only speed.
 const STARTING: Duration = Duration::from_secs(10);
 
+/// So much of a reply is copied, to go in one packet with its length.
+const SENT_WITH_LENGTH: usize = 1024;
+
 static GROUPS: Mutex<BTreeMap<Secret, Weak<Mutex<Group>>>> = Mutex::new(BTreeMap::new());
 
 /// Lets in those who show `secret`, for as long as the group exists. Says where they must connect.
@@ -31,16 +34,22 @@ pub fn offer(ip: IpAddr, secret: Secret, group: &Arc<Mutex<Group>>) -> io::Resul
     if let Some(address) = listening.iter().find(|address| address.ip() == ip) {
         return Ok(*address);
     }
-    listen(SocketAddr::new(ip, 0)).inspect(|address| listening.push(*address))
+    listen(ip).inspect(|address| listening.push(*address))
 }
 
-fn listen(address: SocketAddr) -> io::Result<SocketAddr> {
+/// Listens on any port.
+pub fn bind(ip: IpAddr) -> io::Result<std::net::TcpListener> {
+    let address = SocketAddr::new(ip, 0);
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.bind(&address.into())?;
     // All ranks may connect at once.
     socket.listen(i32::MAX)?;
     socket.set_nonblocking(true)?;
-    let listener = std::net::TcpListener::from(socket);
+    Ok(socket.into())
+}
+
+fn listen(ip: IpAddr) -> io::Result<SocketAddr> {
+    let listener = bind(ip)?;
     let address = listener.local_addr()?;
     std::thread::Builder::new().name("sheaf-hub".into()).spawn(|| {
         block_signals();
@@ -69,9 +78,11 @@ async fn serve(mut stream: TcpStream) -> io::Result<()> {
     let group = group.ok_or(io::ErrorKind::PermissionDenied)?;
     stream.set_nodelay(true)?;
     let mut peer = Peer { group, rank: hello.rank as u32, holds_lock: false, has_started: false };
-    let mut reply = Reply::new();
+    let mut reply = Reply::default();
     loop {
-        stream.write_all(&[&(reply.len() as u64).to_le_bytes(), &reply[..]].concat()).await?;
+        let (start, rest) = reply.split_at(reply.len().min(SENT_WITH_LENGTH));
+        stream.write_all(&[&(reply.len() as u64).to_le_bytes(), start].concat()).await?;
+        stream.write_all(rest).await?;
         let mut header = Header::default();
         stream.read_exact(bytemuck::bytes_of_mut(&mut header)).await?;
         let request = Request::decode(header).filter(|_| header.length <= MAX_VALUE);
@@ -105,7 +116,7 @@ impl Peer {
             Request::Unlock => {
                 self.holds_lock = false;
                 group.lock().unlock(rank);
-                return Some(Reply::new());
+                return Some(Reply::default());
             }
             Request::Start { call } => {
                 self.has_started = true;
@@ -116,6 +127,7 @@ impl Peer {
                 group.lock().stop_waiting(call);
                 decision
             }
+            Request::Check => return (!group.lock().is_broken).then(Reply::default),
             Request::Max => contribute(Combination::Max),
             Request::Sum => contribute(Combination::Sum),
             Request::Join => contribute(Combination::Joined),

@@ -18,6 +18,9 @@ static MPI_File file;
 ON_THE_MAIN_THREAD(PMPI_Grequest_complete, (MPI_Request request), (request))
 ON_THE_MAIN_THREAD(PMPI_Allreduce, (const void *a, void *b, int n, MPI_Datatype t, MPI_Op o, MPI_Comm c),
                    (a, b, n, t, o, c))
+ON_THE_MAIN_THREAD(PMPI_Alltoall,
+                   (const void *a, int n, MPI_Datatype t, void *b, int m, MPI_Datatype u, MPI_Comm c),
+                   (a, n, t, b, m, u, c))
 ON_THE_MAIN_THREAD(PMPI_Bcast, (void *a, int n, MPI_Datatype t, int root, MPI_Comm c), (a, n, t, root, c))
 
 static MPI_Request start_writing(int generation) {
