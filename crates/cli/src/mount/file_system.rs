@@ -23,7 +23,7 @@ use sheaf_net::Host;
 use super::holes::{next_data, next_hole};
 use super::inodes::{Inodes, Node};
 use super::names::{Entry, join};
-use super::read_ahead::ReadAhead;
+use super::open_files::OpenFiles;
 use super::store::{NAMES_LIFETIME, Store};
 
 /// An inode's attributes never change, so the kernel may keep them for any time.
@@ -42,7 +42,7 @@ pub struct FileSystem {
     host: Host,
     store: Arc<Store>,
     inodes: Arc<Inodes>,
-    read_ahead: ReadAhead,
+    open_files: Arc<OpenFiles>,
     /// The entries of each open directory, as they were when it was opened.
     listings: Mutex<HashMap<FileHandle, Vec<(String, Entry)>>>,
     last_listing: AtomicU64,
@@ -52,19 +52,24 @@ pub struct FileSystem {
 }
 
 impl FileSystem {
-    pub fn new(host: &Host, store: Arc<Store>, inodes: Arc<Inodes>) -> Self {
-        let (read_ahead, started) = (ReadAhead::new(host), SystemTime::now());
+    pub fn new(host: &Host, store: Store) -> Self {
+        let (store, inodes) = (Arc::new(store), Arc::new(Inodes::new()));
+        let open_files = Arc::new(OpenFiles::new(host, store.clone(), inodes.clone()));
         let (listings, last_listing, next_log) = Default::default();
         Self {
             host: host.clone(),
             store,
             inodes,
-            read_ahead,
+            open_files,
             listings,
             last_listing,
             next_log,
-            started,
+            started: SystemTime::now(),
         }
+    }
+
+    pub fn open_files(&self) -> Arc<OpenFiles> {
+        self.open_files.clone()
     }
 
     fn node(&self, inode: INodeNo) -> Result<Node> {
@@ -143,7 +148,8 @@ impl AsyncFilesystem for FileSystem {
         name: &OsStr,
     ) -> Result<EntryResponse> {
         let path = join(&self.directory(parent)?, name.to_str().ok_or(Errno::ENOENT)?);
-        let node = self.wait_for(request, self.store.find(&path)).await?.ok_or(Errno::ENOENT)?;
+        let node =
+            self.wait_for(request, self.open_files.find(&path)).await?.ok_or(Errno::ENOENT)?;
         let lifetime = if matches!(node, Node::File(_)) { Duration::ZERO } else { NAMES_LIFETIME };
         let attributes = self.attributes(self.inodes.remember(node.clone()), &node);
         Ok(EntryResponse::new(ATTRIBUTES_LIFETIME, lifetime, attributes, Generation(0)))
@@ -169,7 +175,8 @@ impl AsyncFilesystem for FileSystem {
         _: OpenFlags,
         _: bool,
     ) -> Result<OpenResponse> {
-        self.wait_for(request, self.inodes.open(inode, &self.store)).await?;
+        let Node::File(saved) = self.node(inode)? else { return Err(Errno::EISDIR) };
+        self.wait_for(request, self.open_files.open(inode, &saved)).await?;
         let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
         Ok(OpenResponse::new(FileHandle(0), flags))
     }
@@ -182,12 +189,7 @@ impl AsyncFilesystem for FileSystem {
         _: Option<LockOwner>,
         _: bool,
     ) -> Result<()> {
-        if let Some(checkpoint) = self.inodes.release(inode).await {
-            self.read_ahead.forget(inode);
-            // The kernel allows only a few releases and read-aheads at once, so this must not wait.
-            let inodes = self.inodes.clone();
-            self.host.task(async move { inodes.close(&checkpoint).await }).detach();
-        }
+        self.open_files.release(inode);
         Ok(())
     }
 
@@ -201,12 +203,12 @@ impl AsyncFilesystem for FileSystem {
         _: OpenFlags,
         _: Option<LockOwner>,
     ) -> Result<ReadResponse> {
-        let file = self.inodes.checkpoint(inode).ok_or(Errno::EBADF)?;
+        let file = self.open_files.get(inode).ok_or(Errno::EBADF)?;
         let asked = ByteRange::at(offset, length.into());
         let Some(range) = asked.intersect(ByteRange::new(0, file.size())) else {
             return Ok(ReadResponse::new([]));
         };
-        self.wait_for(request, self.read_ahead.read(inode, &file, range))
+        self.wait_for(request, self.open_files.read(inode, &file, range))
             .await
             .map(ReadResponse::new)
     }
@@ -219,7 +221,7 @@ impl AsyncFilesystem for FileSystem {
         offset: u64,
         whence: Whence,
     ) -> Result<u64> {
-        let file = self.inodes.checkpoint(inode).ok_or(Errno::EBADF)?;
+        let file = self.open_files.get(inode).ok_or(Errno::EBADF)?;
         let found = match whence {
             Whence::Data => self.wait_for(request, next_data(&file, offset)).await,
             Whence::Hole => self.wait_for(request, next_hole(&file, offset)).await,

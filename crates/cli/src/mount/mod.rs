@@ -8,11 +8,12 @@ mod file_system;
 mod holes;
 mod inodes;
 mod names;
+mod open_files;
+mod pace;
 mod read_ahead;
 mod store;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 use std::{io, process, thread};
 
@@ -24,7 +25,6 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use self::file_system::FileSystem;
-use self::inodes::Inodes;
 use self::store::Store;
 use crate::show;
 
@@ -53,12 +53,11 @@ impl Args {
         let dir = mount_point(&self.dir, &client.site.path).with_context(cannot)?;
         let (runtime, host) = (&client.runtime, client.runtime.host());
         runtime.block_on(async { client.keeper.or_read_only().await.files().await })?;
-        let store = Arc::new(Store::new(&host, client.keeper.clone()));
 
         let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
-        let inodes = Arc::new(Inodes::new());
         let threads = runtime.block_on(async { tokio::runtime::Handle::current() });
-        let files = FileSystem::new(&host, store, inodes.clone());
+        let files = FileSystem::new(&host, Store::new(&host, client.keeper.clone()));
+        let open_files = files.open_files();
         let mut session = Session::new(AsyncAdapter::with_runtime(files, threads), &dir, &config())
             .context("this needs /dev/fuse, and either root or fusermount3 (the package fuse3)")
             .with_context(cannot)?;
@@ -71,7 +70,7 @@ impl Args {
 
         signals.forever().next();
         unmounter.unmount().with_context(|| format!("cannot unmount {}", dir.display()))?;
-        runtime.block_on(host.timeout(CLOSING, inodes.close_all()));
+        runtime.block_on(host.timeout(CLOSING, open_files.close_all()));
         // Dropping the runtime would wait for any read from a folder that hangs.
         process::exit(0)
     }

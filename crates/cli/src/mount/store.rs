@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_coordinator::{Keeper, OpenCheckpoint};
-use sheaf_core::records::Kept;
-use sheaf_core::{Failure, FileName, Status};
+use sheaf_core::{AttemptId, Checkpoint, Failure, FileName, Status};
 use sheaf_net::{Backoff, Host};
 
 use super::inodes::{Node, Saved};
 use super::names::{Entry, Names};
+use super::pace::Pace;
 
 /// For how long the list of files is trusted to say that a path is a directory, or which file it is.
 pub const NAMES_LIFETIME: Duration = Duration::from_secs(1);
@@ -24,6 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Store {
     host: Host,
+    pace: Pace,
     /// With the cluster file as it last was.
     keeper: Mutex<Keeper>,
     /// The same, or one that only reads if the folder could not be written, and when it was chosen.
@@ -37,7 +38,14 @@ pub struct Store {
 impl Store {
     pub fn new(host: &Host, keeper: Keeper) -> Self {
         let (chosen, names, listing) = Default::default();
-        Self { host: host.clone(), keeper: Mutex::new(keeper), chosen, names, listing }
+        Self {
+            host: host.clone(),
+            pace: Pace::new(host),
+            keeper: Mutex::new(keeper),
+            chosen,
+            names,
+            listing,
+        }
     }
 
     async fn keeper(&self) -> Keeper {
@@ -59,7 +67,7 @@ impl Store {
     ) -> Result<T, Failure> {
         let (mut backoff, mut deadline) = (Backoff::up_to(Duration::from_secs(1)), None);
         loop {
-            let failure = match question(self.keeper().await).await {
+            let failure = match self.pace.run(async { question(self.keeper().await).await }).await {
                 Err(failure) if failure.status != Status::Expired => failure,
                 result => return result,
             };
@@ -113,19 +121,20 @@ impl Store {
     }
 
     async fn newest(&self, name: &FileName) -> Result<Option<Saved>, Failure> {
-        let mut file = self.ask(|keeper| async move { keeper.file(name).await }).await?;
-        Ok(file.kept.pop().map(|Kept { number, attempt, size, declared, time, .. }| Saved {
-            file: name.clone(),
-            number,
-            attempt,
-            size,
-            declared,
-            time,
-        }))
+        let file = self.ask(|keeper| async move { keeper.file(name).await }).await?;
+        Ok(file.kept.last().map(|kept| Saved::new(name, kept)))
     }
 
-    pub async fn open(&self, saved: &Saved) -> Result<OpenCheckpoint, Failure> {
-        let Saved { file, number, attempt, .. } = saved;
-        self.ask(|keeper| async move { keeper.open(file, *number, *attempt).await }).await
+    /// See [`Keeper::open`].
+    pub async fn open(
+        &self,
+        file: &FileName,
+        wanted: Option<(Checkpoint, AttemptId)>,
+    ) -> Result<OpenCheckpoint, Failure> {
+        self.ask(|keeper| async move { keeper.open(file, wanted).await }).await
+    }
+
+    pub async fn close(&self, checkpoint: &OpenCheckpoint) {
+        self.pace.run(checkpoint.close()).await;
     }
 }

@@ -19,7 +19,7 @@ use crate::rig::*;
 
 /// A running `sheaf mount`, which is killed and unmounted when this is dropped.
 pub struct Mount {
-    process: Child,
+    pub process: Child,
     dir: TempDir,
 }
 
@@ -136,17 +136,18 @@ pub fn an_open_file_stays_its_checkpoint_until_it_is_closed() {
     eventually("the first was reclaimed too", || rig.stored_bytes() < size / 4);
 }
 
-/// Each checkpoint's size tells its number.
+/// Each checkpoint's size tells its number. With only one kept, many expire as they are opened.
 #[test]
 pub fn readers_get_whole_checkpoints_that_are_new_enough_while_a_job_saves() {
-    const LAST: u64 = 25;
-    let (rig, saved) = (Rig::new(), AtomicU64::new(1));
-    rig.save_whole("f", 1, 2 * MIB + 1);
+    const LAST: u64 = 100;
+    const SIZE: u64 = 300_000;
+    let (rig, saved) = (Rig::shaped(Shape { keep: 1, ..Shape::default() }), AtomicU64::new(1));
+    rig.save_whole("f", 1, SIZE + 1);
     let mount = Mount::new(&rig);
     let read_on = || {
         while let earliest @ ..LAST = saved.load(SeqCst) {
             let found = fs::read(mount.path("f")).unwrap();
-            let number = found.len() as u64 - 2 * MIB;
+            let number = found.len() as u64 - SIZE;
             assert!(number >= earliest, "{number} was read after {earliest} had been saved");
             same_bytes(&found, &content(number, &[piece(0, found.len() as u64)]));
         }
@@ -155,7 +156,7 @@ pub fn readers_get_whole_checkpoints_that_are_new_enough_while_a_job_saves() {
         (0..3).for_each(|_| drop(scope.spawn(read_on)));
         let outcomes = rig.job(1, |job, _| {
             (2..=LAST).try_for_each(|number| {
-                write(job, "f", number, 2 * MIB + number, &[piece(0, 2 * MIB + number)])?;
+                write(job, "f", number, SIZE + number, &[piece(0, SIZE + number)])?;
                 saved.store(number, SeqCst);
                 Ok::<_, sheaf::Failure>(())
             })

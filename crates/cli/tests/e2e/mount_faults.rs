@@ -8,6 +8,7 @@ use std::thread;
 use nix::sys::signal::Signal;
 use sheaf::Format;
 use sheaf_core::RunId;
+use sheaf_core::folder::CATALOG_DIR;
 use sheaf_local::{Client, LocalCluster, Process, Role};
 
 use crate::damage::rot;
@@ -141,4 +142,26 @@ fn a_folder_that_cannot_be_written_is_shown_all_the_same() {
     fs::write(cause, "").unwrap();
     let image = rig.save_whole("f", 2, MIB);
     same_bytes(&fs::read(mount.path("f")).unwrap(), &image.bytes);
+}
+
+#[test]
+fn while_a_folder_hangs_a_reader_can_be_killed_and_the_mount_stopped() {
+    let rig = Rig::folder_keeping(Format::Segments, 2);
+    rig.save_whole("f", 1, 10);
+    let (log, catalog) = (rig.dir().join("stderr"), rig.store().join(CATALOG_DIR));
+    let mut command = rig.sheaf("mount");
+    command.stderr(File::create(&log).unwrap());
+    let mut mount = Mount::start(command);
+    // Opening a named pipe blocks, as any call on a hung file system does.
+    let names = fs::read_dir(&catalog).unwrap().map(|entry| entry.unwrap().file_name());
+    let last = names.filter_map(|name| name.to_str()?.parse::<u64>().ok()).max().unwrap();
+    succeeds(Command::new("mkfifo").arg(catalog.join(format!("{:012}", last + 1))));
+
+    let mut reader = Command::new("cat").arg(mount.path("f")).spawn().unwrap();
+    eventually("the wait was logged", || fs::read_to_string(&log).unwrap().contains("waiting for"));
+    reader.kill().unwrap();
+    eventually("the reader had died", || reader.try_wait().unwrap().is_some());
+    mount.signal(Signal::SIGTERM);
+    eventually("the mount had ended", || mount.process.try_wait().unwrap().is_some());
+    assert!(mount.process.wait().unwrap().success());
 }

@@ -34,17 +34,16 @@ struct Held {
 }
 
 impl Keeper {
-    /// Opens the checkpoint of `file` that has this `number`, and that `saved_by` saved.
+    /// Opens the checkpoint of `file` that has the `wanted` number and attempt, or else the newest.
     ///
     /// # Errors
     /// [`Status::Expired`] if it is no longer kept, even if another has its number.
     pub async fn open(
         &self,
         file: &FileName,
-        number: Checkpoint,
-        saved_by: AttemptId,
+        wanted: Option<(Checkpoint, AttemptId)>,
     ) -> Result<OpenCheckpoint, Failure> {
-        let current = Arc::new(Mutex::new(Arc::new(self.hold(file, number, saved_by).await?)));
+        let current = Arc::new(Mutex::new(Arc::new(self.hold(file, wanted).await?)));
         let lease = self.context.host.task(keep_holding(current.clone()));
         Ok(OpenCheckpoint { current, lease: Mutex::new(Some(lease)) })
     }
@@ -58,16 +57,16 @@ impl Keeper {
     async fn hold(
         &self,
         file: &FileName,
-        number: Checkpoint,
-        saved_by: AttemptId,
+        wanted: Option<(Checkpoint, AttemptId)>,
     ) -> Result<Held, Failure> {
-        let gone = || Status::Expired.because(format!("checkpoint {number} of {file} was removed"));
-        let (holder, kept) = match self.begin(file, Purpose::Load(Some(number))).await {
+        let (number, saved_by) = wanted.unzip();
+        let gone = || Status::Expired.because(format!("the file {file} was removed"));
+        let (holder, kept) = match self.begin(file, Purpose::Load(number)).await {
             Ok((attempt, mut holds)) => (attempt.id, holds.remove(0)),
             Err(failure) if failure.status == Status::NotCommitted => return Err(gone()),
             Err(failure) => return Err(failure),
         };
-        if kept.attempt != saved_by {
+        if saved_by.is_some_and(|saved_by| saved_by != kept.attempt) {
             return self.end(holder, Err(gone())).await;
         }
         Ok(Held { keeper: self.clone(), holder, file: file.clone(), kept, image: OnceCell::new() })
@@ -85,7 +84,7 @@ async fn keep_holding(current: Arc<Mutex<Arc<Held>>>) {
         let by_proxy = keeper.context.renew_by_proxy(holder, lease.every, None);
         let lapsed: Result<(), _> = lease.during(by_proxy.map(|never| match never {})).await;
         keeper.end(holder, lapsed).await.ok();
-        match keeper.hold(&file, kept.number, kept.attempt).await {
+        match keeper.hold(&file, Some((kept.number, kept.attempt))).await {
             Ok(held) => *current.lock() = Arc::new(held),
             Err(failure) if failure.status == Status::Expired => {
                 return tracing::warn!("the hold on an open file has lapsed, and {failure}");
@@ -139,6 +138,11 @@ impl Held {
 impl OpenCheckpoint {
     fn held(&self) -> Arc<Held> {
         self.current.lock().clone()
+    }
+
+    /// Its record.
+    pub fn kept(&self) -> Kept {
+        self.held().kept.clone()
     }
 
     /// The size of the file in it.

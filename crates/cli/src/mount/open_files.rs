@@ -1,0 +1,144 @@
+//! The checkpoints that are open. All the handles of an inode share one hold.
+//!
+//! The kernel looks a name up, and then opens the inode. If that checkpoint expires in between, the
+//! kernel starts again, but only once. So after such a race, lookups of that file take the hold
+//! themselves, and keep it for a moment.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fuser::INodeNo;
+use parking_lot::Mutex;
+use sheaf_coordinator::OpenCheckpoint;
+use sheaf_core::{ByteRange, Failure, FileName, Status};
+use sheaf_net::Host;
+
+use super::inodes::{Inodes, Node, Saved};
+use super::read_ahead::ReadAhead;
+use super::store::Store;
+
+/// For how long after a race lookups take a hold, and for how long each keeps it.
+const AFTER_RACE: Duration = Duration::from_secs(10);
+const LOOKUP_HOLD: Duration = Duration::from_secs(5);
+
+struct Open {
+    checkpoint: Arc<OpenCheckpoint>,
+    handles: u64,
+}
+
+pub struct OpenFiles {
+    host: Host,
+    store: Arc<Store>,
+    inodes: Arc<Inodes>,
+    read_ahead: ReadAhead,
+    open: Mutex<HashMap<INodeNo, Open>>,
+    /// The files that have had a race, and when.
+    races: Mutex<HashMap<FileName, Duration>>,
+    /// Held for reading while a checkpoint is closed.
+    closing: Arc<tokio::sync::RwLock<()>>,
+}
+
+impl OpenFiles {
+    pub fn new(host: &Host, store: Arc<Store>, inodes: Arc<Inodes>) -> Self {
+        let (read_ahead, (open, races, closing)) = (ReadAhead::new(host), Default::default());
+        Self { host: host.clone(), store, inodes, read_ahead, open, races, closing }
+    }
+
+    /// The checkpoint of an inode that is open.
+    pub fn get(&self, inode: INodeNo) -> Option<Arc<OpenCheckpoint>> {
+        self.open.lock().get(&inode).map(|open| open.checkpoint.clone())
+    }
+
+    /// Counts one more handle of the inode of `saved`.
+    pub async fn open(&self, inode: INodeNo, saved: &Saved) -> Result<(), Failure> {
+        if let Some(open) = self.open.lock().get_mut(&inode) {
+            open.handles += 1;
+            return Ok(());
+        }
+        let opened = self.store.open(&saved.file, Some((saved.number, saved.attempt))).await;
+        if opened.as_ref().is_err_and(|failure| failure.status == Status::Expired) {
+            self.races.lock().insert(saved.file.clone(), self.host.now());
+        }
+        opened.map(|checkpoint| self.add(inode, checkpoint))
+    }
+
+    /// Counts one more handle, and closes `checkpoint` if another has been opened meanwhile.
+    fn add(&self, inode: INodeNo, checkpoint: OpenCheckpoint) {
+        let (checkpoint, mut files) = (Arc::new(checkpoint), self.open.lock());
+        let open =
+            files.entry(inode).or_insert(Open { checkpoint: checkpoint.clone(), handles: 0 });
+        open.handles += 1;
+        if !Arc::ptr_eq(&open.checkpoint, &checkpoint) {
+            self.close(checkpoint);
+        }
+    }
+
+    /// What `path` is now. If its file has had a race, the checkpoint is held for a moment.
+    pub async fn find(self: &Arc<Self>, path: &str) -> Result<Option<Node>, Failure> {
+        let file = match self.store.find(path).await? {
+            Some(Node::File(saved)) if self.has_raced(&saved.file) => saved.file,
+            found => return Ok(found),
+        };
+        let checkpoint = match self.store.open(&file, None).await {
+            Err(failure) if failure.status == Status::Expired => return Ok(None),
+            opened => opened?,
+        };
+        let node = Node::File(Saved::new(&file, &checkpoint.kept()));
+        let (inode, files) = (self.inodes.remember(node.clone()), self.clone());
+        self.add(inode, checkpoint);
+        let release = async move {
+            files.host.sleep(LOOKUP_HOLD).await;
+            files.release(inode);
+            files.inodes.forget(inode, 1);
+        };
+        self.host.task(release).detach();
+        Ok(Some(node))
+    }
+
+    fn has_raced(&self, file: &FileName) -> bool {
+        let (now, mut races) = (self.host.now(), self.races.lock());
+        races.retain(|_, at| now < *at + AFTER_RACE);
+        races.contains_key(file)
+    }
+
+    /// The bytes of an open `file` in `range`, which is not empty and lies within it.
+    pub async fn read(
+        &self,
+        inode: INodeNo,
+        file: &Arc<OpenCheckpoint>,
+        range: ByteRange,
+    ) -> Result<Bytes, Failure> {
+        self.read_ahead.read(inode, file, range).await
+    }
+
+    /// Counts one handle less, and closes the checkpoint after the last.
+    pub fn release(&self, inode: INodeNo) {
+        let mut files = self.open.lock();
+        let Some(open) = files.get_mut(&inode) else { return };
+        open.handles -= 1;
+        if open.handles == 0 {
+            self.close(open.checkpoint.clone());
+            files.remove(&inode);
+            drop(files);
+            self.read_ahead.forget(inode);
+        }
+    }
+
+    /// This does not wait, since the kernel allows only a few releases and read-aheads at once.
+    fn close(&self, checkpoint: Arc<OpenCheckpoint>) {
+        let (store, closing) = (self.store.clone(), self.closing.clone().try_read_owned());
+        let close = async move {
+            store.close(&checkpoint).await;
+            drop(closing);
+        };
+        self.host.task(close).detach();
+    }
+
+    /// Closes every checkpoint, and waits for those that were being closed.
+    pub async fn close_all(&self) {
+        self.open.lock().drain().for_each(|(_, open)| self.close(open.checkpoint));
+        drop(self.closing.write().await);
+    }
+}
