@@ -148,8 +148,10 @@ impl AsyncFilesystem for FileSystem {
         name: &OsStr,
     ) -> Result<EntryResponse> {
         let path = join(&self.directory(parent)?, name.to_str().ok_or(Errno::ENOENT)?);
-        let node =
-            self.wait_for(request, self.open_files.find(&path)).await?.ok_or(Errno::ENOENT)?;
+        let node = self
+            .wait_for(request, self.open_files.find(&path, request.pid()))
+            .await?
+            .ok_or(Errno::ENOENT)?;
         let lifetime = if matches!(node, Node::File(_)) { Duration::ZERO } else { NAMES_LIFETIME };
         let attributes = self.attributes(self.inodes.remember(node.clone()), &node);
         Ok(EntryResponse::new(ATTRIBUTES_LIFETIME, lifetime, attributes, Generation(0)))
@@ -176,7 +178,7 @@ impl AsyncFilesystem for FileSystem {
         _: bool,
     ) -> Result<OpenResponse> {
         let Node::File(saved) = self.node(inode)? else { return Err(Errno::EISDIR) };
-        self.wait_for(request, self.open_files.open(inode, &saved)).await?;
+        self.wait_for(request, self.open_files.open(inode, &saved, request.pid())).await?;
         let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
         Ok(OpenResponse::new(FileHandle(0), flags))
     }

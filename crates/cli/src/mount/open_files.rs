@@ -1,8 +1,8 @@
 //! The checkpoints that are open. All the handles of an inode share one hold.
 //!
 //! The kernel looks a name up, and then opens the inode. If that checkpoint expires in between, the
-//! kernel starts again, but only once. So after such a race, lookups of that file take the hold
-//! themselves, and keep it for a moment.
+//! kernel starts again, but only once. So a thread that has lost this race has its lookups take the
+//! hold themselves, until its next open.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,16 +12,17 @@ use bytes::Bytes;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use sheaf_coordinator::OpenCheckpoint;
-use sheaf_core::{ByteRange, Failure, FileName, Status};
+use sheaf_core::{ByteRange, Failure, Status};
 use sheaf_net::Host;
 
 use super::inodes::{Inodes, Node, Saved};
 use super::read_ahead::ReadAhead;
 use super::store::Store;
 
-/// For how long after a race lookups take a hold, and for how long each keeps it.
-const AFTER_RACE: Duration = Duration::from_secs(10);
-const LOOKUP_HOLD: Duration = Duration::from_secs(5);
+/// For how long a lookup keeps its hold. The open follows at once, and needs no catalog.
+const LOOKUP_HOLD: Duration = Duration::from_secs(10);
+/// A thread that lost a race and has not opened anything for this long has probably ended.
+const FORGET_RACE: Duration = Duration::from_secs(600);
 
 struct Open {
     checkpoint: Arc<OpenCheckpoint>,
@@ -34,8 +35,8 @@ pub struct OpenFiles {
     inodes: Arc<Inodes>,
     read_ahead: ReadAhead,
     open: Mutex<HashMap<INodeNo, Open>>,
-    /// The files that have had a race, and when.
-    races: Mutex<HashMap<FileName, Duration>>,
+    /// The threads whose last open has lost the race, and when.
+    races: Mutex<HashMap<u32, Duration>>,
     /// Held for reading while a checkpoint is closed.
     closing: Arc<tokio::sync::RwLock<()>>,
 }
@@ -52,14 +53,15 @@ impl OpenFiles {
     }
 
     /// Counts one more handle of the inode of `saved`.
-    pub async fn open(&self, inode: INodeNo, saved: &Saved) -> Result<(), Failure> {
+    pub async fn open(&self, inode: INodeNo, saved: &Saved, thread: u32) -> Result<(), Failure> {
+        self.races.lock().remove(&thread);
         if let Some(open) = self.open.lock().get_mut(&inode) {
             open.handles += 1;
             return Ok(());
         }
         let opened = self.store.open(&saved.file, Some((saved.number, saved.attempt))).await;
         if opened.as_ref().is_err_and(|failure| failure.status == Status::Expired) {
-            self.races.lock().insert(saved.file.clone(), self.host.now());
+            self.races.lock().insert(thread, self.host.now());
         }
         opened.map(|checkpoint| self.add(inode, checkpoint))
     }
@@ -75,10 +77,10 @@ impl OpenFiles {
         }
     }
 
-    /// What `path` is now. If its file has had a race, the checkpoint is held for a moment.
-    pub async fn find(self: &Arc<Self>, path: &str) -> Result<Option<Node>, Failure> {
+    /// What `path` is now. If `thread` has lost a race, the checkpoint is held for a moment.
+    pub async fn find(self: &Arc<Self>, path: &str, thread: u32) -> Result<Option<Node>, Failure> {
         let file = match self.store.find(path).await? {
-            Some(Node::File(saved)) if self.has_raced(&saved.file) => saved.file,
+            Some(Node::File(saved)) if self.has_lost_race(thread) => saved.file,
             found => return Ok(found),
         };
         let checkpoint = match self.store.open(&file, None).await {
@@ -97,10 +99,10 @@ impl OpenFiles {
         Ok(Some(node))
     }
 
-    fn has_raced(&self, file: &FileName) -> bool {
+    fn has_lost_race(&self, thread: u32) -> bool {
         let (now, mut races) = (self.host.now(), self.races.lock());
-        races.retain(|_, at| now < *at + AFTER_RACE);
-        races.contains_key(file)
+        races.retain(|_, at| now < *at + FORGET_RACE);
+        races.contains_key(&thread)
     }
 
     /// The bytes of an open `file` in `range`, which is not empty and lies within it.
