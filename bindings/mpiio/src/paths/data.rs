@@ -5,22 +5,20 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, FcntlArg, OFlag, copy_file_range, fallocate, fcntl};
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::statfs::{self, FsType, fstatfs};
 use nix::unistd::{Whence, lseek};
 
 use super::sys;
 use crate::mapped::Mapped;
 
-/// Direct I/O needs addresses, offsets and lengths that are multiples of this.
-const PAGE: usize = 4096;
-/// A shorter transfer goes through the page cache.
-const LEAST_DIRECT: usize = 1 << 20;
+/// The most that is copied through memory at a time.
+const COPY_STEP: usize = 1 << 20;
 /// After this many bytes have gone into the page cache, they start for the disk.
 const WRITEBACK_AFTER: u64 = 4 << 20;
 /// Pieces that are this close on average cost less through a mapping than with a call each.
@@ -33,9 +31,6 @@ const OTHER_LOCAL: [FsType; 3] =
 pub struct DataFile {
     pub file: File,
     kind: FsType,
-    writes: bool,
-    /// The same file, past the page cache. It is opened when it is first wanted.
-    direct: Option<Option<File>>,
     /// What has been written since writeback was last started, and how many bytes that has.
     dirty: (Range<u64>, u64),
 }
@@ -44,7 +39,10 @@ impl DataFile {
     pub fn open(path: &Path, writes: bool) -> io::Result<Self> {
         let file = File::options().read(true).write(writes).open(path)?;
         let kind = fstatfs(&file)?.filesystem_type();
-        Ok(Self { file, kind, writes, direct: None, dirty: (0..0, 0) })
+        if !writes {
+            posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_SEQUENTIAL).ok();
+        }
+        Ok(Self { file, kind, dirty: (0..0, 0) })
     }
 
     /// Opens a file that other nodes are writing. NFS keeps no cache of such a file coherent.
@@ -70,26 +68,7 @@ impl DataFile {
         if self.is_local() { Ok(()) } else { self.file.sync_data() }
     }
 
-    fn direct_for(&mut self, bytes: &[u8], offset: u64) -> Option<&File> {
-        let is_aligned = (bytes.as_ptr().addr() | offset as usize).is_multiple_of(PAGE);
-        if !is_aligned || bytes.len() < LEAST_DIRECT || !DISKS.contains(&self.kind) {
-            return None;
-        }
-        let open = || {
-            let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
-            File::options().read(true).write(self.writes).custom_flags(libc::O_DIRECT).open(path)
-        };
-        self.direct.get_or_insert_with(|| open().ok()).as_ref()
-    }
-
-    pub fn write(&mut self, mut offset: u64, mut bytes: &[u8]) -> io::Result<()> {
-        if let Some(direct) = self.direct_for(bytes, offset) {
-            let (pages, rest) = bytes.split_at(bytes.len() / PAGE * PAGE);
-            // A direct write that has to find its space excludes all others until it is done.
-            fallocate(direct, FallocateFlags::empty(), offset as i64, pages.len() as i64).ok();
-            direct.write_all_at(pages, offset)?;
-            (offset, bytes) = (offset + pages.len() as u64, rest);
-        }
+    pub fn write(&mut self, mut offset: u64, bytes: &[u8]) -> io::Result<()> {
         for part in bytes.chunks(WRITEBACK_AFTER as usize) {
             self.file.write_all_at(part, offset)?;
             self.note_dirty(offset..offset + part.len() as u64);
@@ -187,8 +166,8 @@ impl DataFile {
 
     fn copy_through_memory(&mut self, source: &mut Self, range: Range<u64>) -> io::Result<()> {
         let mut buffer = Mapped::default();
-        for offset in range.clone().step_by(LEAST_DIRECT) {
-            buffer.resize((range.end - offset).min(LEAST_DIRECT as u64) as usize);
+        for offset in range.clone().step_by(COPY_STEP) {
+            buffer.resize((range.end - offset).min(COPY_STEP as u64) as usize);
             let length = source.read(offset, &mut buffer)?;
             // Some file systems do not say where their holes are.
             if buffer[..length].iter().any(|byte| *byte != 0) {
