@@ -1,6 +1,6 @@
 //! Closing a file that is open for writing.
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::sync::Once;
 use std::time::{Duration, Instant};
 
@@ -51,11 +51,11 @@ impl Opened {
         let megabytes = comm.sum(comm.agree(copied.map_err(location.failure("copy")))?) / 1_000_000;
         if comm.rank == 0 && megabytes > 0 && began.elapsed() > SLOW_COPY {
             let notice = format!(
-                "sheaf: closing {location} took {} s to copy the {megabytes} MB that were not \
-                 overwritten. Keep such a file open, or leave it out of SHEAF_PATHS\n",
+                "closing {location} took {} s to copy the {megabytes} MB that were not \
+                 overwritten. Keep such a file open, or leave it out of SHEAF_PATHS",
                 began.elapsed().as_secs()
             );
-            TOLD.call_once(|| _ = io::stderr().write_all(notice.as_bytes()));
+            TOLD.call_once(|| Class::IO.because(notice).print());
         }
         Ok(())
     }
@@ -63,7 +63,7 @@ impl Opened {
     /// Leaves the draft, and makes sure that no other open commits it.
     pub fn abandon(&mut self) {
         if let Some(Writer { membership, .. }) = self.writer.take() {
-            membership.dir.revoke(membership.label.id);
+            membership.revoke();
             if membership.leave().unwrap_or(true) {
                 membership.end(Vec::new());
             }
@@ -74,25 +74,35 @@ impl Opened {
 impl Writer {
     /// Leaves the draft, and says whether the caller is to commit it.
     fn leave(&mut self, has_changed: bool) -> io::Result<bool> {
-        let membership = &self.membership;
-        let is_revoked = membership.is_revoked();
         let flagged = if has_changed { self.state.raise(Flag::Changed) } else { Ok(()) };
         if flagged.is_err() {
-            membership.dir.revoke(membership.label.id);
+            self.membership.revoke();
         }
-        let is_last = membership.leave()?;
-        let mut is_wanted = || {
-            let is_changed = has_changed || (is_last && self.state.has(Flag::Changed)?);
-            match is_changed && !self.state.has(Flag::Deleted)? {
-                true if is_revoked => Err(ErrorKind::NotFound.into()),
-                is_wanted => Ok(is_wanted),
+        let is_last = self.membership.leave().inspect_err(|_| self.membership.revoke())?;
+        if !is_last {
+            return flagged.and_then(|()| self.check_left_to_others(has_changed)).map(|()| false);
+        }
+        let is_wanted = flagged.and_then(|()| {
+            let is_changed = self.state.has(Flag::Changed)?;
+            if is_changed {
+                self.state.raise(Flag::Ending)?;
             }
-        };
-        let is_wanted = flagged.and_then(|()| is_wanted());
-        if is_last && !matches!(is_wanted, Ok(true)) {
-            membership.end(Vec::new());
+            Ok(is_changed && !self.state.has(Flag::Deleted)?)
+        });
+        if !matches!(is_wanted, Ok(true)) {
+            self.membership.end(Vec::new());
         }
-        is_wanted.map(|is_wanted| is_wanted && is_last)
+        is_wanted
+    }
+
+    /// An open also finds that it is not the last if another job has removed the whole draft. That
+    /// job revokes it first, whereas the last open raises its flag first.
+    fn check_left_to_others(&mut self, has_changed: bool) -> io::Result<()> {
+        let is_lost = has_changed
+            && self.membership.is_revoked()
+            && !self.state.has(Flag::Ending)?
+            && !self.state.has(Flag::Deleted)?;
+        if is_lost { Err(ErrorKind::NotFound.into()) } else { Ok(()) }
     }
 
     /// Why the draft could not become the file.

@@ -15,7 +15,8 @@ use super::inherited::CHUNK;
 use super::job::{self, JOB, STARTED};
 use super::location::Location;
 use super::state::State;
-use super::{Pause, if_present, sys};
+use super::{Pause, if_present, is_absence, sys};
+use crate::error::Class;
 
 /// How long another job may be about to replace the file, before it is taken for dead.
 const PATIENCE_WITH_CLOSING: Duration = Duration::from_secs(1);
@@ -152,6 +153,10 @@ impl Membership {
         }
     }
 
+    pub fn revoke(&self) {
+        self.dir.revoke(self.label.id);
+    }
+
     pub fn is_revoked(&self) -> bool {
         is_missing(&self.dir.data(self.label.id))
     }
@@ -186,15 +191,7 @@ impl Membership {
         {
             return Err(error);
         }
-        match File::open(location.dir()).and_then(|dir| dir.sync_all()) {
-            // The directory cannot be synced, or not by this user.
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::InvalidInput | ErrorKind::PermissionDenied
-                ) => {}
-            synced => synced?,
-        }
+        sync_new_name(location);
         Ok(losers)
     }
 
@@ -218,6 +215,24 @@ impl Membership {
             }
             pause.wait();
         }
+    }
+}
+
+/// The file has been replaced, so the close can no longer fail. It waits until the name is durable.
+fn sync_new_name(location: &Location) {
+    let mut pause = Pause::default();
+    while let Err(error) = File::open(location.dir()).and_then(|dir| dir.sync_all()) {
+        // The directory is gone, or cannot be synced, or not by this user.
+        if is_absence(&error)
+            || matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::PermissionDenied)
+        {
+            return;
+        }
+        if pause.total.is_zero() {
+            let why = format!("{location} is replaced, and waits for its directory to be synced");
+            Class::IO.because(format!("{why}: {error}")).print();
+        }
+        pause.wait();
     }
 }
 

@@ -19,6 +19,8 @@ pub enum Flag {
     Changed,
     /// The job has deleted the file, so nobody wants the draft.
     Deleted,
+    /// The last open has left. It reports what becomes of the draft.
+    Ending,
 }
 
 pub struct State(DataFile);

@@ -31,6 +31,7 @@ int main(int count, char **arguments) {
         }
         code = MPI_File_close(&file);
     }
-    printf("%s\n", name_of(code));
+    /* One write, so that the ranks' lines do not mix. */
+    dprintf(STDOUT_FILENO, "%s\n", name_of(code));
     return MPI_Finalize();
 }

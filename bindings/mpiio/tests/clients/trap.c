@@ -1,0 +1,61 @@
+/* Preloaded after the layer, this counts one rank's calls that change what is under SHEAF_PATHS.
+ *
+ * TRAP="RANK STEP ACTION": just before that call the rank is killed or stopped, or the call fails.
+ * The calls are listed in the file TRAP_LOG, each with its path and the process. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+/* Says whether the call is to fail. */
+static int reach(const char *call, int descriptor, const char *path) {
+    static int steps;
+    char link[32], target[4096] = {0}, action[8];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    if (!path && readlink(link, target, sizeof target - 1) < 0) return 0;
+    if (!path) path = target;
+    const char *own = getenv(getenv("PMI_RANK") ? "PMI_RANK" : "OMPI_COMM_WORLD_RANK");
+    const char *folder = getenv("SHEAF_PATHS");
+    int rank, step;
+    if (sscanf(getenv("TRAP"), "%d %d %7s", &rank, &step, action) != 3 || rank != atoi(own) ||
+        strncmp(path, folder, strlen(folder)) != 0)
+        return 0;
+    /* How often a lock is tried differs from run to run. */
+    static int has_tried_lock;
+    if (strcmp(call, "open64") == 0 && strstr(path, "/lock.") && has_tried_lock++) return 0;
+    FILE *log = fopen(getenv("TRAP_LOG"), "a");
+    fprintf(log, "%s %s %d\n", call, path, getpid());
+    fclose(log);
+    if (steps++ != step) return 0;
+    if (strcmp(action, "fail") == 0) return errno = EIO;
+    return raise(strcmp(action, "stop") == 0 ? SIGSTOP : SIGKILL);
+}
+
+#define TRAP(Result, call, parameters, arguments, descriptor, path)                                \
+    Result trapped_##call parameters __asm__(#call);                                               \
+    Result trapped_##call parameters {                                                             \
+        __typeof__(trapped_##call) *next = dlsym(RTLD_NEXT, #call);                                \
+        return reach(#call, descriptor, path) ? -1 : next arguments;                               \
+    }
+typedef const char *Path;
+
+TRAP(int, open64, (Path path, int flags, int mode), (path, flags, mode), -1, flags & O_CREAT ? path : "")
+TRAP(int, mkdir, (Path path, int mode), (path, mode), -1, path)
+TRAP(int, rmdir, (Path path), (path), -1, path)
+TRAP(int, unlink, (Path path), (path), -1, path)
+TRAP(int, unlinkat, (int dir, Path name, int flags), (dir, name, flags), dir, dir < 0 ? name : NULL)
+TRAP(int, symlink, (Path text, Path path), (text, path), -1, path)
+TRAP(int, rename, (Path from, Path to), (from, to), -1, to)
+TRAP(int, truncate, (Path path, long size), (path, size), -1, path)
+TRAP(int, truncate64, (Path path, long size), (path, size), -1, path)
+TRAP(int, ftruncate64, (int file, long size), (file, size), file, NULL)
+TRAP(int, fchmod, (int file, int mode), (file, mode), file, NULL)
+TRAP(int, fsync, (int file), (file), file, NULL)
+TRAP(long, pwrite64, (int file, void *bytes, long size, long at), (file, bytes, size, at), file, NULL)
+TRAP(long, copy_file_range, (int from, long *at, int to, long *place, long size, int flags),
+     (from, at, to, place, size, flags), to, NULL)

@@ -1,0 +1,151 @@
+"""A job under SHEAF_PATHS is killed, paused or refused at each of its changes to the file system."""
+
+import os
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from rig import CLIENTS, PATIENCE, library
+from test_paths import MIB, PathRig
+
+OLD = b"old" * MIB
+# What path_writer.c is given. Each of two ranks changes a part of one chunk, and a third is left.
+UPDATE = ("a", MIB - 8, 16)
+UPDATED = OLD[: MIB - 8] + b"a" * 16 + OLD[MIB + 8 :]
+
+
+class Trial:
+    """One job on a file of its own, with a trap."""
+
+    def __init__(self, rig, mpi, trap, arguments):
+        self.rig, self.dir = rig, rig.dir / trap.replace(" ", "-")
+        self.dir.mkdir()
+        self.file, self.log = self.dir / "file", self.dir.with_suffix(".log")
+        self.file.write_bytes(OLD)
+        settings = [f"LD_PRELOAD={library(mpi)}:{rig.dir}/trap.so", f"TRAP={trap}"]
+        settings += [f"TRAP_LOG={self.log}", f"SHEAF_PATHS={self.dir}"]
+        self.job = rig.launch(mpi, 2, "env", *settings, "./client", self.file, *arguments)
+
+    def calls(self):
+        return [line.split() for line in self.log.read_text().splitlines()]
+
+    def is_stopped(self):
+        calls = self.calls() if self.log.exists() else []
+        return calls and "\nState:\tT" in Path(f"/proc/{calls[-1][2]}/status").read_text()
+
+
+class Crashes(PathRig):
+    def setUp(self):
+        super().setUp()
+        self.env["OMPI_MCA_odls_base_sigkill_timeout"] = "0"
+        self.succeeds("cc", "-shared", "-fPIC", CLIENTS / "trap.c", "-o", "trap.so")
+
+    def at_each_step(self, mpi, rank, action, arguments, check):
+        """Gives what `check` makes of each trial, in the order of the steps."""
+        whole = Trial(self, mpi, f"{rank} -1 {action}", arguments)
+        self.finish(whole.job)
+        self.whole, steps = whole, range(len(whole.calls()))
+        with ThreadPoolExecutor(6) as pool:
+            traps = (f"{rank} {step} {action}" for step in steps)
+            return list(pool.map(lambda trap: check(Trial(self, mpi, trap, arguments)), traps))
+
+    def survivor(self, trial, read=lambda file: file.read_bytes()):
+        trial.job.communicate(timeout=PATIENCE)
+        self.assertNotEqual(trial.job.returncode, 0)
+        if trial.file.read_bytes() == OLD:
+            return "o"
+        return "n" if read(trial.file) == read(self.whole.file) else "?"
+
+    def clobbers(self, mpi, compiler, *flags, **how):
+        self.compile(compiler, "clobber.c", *flags)
+        found = self.at_each_step(mpi, 0, "kill", [], lambda trial: self.survivor(trial, **how))
+        self.assertRegex("".join(found), "^o{10,}n+$")
+        self.assertLess(self.whole.file.stat().st_size, MIB)
+
+    def test_hdf5_clobbering(self):
+        self.clobbers("mpich", "h5pcc.mpich", "-DHDF5", "-shlib")
+
+    def test_pnetcdf_clobbering(self):
+        self.clobbers("openmpi", "mpicc.openmpi", "-lpnetcdf")
+
+    def test_pnetcdf_clobbering_when_it_is_linked_statically(self):
+        self.clobbers("openmpi", "mpicc.openmpi", "-l:libpnetcdf.a")
+
+    def test_netcdf_clobbering(self):
+        flags = self.succeeds("pkg-config", "--cflags", "--libs", "netcdf-mpi").split()
+        prefix = self.succeeds("pkg-config", "--variable=prefix", "netcdf-mpi").strip()
+        flags.append(f"-I{prefix}/include")
+        dump = lambda file: subprocess.run(["ncdump", file], capture_output=True).stdout
+        self.clobbers("openmpi", "mpicc.openmpi", "-DNETCDF", *flags, read=dump)
+        self.assertIn(b"ranks = 0, 1", dump(self.whole.file))
+
+    def test_a_pnetcdf_that_removes_what_it_clobbers(self):
+        self.succeeds("mpicc.openmpi", "-shared", "-fPIC", CLIENTS / "old_pnetcdf.c", "-o", "old.so")
+        client = self.compile("mpicc.openmpi", "pnetcdf_create.c", "-lpnetcdf")
+        for setting in ["BY_MPI=1", "BY_UNLINK=1"]:
+            (self.dir / "file").write_bytes(OLD)
+            preload = f"LD_PRELOAD={library('openmpi')}:{self.dir}/old.so"
+            printed = self.job("openmpi", 1, "env", preload, setting, client, "file", "leave-open")
+            self.assertEqual(printed.split(), ["NC_NOERR"])
+            self.assertTrue((self.dir / "file").read_bytes() == OLD)
+
+    def assert_holds(self, trial, expected):
+        found = trial.file.read_bytes()
+        if found != expected:
+            wrong = [at for at, (a, b) in enumerate(zip(found, expected)) if a != b]
+            calls = "\n".join(map(" ".join, trial.calls()))
+            self.fail(f"{len(found)} bytes, wrong from {wrong[:1]} to {wrong[-1:]}, after\n{calls}")
+
+    def other_job(self, trial):
+        """Has another job write "bb" at the start, and says whether its close succeeded."""
+        outcomes = self.job("mpich", 1, "./client", trial.file, "b", 0, 2).split()
+        self.assertIn(outcomes, [["success"], ["in-use"]])
+        return outcomes == ["success"]
+
+    def test_an_update_is_killed_and_the_next_job_carries_on(self):
+        def check(trial):
+            found, before = self.survivor(trial), trial.file.read_bytes()
+            self.assertTrue(self.other_job(trial))
+            self.assert_holds(trial, b"bb" + before[2:])
+            self.assertEqual(os.listdir(trial.dir), ["file"])
+            return found
+
+        self.compile("mpicc.mpich", "path_writer.c")
+        for rank, expected in [(1, "^o{3,}$"), (0, "^o{10,}n+$")]:
+            self.assertRegex("".join(self.at_each_step("mpich", rank, "kill", UPDATE, check)), expected)
+        self.assertTrue(self.whole.file.read_bytes() == UPDATED)
+
+        # A loss of power also needs these in order: the last write, a sync, the rename, a sync.
+        calls = [(call, os.path.basename(path)) for call, path, _ in self.whole.calls()]
+        at = calls.index(("rename", "file"))
+        changes = ["pwrite64", "copy_file_range", "ftruncate64", "fchmod", "fsync"]
+        self.assertEqual([call for call, _ in calls[:at] if call in changes][-1], "fsync")
+        self.assertEqual(calls[at + 1], ("fsync", self.whole.dir.name))
+
+    def test_an_update_is_paused_while_another_job_writes(self):
+        def check(trial):
+            self.eventually("the job stopped", trial.is_stopped)
+            try:
+                self.assertTrue(self.other_job(trial))
+            finally:
+                os.kill(int(trial.calls()[-1][2]), signal.SIGCONT)
+            (outcome,) = set(self.finish(trial.job).split())
+            expected = {"success": UPDATED, "in-use": OLD}[outcome]
+            self.assert_holds(trial, b"bb" + expected[2:])
+            self.assertEqual(os.listdir(trial.dir), ["file"], trial.dir)
+            return outcome[0]
+
+        self.compile("mpicc.mpich", "path_writer.c")
+        self.assertRegex("".join(self.at_each_step("mpich", 0, "stop", UPDATE, check)), "^s+i+s+$")
+
+    def test_an_update_is_refused_a_call(self):
+        def check(trial):
+            (outcome,) = set(self.finish(trial.job).split())
+            expected = UPDATED if outcome == "success" else OLD
+            self.assert_holds(trial, expected)
+            return outcome
+
+        self.compile("mpicc.mpich", "path_writer.c")
+        for rank in [0, 1]:
+            self.assertIn("other", self.at_each_step("mpich", rank, "fail", UPDATE, check))
