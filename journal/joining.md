@@ -97,3 +97,7 @@ A leader could offer all its addresses, and others try each. But an address that
 thousands of links, and a container bridge has the same address on every node, so a dial reaches the wrong process. The
 nodes of a job are nearly always alike, so one rule gives them one network. Where it does not, the message names both
 addresses and `SHEAF_INTERFACE`. This was tested with namespaces and veth pairs, and not on real InfiniBand or Slingshot.
+
+The first rule went from the fast networks straight to the default route. It failed on the first real machines that we tried: each had
+the same private address there, and reached the others by a second interface. The message said so, and nothing was saved. The address
+of the host name, which launchers use too, now comes before the default route.

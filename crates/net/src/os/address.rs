@@ -67,15 +67,29 @@ pub fn ip_for_job(interface: Option<&Interface>) -> io::Result<IpAddr> {
     interface.choose(&addresses).ok_or_else(|| no_match(interface, &addresses))
 }
 
-/// A fast network, or that of the default route, or any. The machine's own name is no guide, because
-/// many systems resolve it to a loopback address.
+/// A fast network, or that of the machine's own name, or that of the default route, or any. The name
+/// comes first because a default route may lead to a private network of this one machine.
 fn best_guess(addresses: &[InterfaceAddress]) -> IpAddr {
     /// Reserved for documentation, so that only a default route leads there.
     const FAR_AWAY: &str = "203.0.113.1:1";
     (Interface::fast().choose(addresses))
+        .or_else(|| own_among(addresses_of_host_name(), addresses))
         .or_else(|| source_towards(FAR_AWAY).ok())
         .or_else(|| any_physical(addresses))
         .unwrap_or(Ipv4Addr::LOCALHOST.into())
+}
+
+fn addresses_of_host_name() -> Vec<IpAddr> {
+    let name = nix::unistd::gethostname().unwrap_or_default();
+    let found = (&*name.to_string_lossy(), 0).to_socket_addrs();
+    found.into_iter().flatten().map(|address| address.ip()).collect()
+}
+
+/// The one of `named` that other machines could dial, IPv4 if possible. Many systems resolve their
+/// own name to a loopback address, and some to that of a gateway.
+fn own_among(named: Vec<IpAddr>, addresses: &[InterfaceAddress]) -> Option<IpAddr> {
+    let is_usable = |ip: &IpAddr| !ip.is_loopback() && addresses.iter().any(|own| own.ip == *ip);
+    named.into_iter().filter(is_usable).min_by_key(IpAddr::is_ipv6)
 }
 
 /// The addresses of the interfaces that are up and connected, except link-local ones.
@@ -143,5 +157,20 @@ fn literal(host: &str) -> Option<IpAddr> {
     match host {
         "localhost" => Some(Ipv4Addr::LOCALHOST.into()),
         _ => host.trim_matches(['[', ']']).parse().ok(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_host_name_counts_only_if_it_leads_to_a_real_interface() {
+        let ip = |text: &str| text.parse::<IpAddr>().unwrap();
+        let own = ["127.0.0.1", "192.0.2.2", "fd00::2", "10.77.0.2"]
+            .map(|text| InterfaceAddress { name: "eth".into(), ip: ip(text) });
+        let chosen = |named: &[&str]| own_among(named.iter().copied().map(ip).collect(), &own);
+        assert_eq!(chosen(&["127.0.0.1", "fd00::2", "10.77.0.2"]), Some(ip("10.77.0.2")));
+        assert_eq!(chosen(&["127.0.0.1", "198.51.100.7"]), None);
     }
 }
