@@ -63,3 +63,11 @@ and are now [judged by dates](folder-faults.md#dead-jobs).
 
 A file remembers the number. We let a later job raise it and not lower it, for the reason that a cluster's `keep` is in its catalog:
 one mistyped setting must not drop checkpoints.
+
+## A real loss of power
+
+Five virtual machines: one with Ceph's monitor, metadata server and one disk, and four with `ceph-fuse` and two ranks of each of two jobs. The
+jobs ran `testing/power_loss.c`, one in each format, and saved 98 MB again and again. Four times, all five machines lost their processes and
+the disk its unsynced writes, at once and in mid-save. Each time both jobs restarted from the last save that any rank had seen succeed, with no wrong
+byte, and the flat file was that checkpoint before any job had touched it ([the log](results/machines/folder-power-loss.txt)). Four cuts cannot
+hit every step. [The simulator](folder-faults.md) does that.

@@ -48,6 +48,13 @@ Bindings to ISA-L were not tried. They need a C toolchain and an assembler, and 
 
 This changed the stored bytes of the second parity stripe. No release that promises to read them has been made.
 
+## On real machines
+
+64 GB to 48 servers took 8.6 to 8.7 s with 16+2 and 8.4 to 8.5 s with 8+1, so **16+2 is the default from 19 failure domains up**.
+It has two costs. A save of tiny pieces has half as many cells and twice the requests, and took 1.4 to 2.1 s against 1.5 to 1.6. And windows
+are twice as large, so fewer fit: separate aggregators fell from 17 to 22.5 s until a node lent them four. Through MPI-IO a node
+peaked at 288 to 315 MB, of a limit of 512.
+
 ## Checks
 
 - A test pins P and Q to values from another program, and another rebuilds every pair of the 18 stripes.

@@ -1,66 +1,77 @@
 # A save in the time of a plain write
 
 Four changes went in together: [aggregators in the job](aggregators-in-the-job.md), [gathering](gathering.md),
-[shared windows](shared-windows.md), and [less waiting for lost servers](lost-and-slow-servers.md). This is their first
-measurement, and it is not the last word: several targets are missed, and most rows have only one run.
+[shared windows](shared-windows.md), and [less waiting for lost servers](lost-and-slow-servers.md). We measured them, found out what was
+idle, changed that, and measured again.
 
 ## On many machines
 
-64 GB from 512 ranks on 32 two-core virtual machines, to 48 one-core servers, of which 45 were up. The machines' speeds differ, and their
-network runs through tunnels on their own cores. The build had all four changes, but not the later one for silent nodes. 0.2.0 had an
-aggregator on every node. Each run is two or three saves and a restart, with every byte checked ([raw](results/machines/plain-write.jsonl)).
+64 GB from 512 ranks on 32 two-core virtual machines, to 48 one-core servers. The machines' speeds differ, and their network runs through tunnels
+on their own cores. The build is `346854a`, less its changes for folders, with the default 16+2. 0.2.0 had 8+1, and an aggregator on every node.
+A run is two saves and a restart, with every byte checked. The rows ran in turn, three times ([every call](results/machines/plain-write-2.txt)).
 
-| seconds | runs | first save | later saves | `plain` | over `plain` | 0.2.0 |
-| --- | ---: | --- | --- | --- | --- | --- |
-| Cirrus-9, shuffled | 3 | 9.9-10.8 | 9.1-10.4 | 7.7-10.4 | 1.16, 1.31, 1.01 | 16.6-18.7 |
-| the same, without `plain` beside it | 1 | 11.8 | 10.7 | | | |
-| Cirrus-9, in order | 1 | 8.5 | 7.9 | 7.6-7.8 | 1.07 | 14.4-14.9 |
-| the same, without `plain` beside it | 1 | 10.4 | 10.7 | | | |
-| records | 1 | 8.8 | 8.2 | 7.9 | 1.08 | |
-| holes | 1 | 8.7 | 8.3 | 7.8-7.9 | 1.08 | |
-| shuffled, an aggregator on every second node | 1 | 23.2 | 33.0 | | | 26.8-27.5 |
-| skewed, 8 GB | 1 | 13.2 | 13.5 | | | 12.0-12.1 |
-| tiny pieces, 1 GB | 1 | 3.1 | 1.5 | | | 2.8, then 1.4 |
-
-The ratios are of each run's medians. The 1.01 flatters us, because `plain` had a bad run.
+| seconds | first save | `plain` | ratios | second save | `plain` | ratios | 0.2.0 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Cirrus-9, shuffled | 8.8-9.3 | 8.1-8.8 | 1.01, 1.13, 1.09 | 8.6-8.7 | 7.5-7.6 | 1.15, 1.16, 1.14 | 14.6-15.6 |
+| Cirrus-9, in order | 8.9-9.4 | 7.9-8.4 | 1.12, 1.07, 1.13 | 8.1-8.5 | 7.2-7.6 | 1.15, 1.16, 1.07 | 12.9-13.1, one run |
+| records | 8.6-9.2 | 7.9-8.4 | 1.08, 1.10, 1.09 | 8.2-8.7 | 7.5-7.6 | 1.09, 1.13, 1.16 | not run |
+| holes | 9.0-9.4 | 7.9-8.5 | 1.13, 1.06, 1.14 | 8.6-8.9 | 7.4-7.6 | 1.17, 1.17, 1.16 | not run |
+| shuffled, an aggregator on every second node, two runs | 17.7, 18.1 | | | 17.4, 19.3 | | | 21.5-22.3 |
+| skewed, 8 GB | 6.8-7.0 | | | 6.4-6.9 | | | 9.0-10.2 |
+| tiny pieces, 1 GB | 3.3, 3.4, 4.3 | | | 1.4-2.1 | | | 2.9-3.2, then 1.3-1.7 |
 
 | target | reached | |
 | --- | --- | --- |
-| 1.15 times `plain` | 1.07 to 1.08 in order, on records and on holes; 1.2 to 1.3 shuffled, against `plain`'s usual 7.8 s | **missed** for shuffled |
-| on every second node, 0.65 of 0.2.0's time | 0.84 and 1.23 | **missed** |
-| wire 1.2, and 1.7 on every second node | 1.13 to 1.14, and 1.62 | met |
-| 0.8 processor seconds a GB on the nodes | 1.0 to 1.4, where `plain` takes 0.7 and 0.2.0 3.1 to 3.5 | **missed** |
-| skew and tiny pieces no slower | 10 to 12% slower, and 7 to 11% | **missed** |
-| restart on the same grid, 1.2 times `plain`'s | 0.99 to 1.06 | met |
-| restart on another grid, 1.25 times 0.2.0's | 1.05 shuffled, 1.19 in order | met |
-| `sheaf export`, 1.25 times 0.2.0's | | not measured |
-| a lost server adds 6 s | 2.0 s for each of two power losses, 3.2 s for a cut | met |
-| a disk of 5 MiB/s adds 1 s | 0.6 to 0.8 s | met |
+| 1.15 times `plain`, first saves | 1.01 to 1.14 | met |
+| the same, later saves | medians of 1.15, 1.15 and 1.13, and 1.17 with holes | on the line; **missed** with holes |
+| on every second node, 0.65 of 0.2.0's time | 0.79 to 0.87 | **missed** |
+| wire 1.2, and 1.7 on every second node | 1.14, and 1.65 | met |
+| 0.8 processor seconds a GB on the nodes | 1.0 to 1.3, where `plain` takes 0.7 to 0.8 and 0.2.0 3.2 to 3.5 | **missed** |
+| skew no slower than 0.2.0 | 0.7 | met |
+| tiny pieces no slower | medians of 1.06 at first and 1.17 later; the later ranges overlap | **missed** |
+| restart on the same grid, 1.2 times `plain`'s | 0.91 to 1.14 | met |
+| restart on another grid, 1.25 times 0.2.0's | 1.04 to 1.08; on every second node 1.1 to 1.2 | met |
+| `sheaf export`, 1.25 times 0.2.0's | 1.01 to 1.02, of 8 GB | met |
+| a lost server adds 6 s | 1.8 and 4.9 s for a loss of power, 3.4 s for a cut | met |
+| a disk of 5 MiB/s adds 1 s | 0.8 s if it is slow from the start; 5.4 s if it turns slow in mid-save | **missed** in the second case |
 
-The last two are 16 GB to 16 servers, of which 15 were up, where a healthy save took 5.5 to 6.4 s.
+The last two are one series of 16 GB saves to 16 servers, where a healthy save took 6.3 to 6.6 s. A disk that turns slow has by then taken
+most of its share, and its sync waits behind the writes in flight. So its whole share is rebuilt from parity, as if it had died.
 
-**The servers were the limit, for `plain` too.** They were 95 to 100% busy, and the nodes 40 to 60%. So these ratios say that
-Sheaf keeps 45 servers full, and not that it would keep 100 full. With 0.2.0 the nodes were the limit, at 80 to 88%.
+**The servers were the limit, for `plain` too.** In the median they were 96 to 100% busy, and the nodes 45 to 50%. So these ratios say that
+Sheaf keeps 48 servers full, and not that it would keep 100 full. With 0.2.0 the nodes were the limit, at 80 to 88%.
 
-**What is lost on shuffled ranks is a tail.** For seven seconds the servers are as busy as with `plain`. Then nearly all nodes are
-done, and for two seconds more a few work alone. Their cells are pinned, so nobody helps. `plain` has such a tail too, of about one
-second. We do not know why it is longer when shuffled. To try: stealing near the end, and more windows for a node that is behind.
+**The processor's time** is mostly the kernel's, for sending, which `plain` pays too. Sheaf adds one copy into the window, the lists and the
+checksums. Even without the copy it would be at `plain`'s 0.75.
 
-**With separate aggregators both sides are idle.** For the first five seconds the nodes that have none do nothing, since each aggregator
-begins with its own node's cells. Then both sides run at a third, and for the last ten seconds about one node works alone. We suspect the order
-of the cells, which sends many aggregators to one node at once, and the four windows that a node lends to others.
+## What the first measurement showed, and what came of it
+
+[That one](results/machines/plain-write.jsonl) had 45 servers, 8+1, and mostly one run a row. The trials in this section are one or two runs
+each, on the machines of the final series, and their reports were lost with those.
+
+| | then | what we thought | what it was | now |
+| --- | --- | --- | --- | --- |
+| shuffled ranks | 1.2 to 1.3 times `plain` | a tail of pinned cells, which stealing or more windows would shorten | Holding back the nodes that lead, 16 cells a node, and more windows all gave 8.5 to 8.6 s, as did no change. On these machines the long tail did not recur, and we do not know what it was | 1.15 |
+| every second node | 23 to 33 s | many aggregators pull from one node at once | That. Each node's cells now go to one aggregator, which takes them in turn with its own node's: 17.1 to 17.4 s with 8+1. With 16+2 only two windows fitted in what a node lends, which gave 22.5 s, so it now lends four | 17.4 to 19.3 s |
+| skew | 10% slower than 0.2.0 | the exchange relieves a heavy node | A heavy node must send its bytes either way. [Gathering](gathering.md#where-the-line-is) took 8.2 s and the exchange 11.0 | 30% faster |
+| a 2% update | a third to a half slower | indexes, or the commit's second sync | Neither. A gathered band looked stale as soon as it was written, so compaction began at once: 70.7 MB read for each update, against 58.1 | [below](#on-one-machine) |
+
+**Why every second node stops at 0.8.** A node with an aggregator receives its neighbour's 2 GB and sends 4.5, and is 95% busy. These
+nodes move 400 to 500 MB/s, so that alone is 13 to 16 s, where the target is 14.4. In 0.2.0 it moved 10.3 GB, so the bytes fell to 0.63
+and the time did not quite follow. What is left is its own node's bytes, which reach a separate process through a socket.
 
 ## The trade-offs
 
-| shuffled, later saves | seconds | nodes' processor, s/GB |
-| --- | --- | --- |
-| 8+1, shared windows | 9.1-10.7 | 1.0 |
-| 8+1, local sockets | 10.6 | 1.65 |
-| 16+2, shared windows, two runs | 8.9-9.5 | 0.95 |
+| shuffled, later saves | seconds | nodes' processor, s/GB | |
+| --- | --- | --- | --- |
+| local sockets, 8+1 | 10.6 | 1.65 | first measurement |
+| shared windows, 8+1 | 9.1-10.7 | 1.0 | first measurement |
+| shared windows, 8+1 | 8.4-8.5 | 1.05 | final series |
+| shared windows, 16+2 | 8.6-8.7 | 1.0 | final series |
 
-Shared windows save two fifths of the processor's time, which hardly shows while the servers are the limit. Ranks that send their own
-stripes were not built. **16+2 costs nothing here**, and had a shorter tail. It is not yet the default on large clusters, because the small
-aggregators of MPI-IO and of repair have not been measured with it.
+Shared windows save two fifths of the processor's time, which hardly shows while the servers are the limit. Sockets stay for machines that cannot
+share memory. **Ranks that send their own stripes were not built.** `plain` is that design with nothing to gather, so it bounds the gain at
+13% of the time, and it would need a connection from every rank to every server. 16+2 costs 2%, and [is now the default](parity-width.md) on large clusters.
 
 ## On one machine
 

@@ -35,3 +35,5 @@ The last two come from samples five seconds apart, which lack one server.
 
 `plain-write.jsonl` is 32 compute nodes and 48 servers: see [plain-write.md](../../plain-write.md). Labels with `old` are 0.2.0.
 `par` is 16+2, `sep` has an aggregator on every second node, `exch` the exchange, `sock` no shared windows, and those that end in `16` 16 servers.
+
+`plain-write-2.txt` is the final series in that shape, and `folder-power-loss.txt` the power cuts of [folder.md](../../folder.md#a-real-loss-of-power).
