@@ -3,7 +3,8 @@
 Sheaf saves a checkpoint in one call, and ranks keep their bytes until it is committed. MPI-IO hands
 bytes over in many calls, takes its buffers back after each, and may read them again before the close.
 So something has to hold bytes that are neither in a rank nor in a checkpoint.
-[docs/mpiio.md](../docs/mpiio.md) says what came of it.
+[docs/mpiio.md](../docs/mpiio.md) says what came of it. Writes were at first one save each, as told below;
+[mpiio-small-calls.md](mpiio-small-calls.md) says what replaced that.
 
 ## Where uncommitted writes live
 

@@ -16,6 +16,25 @@ uint64_t shim_reduce(int comm, uint64_t value, bool adds) {
     return value ^ bias;
 }
 
+void shim_max_each(int comm, uint64_t *values, size_t count) {
+    for (size_t i = 0; i < count; i++) values[i] ^= UINT64_C(1) << 63;
+    PMPI_Allreduce(MPI_IN_PLACE, values, count, MPI_INT64_T, MPI_MAX, MPI_Comm_f2c(comm));
+    for (size_t i = 0; i < count; i++) values[i] ^= UINT64_C(1) << 63;
+}
+
+void shim_gather_bytes(int handle, const void *mine, const int *lengths, void *all, bool to_all) {
+    MPI_Comm comm = MPI_Comm_f2c(handle);
+    int rank, size;
+    PMPI_Comm_rank(comm, &rank);
+    PMPI_Comm_size(comm, &size);
+    int *starts = calloc(size, sizeof *starts);
+    if (!starts) PMPI_Abort(comm, MPI_ERR_NO_MEM);
+    for (int i = 1; i < size; i++) starts[i] = starts[i - 1] + lengths[i - 1];
+    if (to_all) PMPI_Allgatherv(mine, lengths[rank], MPI_BYTE, all, lengths, starts, MPI_BYTE, comm);
+    else PMPI_Gatherv(mine, lengths[rank], MPI_BYTE, all, lengths, starts, MPI_BYTE, 0, comm);
+    free(starts);
+}
+
 void shim_broadcast(int comm, void *bytes, size_t length) {
     PMPI_Bcast(bytes, length, MPI_BYTE, 0, MPI_Comm_f2c(comm));
 }

@@ -1,7 +1,6 @@
 //! The bytes of a file that is open, and not yet committed.
 //!
 //! A process has one [`Contents`] for each such file, which all its handles on the file share.
-//! Buffers for small reads and writes are above this seam, in [`share`](crate::share).
 
 use std::fmt;
 use std::sync::Arc;
@@ -9,11 +8,13 @@ use std::sync::Arc;
 use sheaf::Memory;
 use sheaf::drafts::{FileName, RunId, Span};
 
+use crate::budget::BUDGET;
 use crate::draft;
 use crate::error::Result;
 use crate::file::Mode;
 use crate::mpi::Comm;
 use crate::paths::{self, Location, PathFile};
+use crate::view::Access;
 
 /// What a program has asked to open.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -42,30 +43,31 @@ impl fmt::Display for Name {
         }
     }
 }
-use crate::pending::Pending;
-use crate::view::Access;
 
 /// The runs of one access. Those of a write do not overlap each other.
 pub trait Runs: Sync {
     /// Each run with its position in memory, in the order of the view.
-    fn spans(&self) -> Box<dyn Iterator<Item = Span> + '_>;
+    fn spans(&self) -> Box<dyn Iterator<Item = Span> + Send + '_>;
+
+    /// How many bytes they have.
+    fn length(&self) -> u64 {
+        self.spans().map(|(piece, _)| piece.length).sum()
+    }
 }
 
 impl Runs for Span {
-    fn spans(&self) -> Box<dyn Iterator<Item = Span> + '_> {
+    fn spans(&self) -> Box<dyn Iterator<Item = Span> + Send + '_> {
         Box::new(std::iter::once(*self))
     }
 }
 
 impl Runs for Access {
-    fn spans(&self) -> Box<dyn Iterator<Item = Span> + '_> {
+    fn spans(&self) -> Box<dyn Iterator<Item = Span> + Send + '_> {
         Box::new(self.spans())
     }
-}
 
-impl Runs for Pending {
-    fn spans(&self) -> Box<dyn Iterator<Item = Span> + '_> {
-        Box::new(self.spans())
+    fn length(&self) -> u64 {
+        self.length
     }
 }
 
@@ -97,6 +99,11 @@ pub trait Contents: Send {
     /// As [`Self::publish`], for `MPI_File_sync`. It does not commit.
     fn sync(&mut self, comm: Comm) -> Result<()>;
 
+    /// As [`Self::sync`], just before a commit, after which nobody reads through this open.
+    fn sync_for_close(&mut self, comm: Comm) -> Result<()> {
+        self.sync(comm)
+    }
+
     /// Makes the bytes durable, and replaces the file with them at one stroke. The `comm` is that
     /// of the open. Its ranks have just synced, and have written `declared` bytes in all.
     fn commit(&mut self, comm: Comm, declared: u64) -> Result<()>;
@@ -111,6 +118,16 @@ pub trait Contents: Send {
     /// in place of [`Self::write`] and [`Self::read`], and nothing may be buffered for it.
     fn as_ordinary(&mut self) -> Option<&mut PathFile> {
         None
+    }
+
+    /// Sets how many bytes of writes may be buffered, if `wanted`, and says how many may.
+    fn capacity(&mut self, wanted: Option<u64>) -> u64 {
+        wanted.unwrap_or(BUDGET)
+    }
+
+    /// Gives back what it has of the process's [`budget`](crate::budget).
+    fn shrink(&mut self) -> Result<()> {
+        Ok(())
     }
 }
 

@@ -1,99 +1,326 @@
-//! An open file on servers or in a folder's segments: a draft, which rank zero owns.
+//! An open file on servers or in a folder's segments.
+//!
+//! A rank sees four things on top of each other. From the top:
+//!
+//! | | what | who else sees it |
+//! | --- | --- | --- |
+//! | [`buffer`] | its latest small writes | nobody |
+//! | its own segments | what it has stored, behind the caller | nobody |
+//! | [`overlay`] | small writes that a barrier has copied to every rank | the ranks of the open |
+//! | the draft | a revision in the catalog | the whole job |
+//!
+//! The last three are in [`stored`]. *Publishing* moves bytes down until others see them: to the
+//! overlay if they are few, and otherwise to the draft. Small collective writes are not published
+//! when they are made, and [`order`] sees to it that the later of two writes still wins.
+
+mod ahead;
+mod buffer;
+mod order;
+mod overlay;
+mod pending;
+mod stored;
+mod team;
 
 use std::sync::Arc;
 
 use sheaf::Memory;
-use sheaf::drafts::{Draft, FileName, Opening, RunId};
+use sheaf::drafts::{ByteRange, Draft, FIRST_REVISION, FileName, MAX_DEPTH, Opening, RunId};
+use sheaf::drafts::{decode, encode};
 
+use self::ahead::Ahead;
+use self::buffer::Buffer;
+use self::order::Order;
+use self::stored::{Goal, Stored};
+pub use self::team::leave_idle_jobs;
 use crate::contents::{Contents, Runs};
 use crate::error::{Class, Error, Result};
 use crate::file::Mode;
 use crate::mpi::Comm;
 use crate::session;
-use crate::team::Team;
+
+/// A collective call in which some rank moves this much is a save or a load, by the aggregators.
+const BULK: u64 = 16 << 20;
+/// So is any call with more runs than this, unless they have this many bytes on average.
+const MANY_RUNS: u64 = 1 << 14;
+const SHORT_RUN: u64 = 256;
+/// So is a collective read in which some rank would fetch this much more than it wants.
+const WASTED_BYTES: u64 = 4 << 20;
 
 pub struct DraftContents {
-    id: RunId,
+    name: FileName,
+    mode: Mode,
     /// On rank zero of the open.
     owned: Option<Draft>,
-    /// One for each communicator that has been used.
-    teams: Vec<Team>,
+    stored: Stored,
+    buffer: Buffer,
+    order: Order,
+    ahead: Ahead,
+    /// Whether this process has made or changed the file.
+    has_changed: bool,
+    /// Whether the first handle has been closed. Others may outlast it, and are of no more use.
+    has_ended: bool,
+}
+
+/// Whether `runs` are too many and too short for a rank to store or fetch by itself.
+fn is_fine_grained(runs: &dyn Runs) -> bool {
+    let most = MANY_RUNS.max(runs.length() / SHORT_RUN);
+    runs.length() > most && runs.spans().nth(most as usize).is_some()
+}
+
+/// From the first byte of `runs` to the last.
+fn hull_of(runs: &dyn Runs) -> ByteRange {
+    let ranges = runs.spans().map(|(piece, _)| ByteRange::at(piece.offset, piece.length));
+    ranges.reduce(ByteRange::cover).unwrap_or_default()
 }
 
 impl DraftContents {
     pub fn open(comm: Comm, name: &FileName, mode: Mode) -> Result<Self> {
-        comm.agree(session())?;
-        let mut owned = None;
-        let id = comm.lead(|| Ok(owned.insert(begin(name, mode)?).owner().0))?;
-        Ok(Self { id: RunId(id), owned, teams: Vec::new() })
+        let (session, mut owned) = (comm.agree(session())?, None);
+        let ticket = comm.lead_with_bytes(|| {
+            let Mode { create, exclusive, truncate, writes, .. } = mode;
+            let (keeper, job) = (session.keeper(), session.job_draft(name, writes));
+            let begun = keeper.draft_in(job, name, Opening { create, exclusive, truncate });
+            let (draft, ticket) = session.wait(begun).map_err(|failure| match failure.into() {
+                Error { class: Class::FILE_IN_USE, .. } => Class::FILE_EXISTS.quietly(),
+                error => error,
+            })?;
+            owned = Some(draft);
+            Ok(encode(&ticket))
+        })?;
+        let stored = Stored::new(session, comm, decode(&ticket).expect("rank zero encoded it"));
+        let (revision, buffer) = (stored.revision(), Buffer::new(stored.id()));
+        let has_changed = revision.kept.number == FIRST_REVISION && !revision.is_committed;
+        let (name, (order, ahead)) = (name.clone(), Default::default());
+        let has_ended = false;
+        let mut opened =
+            Self { name, mode, owned, stored, buffer, order, ahead, has_changed, has_ended };
+        if mode.truncate && opened.stored.size()? > 0 {
+            opened.resize(comm, 0, false)?;
+        }
+        Ok(opened)
     }
 
-    fn with<T>(&mut self, comm: Comm, work: impl FnOnce(&mut Team) -> T) -> T {
-        let index = self.teams.iter().position(|team| team.comm == comm).unwrap_or_else(|| {
-            self.teams.push(Team::new(comm, self.id));
-            self.teams.len() - 1
-        });
-        let result = work(&mut self.teams[index]);
-        if comm.size == 1 {
-            self.teams[index].return_member();
+    /// Whether the ranks of `comm` are few enough for each to add a layer of its own.
+    fn may_interleave(comm: Comm) -> bool {
+        comm.size as usize <= MAX_DEPTH
+    }
+
+    fn unless_ended(&self) -> Result<()> {
+        Class::IO.unless(!self.has_ended, "the first handle on the file has been closed")
+    }
+
+    /// Takes a write that only this rank need see for now.
+    fn write_alone(&mut self, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<()> {
+        if is_fine_grained(runs) && !self.stored.is_late() {
+            self.buffer.flush(&mut self.stored)?;
+            self.stored.add_alone(false)?;
+            return self.stored.save(Comm::ALONE, runs, memory);
         }
-        result
+        self.buffer.write(&mut self.stored, runs, &*memory)
+    }
+
+    fn write_independent(&mut self, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<()> {
+        if !self.stored.has_one_rank() && self.order.note_independent(hull_of(runs)) {
+            self.buffer.flush(&mut self.stored)?;
+            self.stored.become_late();
+        }
+        self.write_alone(runs, memory)
+    }
+
+    fn write_collective(
+        &mut self,
+        comm: Comm,
+        runs: &dyn Runs,
+        memory: Arc<dyn Memory>,
+    ) -> Result<()> {
+        let is_large = runs.length() >= BULK || is_fine_grained(runs);
+        // No rank can have more than this without being large.
+        let total = comm.sum(if is_large { BULK << 20 } else { overlay::cost_of(runs) });
+        let fits_overlay = total <= overlay::MOST_AT_ONCE;
+        if total >= BULK << 20 || !(fits_overlay || Self::may_interleave(comm)) {
+            self.publish_all(comm, Goal::Stored)?;
+            return self.stored.save(comm, runs, memory);
+        }
+        let may_wait = !fits_overlay || self.order.has_deferred() || self.stored.has_overflowed();
+        if !(may_wait && Self::may_interleave(comm)) {
+            self.publish_all(comm, Goal::Visible)?;
+            comm.agree(self.write_alone(runs, memory))?;
+            return self.publish_all(comm, Goal::Visible);
+        }
+        let hulls = comm.gather(Order::claim(hull_of(runs)));
+        let must_follow = self.stored.is_late() || self.order.is_overwritten(comm.rank, &hulls);
+        if comm.max(must_follow.into()) > 0 {
+            self.publish_all(comm, Goal::Visible)?;
+        }
+        self.order.note_deferred(comm.rank, &hulls);
+        comm.agree(self.write_alone(runs, memory))
+    }
+
+    /// Publishes what all the ranks of the open have written.
+    fn publish_all(&mut self, comm: Comm, goal: Goal) -> Result<()> {
+        let deferred_until = std::mem::take(&mut self.order).deferred_until();
+        // The buffer lies above the rank's own segments, and the overlay below them.
+        let flushed = match self.stored.has_segments() {
+            true => self.buffer.flush(&mut self.stored),
+            false => Ok(()),
+        };
+        let mut status = self.stored.status(comm, flushed, !self.buffer.is_empty())?;
+        if status.has_buffered {
+            let total = comm.sum(self.buffer.pending().cost());
+            if total <= overlay::MOST_AT_ONCE {
+                self.stored.exchange(comm, &self.buffer.take(), &mut status);
+            } else if Self::may_interleave(comm) {
+                comm.agree(self.buffer.flush(&mut self.stored))?;
+                status.has_segments = true;
+            } else {
+                self.stored.add_all(comm, status, deferred_until, Goal::Stored)?;
+                let pending = Arc::new(self.buffer.take());
+                self.stored.save(comm, &*pending, pending.clone())?;
+                return self.publish_all(comm, goal);
+            }
+        }
+        self.stored.add_all(comm, status, deferred_until, goal)
+    }
+
+    /// Publishes for any `comm`. Unless that has all the ranks of the open, each does so by itself.
+    fn publish_to(&mut self, comm: Comm, goal: Goal) -> Result<()> {
+        if self.has_ended {
+            return Ok(());
+        }
+        if self.stored.is_whole(comm) {
+            return self.publish_all(comm, goal);
+        }
+        let mut alone = || {
+            self.buffer.flush(&mut self.stored)?;
+            if goal != Goal::Visible || self.stored.has_segments() {
+                self.stored.add_alone(goal == Goal::Synced)?;
+            }
+            self.order.note_published(self.stored.revision().kept.number.0);
+            Ok(())
+        };
+        let published = comm.agree(alone());
+        self.stored.mark_stale();
+        published
+    }
+
+    /// Whether a read is better made by the aggregators.
+    fn needs_load(&mut self, comm: Comm, runs: &dyn Runs) -> Result<bool> {
+        let is_scattered = || hull_of(runs).len() >= runs.length() + WASTED_BYTES;
+        let is_shared_work = || match Self::may_interleave(comm) {
+            true => runs.length() >= BULK || is_scattered(),
+            false => runs.length() > ahead::BLOCK || is_scattered(),
+        };
+        let is_direct = self.stored.can_read_directly()?;
+        Ok(!is_direct || is_fine_grained(runs) || (comm.size > 1 && is_shared_work()))
+    }
+
+    fn read_stored(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<u64> {
+        let ready = self.stored.prepare_read(runs).and_then(|()| self.needs_load(comm, runs));
+        if comm.max(comm.agree(ready)?.into()) == 0 {
+            return comm.agree(self.stored.read_directly(runs, &*memory));
+        }
+        let whole = runs.spans().next().filter(|(piece, _)| piece.length == runs.length());
+        match whole.filter(|_| comm.size == 1 && !self.mode.writes) {
+            Some(span) => self.ahead.read(&mut self.stored, span, memory),
+            None => self.stored.load(comm, runs, memory),
+        }
+    }
+
+    /// Ends the open. Gives rank zero its membership, unless the open has changed nothing.
+    fn end(&mut self, comm: Comm) -> Option<Draft> {
+        let (session, has_changed) = (self.stored.session, comm.max(self.has_changed.into()) > 0);
+        self.has_ended = true;
+        session.release_memory();
+        if let Some(untouched) = self.owned.take_if(|_| !has_changed) {
+            session.wait(untouched.leave());
+        }
+        self.owned.take()
     }
 }
 
 impl Contents for DraftContents {
     fn id(&self) -> RunId {
-        self.id
+        self.stored.id()
     }
 
     fn size(&mut self) -> Result<u64> {
-        self.with(Comm::ALONE, |team| team.size())
+        Ok(self.stored.size()?.max(self.buffer.pending().end()).max(self.order.least_size()))
     }
 
     fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
-        self.with(comm, |team| team.resize(|old| if only_grows { old.max(size) } else { size }))
+        self.unless_ended()?;
+        self.has_changed = true;
+        self.publish_to(comm, Goal::Visible)?;
+        self.stored.resize(comm, size, only_grows)
     }
 
     fn write(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<()> {
-        self.with(comm, |team| team.write(runs.spans(), memory))
+        self.unless_ended()?;
+        self.has_changed |= runs.length() > 0;
+        if comm.size == 1 {
+            return self.write_independent(runs, memory);
+        }
+        if self.stored.is_whole(comm) {
+            return self.write_collective(comm, runs, memory);
+        }
+        self.publish_to(comm, Goal::Visible)?;
+        comm.agree(self.write_independent(runs, memory))?;
+        self.publish_to(comm, Goal::Visible)
     }
 
     fn read(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<u64> {
-        self.with(comm, |team| team.read(runs.spans(), memory))
+        self.unless_ended()?;
+        if comm.size > 1 && self.mode.writes {
+            self.publish_to(comm, Goal::Visible)?;
+        }
+        let stored = self.read_stored(comm, runs, memory.clone())?;
+        let above = [self.stored.overlay(), self.buffer.pending()];
+        let size = self.stored.known_size().max(above[1].end()).max(self.order.least_size());
+        Ok(pending::read_over(above, size, runs, stored, &*memory))
     }
 
-    fn publish(&mut self, _: Comm) -> Result<()> {
-        Ok(())
+    fn publish(&mut self, comm: Comm) -> Result<()> {
+        if self.mode.writes { self.publish_to(comm, Goal::Visible) } else { Ok(()) }
     }
 
-    fn sync(&mut self, _: Comm) -> Result<()> {
-        Ok(())
+    fn sync(&mut self, comm: Comm) -> Result<()> {
+        if self.mode.writes {
+            return self.publish_to(comm, Goal::Synced);
+        }
+        self.ahead = Ahead::default();
+        self.stored.follow(comm, &self.name)
+    }
+
+    fn sync_for_close(&mut self, comm: Comm) -> Result<()> {
+        if self.mode.writes { self.publish_to(comm, Goal::Stored) } else { Ok(()) }
     }
 
     fn commit(&mut self, comm: Comm, declared: u64) -> Result<()> {
-        let (session, owned) = (session()?, self.owned.take());
-        comm.lead(|| owned.map_or(Ok(()), |draft| Ok(session.wait(draft.commit(declared))?)))
+        let (session, owned) = (self.stored.session, self.end(comm));
+        comm.agree(owned.map_or(Ok(()), |draft| Ok(session.wait(draft.commit(declared))?)))
     }
 
     fn abandon(&mut self, comm: Comm) {
-        if let (Some(draft), Ok(session)) = (self.owned.take(), session()) {
-            session.wait(draft.discard());
+        self.has_changed &= !self.mode.delete_on_close;
+        if let Some(draft) = self.end(comm) {
+            self.stored.session.wait(draft.discard());
         }
         comm.max(0);
     }
 
     fn release(&mut self, comm: Comm) {
-        self.teams.retain(|team| team.comm != comm);
+        self.stored.release(comm);
     }
-}
 
-fn begin(name: &FileName, Mode { create, exclusive, truncate, .. }: Mode) -> Result<Draft> {
-    let session = session()?;
-    let draft = session.wait(session.keeper().draft(name, Opening { create, exclusive, truncate }));
-    draft.map_err(|failure| match Error::from(failure) {
-        exists if exists.class == Class::FILE_IN_USE => Class::FILE_EXISTS.quietly(),
-        error => error,
-    })
+    fn capacity(&mut self, wanted: Option<u64>) -> u64 {
+        self.buffer.capacity = wanted.unwrap_or(self.buffer.capacity);
+        self.buffer.capacity
+    }
+
+    fn shrink(&mut self) -> Result<()> {
+        self.ahead = Ahead::default();
+        self.buffer.flush(&mut self.stored)
+    }
 }
 
 pub fn delete(name: &FileName) -> Result<()> {

@@ -12,10 +12,10 @@ use sheaf::drafts::{MAX_FILE_SIZE, RunId};
 
 use crate::budget::{self, State};
 use crate::contents::{self, Contents, Name};
+use crate::draft::leave_idle_jobs;
 use crate::error::{Class, Error, Result};
 use crate::mpi::Comm;
 use crate::share::Share;
-use crate::team::leave_idle_jobs;
 use crate::view::Access;
 
 /// The drafts that this process is writing, the oldest first.
@@ -76,6 +76,9 @@ impl File {
             None => Common::new(contents::open(comm, &name, mode)?, name, mode),
         };
         let mut file = Self { mode, comm, common, is_first };
+        if !is_first {
+            file.with(true, Share::publish)?;
+        }
         if mode.truncate && !is_first {
             file.resize(0, false)?;
         }
@@ -84,7 +87,8 @@ impl File {
 
     /// Commits what was written, unless any rank has lost a write.
     pub fn close(mut self) -> Result<()> {
-        let (synced, is_kept, is_first) = (self.sync(), !self.mode.delete_on_close, self.is_first);
+        let (is_kept, is_first) = (!self.mode.delete_on_close, self.is_first);
+        let synced = self.with(true, if is_first { Share::sync_for_close } else { Share::sync });
         self.withdraw();
         let mut ended = self.with(true, |share, comm| {
             share.is_unsynced = false;
@@ -193,10 +197,7 @@ impl File {
 
     /// Sets how many bytes may be pending, if `wanted`, and says how many may.
     pub fn capacity(&mut self, wanted: Option<u64>) -> u64 {
-        self.with(false, |share, _| {
-            share.capacity = wanted.unwrap_or(share.capacity);
-            share.capacity
-        })
+        self.with(false, |share, _| share.contents.capacity(wanted))
     }
 
     /// Moves the bytes of an access, and says how many it did.

@@ -4,17 +4,14 @@
 //! export the `MPI_File_` functions and call [`ffi`], and lend this crate what is in [`mpi`].
 //!
 //! The path of a write: [`datatype`] turns its types into [`layout`]s, and the [`view`] pairs them
-//! into spans. A small independent write waits in [`pending`], within the process's [`share`] of
-//! the draft. Everything else goes at once to the [`contents`]. [`file`](mod@file) ties those together.
-//! A read takes the same path, but a small one may be answered from [`ahead`].
-//! All files share one [`budget`] for those two buffers.
+//! into spans. Those go through the process's [`share`] of the file to its [`contents`], such as a
+//! [`draft`]. [`file`](mod@file) ties those together. All files share one [`budget`] for buffers.
 //!
 //! Above the file, a [`handle`] has the view, the file pointers and atomic mode. It leaves nonblocking
 //! collective calls to the [`background`], and agrees with other ranks through the [`hub`].
 //!
-//! Files under `SHEAF_PATHS` are ordinary files, and need neither buffer: see [`paths`].
+//! Files under `SHEAF_PATHS` are ordinary files, and need no buffer: see [`paths`].
 
-mod ahead;
 mod background;
 mod budget;
 mod buffer;
@@ -31,9 +28,7 @@ mod layout;
 mod mapped;
 mod mpi;
 mod paths;
-mod pending;
 mod share;
-mod team;
 mod view;
 
 use std::sync::LazyLock;

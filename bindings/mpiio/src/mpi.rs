@@ -19,6 +19,14 @@ unsafe extern "C" {
     fn shim_reduce(comm: c_int, value: u64, adds: bool) -> u64;
     fn shim_broadcast(comm: c_int, bytes: *mut c_void, length: usize);
     fn shim_gather(comm: c_int, mine: *const c_void, length: usize, all: *mut c_void);
+    fn shim_max_each(comm: c_int, values: *mut u64, count: usize);
+    fn shim_gather_bytes(
+        comm: c_int,
+        mine: *const u8,
+        lengths: *const u32,
+        all: *mut u8,
+        to_all: bool,
+    );
     fn shim_describe(datatype: Datatype, description: *mut Description);
     fn shim_release(description: *mut Description);
     fn shim_note_reason(outcome: c_int, text: *const u8, length: usize);
@@ -88,6 +96,55 @@ impl Comm {
             unsafe { shim_gather(self.handle, from, size_of::<T>(), into) };
         }
         all
+    }
+
+    /// The largest of all ranks' values, for each of several.
+    pub fn max_each<const N: usize>(self, mut values: [u64; N]) -> [u64; N] {
+        if self.is_without_mpi {
+            return values.map(|value| self.max(value));
+        }
+        if self.size > 1 {
+            // SAFETY: there are that many values.
+            unsafe { shim_max_each(self.handle, values.as_mut_ptr(), N) };
+        }
+        values
+    }
+
+    /// Every rank's bytes, in the order of the ranks. Unless they go `to_all`, only rank zero gets any.
+    pub fn gather_bytes(self, mine: &[u8], to_all: bool) -> Vec<Vec<u8>> {
+        if self.size == 1 {
+            return vec![mine.to_vec()];
+        }
+        let lengths = self.gather(mine.len() as u32);
+        let received = if to_all || self.rank == 0 { &lengths[..] } else { &[] };
+        let mut all = vec![0; received.iter().map(|length| *length as usize).sum()];
+        if self.is_without_mpi {
+            all = exchange(Request::Join, mine);
+        } else {
+            let (from, into) = (mine.as_ptr(), all.as_mut_ptr());
+            // SAFETY: there is a length for each rank, and room for all the bytes where they go.
+            unsafe { shim_gather_bytes(self.handle, from, lengths.as_ptr(), into, to_all) };
+        }
+        let mut rest = &all[..];
+        received
+            .iter()
+            .filter_map(|length| Some(rest.split_off(..*length as usize)?.to_vec()))
+            .collect()
+    }
+
+    /// As [`Self::lead`], for any number of bytes.
+    pub fn lead_with_bytes(self, work: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        let length = self.lead(|| work().map(|made| bytes = made).map(|()| bytes.len()))?;
+        if self.is_without_mpi {
+            return Ok(exchange(Request::Join, &bytes));
+        }
+        bytes.resize(length, 0);
+        if self.size > 1 {
+            // SAFETY: every rank has room for that many.
+            unsafe { shim_broadcast(self.handle, bytes.as_mut_ptr().cast(), length) };
+        }
+        Ok(bytes)
     }
 
     /// Fails on all ranks if it has on any, as it did on the lowest of those.

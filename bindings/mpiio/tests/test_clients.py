@@ -23,7 +23,7 @@ class Clients(Rig):
         for mpi in MPIS:
             with self.subTest(mpi):
                 self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "calls.c"))
-                kept = {"even": [1], "odd": [1], "overlaps": [1], "raced": [1], "sizes": [2, 3]}
+                kept = {"even": [1], "odd": [1], "overlaps": [1], "sizes": [2, 3]}
                 self.assertEqual(self.checkpoints(), kept)
                 self.assertEqual(self.export("odd").read_bytes(), b"13")
                 self.assertEqual((self.dir / "passed-on").read_bytes(), b"0123")

@@ -123,6 +123,9 @@ class Memory(Rig):
     def test_a_node_of_independent_ranks_stays_within_the_limit(self):
         self.stays_within_the_limit(32, 12, "alone")
 
+    def test_a_node_of_ranks_that_each_save_alone_stays_within_the_limit(self):
+        self.stays_within_the_limit(32, 4, "scatter")
+
     def test_a_node_with_many_files_open_at_once_stays_within_the_limit(self):
         self.stays_within_the_limit(32, 2, "files")
 
@@ -138,14 +141,14 @@ class Memory(Rig):
         # These jobs share their places, as the ranks of one do, but none needs another.
         self.env.update(SHEAF_JOB="crowd", SHEAF_TRAPS=str(self.dir))
         for _ in range(PLACES):
-            job, [holder] = self.gather(1, 3)
+            job, [holder] = self.gather(1, 3, "scatter")
             self.addCleanup(os.kill, holder, signal.SIGKILL)
             (self.dir / f"{holder}.RankCopying").write_text("stop")
             self.release(job)
             stat = Path(f"/proc/{holder}/stat")
             self.eventually("it was paused", lambda: ") T " in stat.read_text())
             self.assertTrue(holds_a_place(holder))
-        job, _ = self.gather(1, 3)
+        job, _ = self.gather(1, 3, "scatter")
         self.release(job)
         self.finish(job)
-        self.assertEqual(self.checkpoints(), {"common": [1], "own-0": [1]})
+        self.assertEqual(self.checkpoints(), {"scattered-0": [1]})

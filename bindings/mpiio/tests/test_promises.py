@@ -14,11 +14,12 @@ MIB = 1 << 20
 class Writers:
     """What holds on servers and in a folder alike."""
 
-    def begin(self, seed, blocks):
-        """Has a job write `blocks` MiB a rank, sync, and wait. Gives it, and rank 0's process."""
-        job = self.launch("openmpi", RANKS, sys.executable, CLIENTS / "writer.py", seed, blocks)
+    def begin(self, seed, blocks, how="synced"):
+        """Has a job write `blocks` MiB a rank, and wait. Gives it, and rank 0's process."""
+        writer = [sys.executable, CLIENTS / "writer.py", seed, blocks, how]
+        job = self.launch("openmpi", RANKS, *writer)
         line = job.stdout.readline()
-        self.assertTrue(line.startswith("synced"), line or job.stderr.read())
+        self.assertTrue(line.startswith(how), line or job.stderr.read())
         return job, int(line.split()[1])
 
     def close(self, job):
@@ -44,6 +45,24 @@ class Writers:
         self.commit(second)
         self.assertEqual(self.close(first)[0], ["in-use"] * RANKS)
         self.expect([1], 2, 2)
+
+    def test_reclaiming_spares_what_ranks_have_stored_and_not_synced(self):
+        job, _ = self.begin(1, 8, "unsynced")
+        self.eventually("the ranks stored", lambda: self.stored_bytes() > 6 * RANKS * MIB)
+        self.sheaf("import", CLIENTS / "writer.py", "other")
+        self.sheaf("rm", "other")
+        self.commit(job)
+        self.expect([1], 1, 8)
+
+    def test_a_rank_that_dies_before_any_sync_leaves_the_previous_checkpoint(self):
+        self.commit(self.begin(1, 2)[0])
+        job, victim = self.begin(2, 8, "unsynced")
+        os.kill(victim, signal.SIGKILL)
+        self.assertNotEqual(job.wait(), 0)
+        self.expect([1], 1, 2)
+        self.commit(self.begin(3, 1)[0])
+        with self.export("state").open("rb") as copy:
+            self.assertTrue(copy.read()[RANKS * MIB :].startswith(block(1, RANKS)))
 
     def test_memory_does_not_grow_with_what_is_written(self):
         blocks = 256
@@ -82,6 +101,44 @@ class Promises(Writers, Rig):
         self.commit(job)
         self.destroy(servers[2])
         self.expect([1], 1, 8)
+
+    def test_a_server_lost_before_any_sync_is_made_good_by_the_close(self):
+        servers = self.servers()
+        job, _ = self.begin(1, 8, "unsynced")
+        self.eventually("the ranks stored", lambda: self.stored_bytes() > 6 * RANKS * MIB)
+        self.destroy(servers[1])
+        self.commit(job)
+        self.destroy(servers[2])
+        self.expect([1], 1, 8)
+
+    def test_a_server_that_restarts_before_any_sync_is_made_good_by_the_close(self):
+        servers = self.servers()
+        job, _ = self.begin(1, 8, "unsynced")
+        self.eventually("the ranks stored", lambda: self.stored_bytes() > 6 * RANKS * MIB)
+        os.kill(servers[1]["pid"], signal.SIGKILL)
+        self.eventually("it was dead", lambda: not self.servers()[1]["up"])
+        self.sheaf("up", ".")
+        self.commit(job)
+        self.destroy(servers[2])
+        self.expect([1], 1, 8)
+
+    def test_ranks_write_past_a_paused_server(self):
+        servers = self.servers()
+        os.kill(servers[1]["pid"], signal.SIGSTOP)
+        self.addCleanup(os.kill, servers[1]["pid"], signal.SIGCONT)
+        self.commit(self.begin(1, 8, "unsynced")[0])
+        os.kill(servers[1]["pid"], signal.SIGCONT)
+        self.destroy(servers[2])
+        self.expect([1], 1, 8)
+
+    def test_two_servers_lost_before_any_sync_fail_the_close_on_all_ranks(self):
+        servers = self.servers()
+        job, _ = self.begin(1, 8, "unsynced")
+        self.eventually("the ranks stored", lambda: self.stored_bytes() > 6 * RANKS * MIB)
+        for server in servers[1:3]:
+            self.destroy(server)
+        self.assertEqual(self.close(job)[0], ["io"] * RANKS)
+        self.assertEqual(self.checkpoints(), {})
 
     def test_a_file_stays_open_while_the_cluster_grows(self):
         whole, known = (self.dir / "cluster.toml").read_text(), self.dir / "known.toml"

@@ -25,9 +25,12 @@ mod space;
 use std::sync::Arc;
 
 pub use call::{Coordinator, Surveyor};
-pub use keeper::{Backlog, Draft, Keeper, OpenCheckpoint, Opening, Recovered, Verdict};
+pub use keeper::{
+    Backlog, Change, Draft, DraftAccess, DraftTicket, Keeper, OpenCheckpoint, Recovered, Verdict,
+};
 pub use proxies::Proxy;
 use sheaf_catalog::Ledger;
+pub use sheaf_catalog::Opening;
 use sheaf_core::records::Fate;
 use sheaf_core::{AttemptId, Cluster, ServerId};
 use sheaf_net::Host;

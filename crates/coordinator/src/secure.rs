@@ -21,6 +21,7 @@ use sheaf_store::{Lacking, SegmentWriter, Writer};
 use crate::Context;
 use crate::attempt::Attempt;
 use crate::dispatch::Chore;
+use crate::keeper::FIRST_RANK_EPOCH;
 use crate::late_seal::Sealed;
 
 /// However long they take, this many rounds are tried.
@@ -128,7 +129,8 @@ impl Attempt<'_> {
     async fn seal(&mut self, candidate: &Candidate<'_>, roots: &[Root]) -> Sealed {
         let Context { host, cluster, servers, .. } = self.context;
         let mut new = candidate.parts(roots);
-        new.retain(|part| part.object.attempt == self.id);
+        // The ranks of an open have had their own objects sealed, perhaps in an earlier boot.
+        new.retain(|part| part.object.attempt == self.id && part.object.epoch < FIRST_RANK_EPOCH);
         if host.flawed(Flaw::CommitBeforeSync) {
             let new: Vec<_> = new.into_iter().copied().collect();
             let (servers, delay) = (servers.clone(), host.sleep(cluster.suspicion() / 4));

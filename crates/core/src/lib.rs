@@ -6,6 +6,7 @@ pub mod arrays;
 pub mod catalog_log;
 pub mod cluster;
 pub mod codec;
+pub mod draft;
 pub mod extents;
 mod failure;
 pub mod fingerprint;

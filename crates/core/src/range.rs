@@ -65,6 +65,11 @@ impl ByteRange {
         self.start >= self.end
     }
 
+    /// The least range that has all of both.
+    pub fn cover(self, other: Self) -> Self {
+        Self::new(self.start.min(other.start), self.end.max(other.end))
+    }
+
     /// The bytes that are in both, if there are any.
     pub fn intersect(self, other: Self) -> Option<Self> {
         let common = Self::new(self.start.max(other.start), self.end.min(other.end));

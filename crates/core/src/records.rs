@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrays::Contents;
 use crate::codec::{at_most, checked};
+use crate::draft::DraftRecord;
 use crate::folder::{FilePolicy, Format};
 use crate::image::Root;
 use crate::{
@@ -154,6 +155,8 @@ pub struct File {
     pub expired: Vec<Series>,
     /// How it is stored, if it is in a folder. A cluster has one policy for all its files.
     pub policy: Option<FilePolicy>,
+    /// Who uses it, if it is a draft.
+    pub draft: Option<DraftRecord>,
 }
 
 checked! {

@@ -88,13 +88,16 @@ impl<'a> Launcher<'a> {
 
     /// A name that the ranks of this launch share.
     pub fn run(&self) -> Option<String> {
+        (self.variable)("SHEAF_JOB").or_else(|| self.launch())
+    }
+
+    /// The launcher's own name for it, which unlike `SHEAF_JOB` differs from launch to launch.
+    pub fn launch(&self) -> Option<String> {
         let variable = self.variable;
-        variable("SHEAF_JOB").or_else(|| {
-            let proxy = variable("PMI_RANK").and_then(|_| hydra_control_port());
-            let names = self.known?.run.iter().filter_map(|name| variable(name));
-            let names: Vec<_> = proxy.into_iter().chain(names).collect();
-            (!names.is_empty()).then(|| names.join("."))
-        })
+        let proxy = variable("PMI_RANK").and_then(|_| hydra_control_port());
+        let names = self.known?.run.iter().filter_map(|name| variable(name));
+        let names: Vec<_> = proxy.into_iter().chain(names).collect();
+        (!names.is_empty()).then(|| names.join("."))
     }
 
     /// The failure for when neither the variable `ours` nor the launcher says.

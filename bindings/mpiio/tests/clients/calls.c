@@ -120,13 +120,6 @@ static void communicators(void) {
     MPI_Comm_free(&half);
     OK(put_all(file, rank / 2, (char[]){'0' + rank, 0}) || MPI_File_close(&file));
 
-    OK(try_open(MPI_COMM_SELF, "sheaf:raced", NEW, &file) || put(file, rank, "x"));
-    MPI_Barrier(MPI_COMM_WORLD);
-    int class = MPI_File_close(&file), wins = class == MPI_SUCCESS;
-    CHECK(wins || class == MPI_ERR_FILE_IN_USE);
-    MPI_Allreduce(MPI_IN_PLACE, &wins, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
-    CHECK(wins == 1);
-
     file = open_file("passed-on", NEW);
     OK(put_all(file, rank, (char[]){'0' + rank, 0}) || MPI_File_close(&file));
 }

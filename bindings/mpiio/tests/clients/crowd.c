@@ -1,6 +1,6 @@
 /* crowd HOW MIB: each rank moves MIB at a time, in ways that take buffers: mostly "alone", in many
  * "files" at once, or in "pairs". A "spike" only takes MIB for a moment. "own" writes a
- * file for each rank, and "touch" then changes a few bytes of it.
+ * file for each rank, and "touch" then changes a few bytes of it. "scatter" writes short pieces.
  * Rank 0 prints all the ranks' process ids before the work and "done" after it, and each time
  * waits for a line on its standard input, or for its end. */
 #include "check.h"
@@ -30,6 +30,22 @@ static void use_own_file(void) {
     char name[32];
     snprintf(name, sizeof name, "sheaf:own-%d", rank);
     MPI_File file = open_file(MPI_COMM_SELF, name, MPI_MODE_CREATE | MPI_MODE_RDWR);
+    memset(bytes, rank, length);
+    OK(MPI_File_write_at(file, 0, bytes, length, MPI_BYTE, MPI_STATUS_IGNORE));
+    expect(file, 0, length, rank);
+    OK(MPI_File_close(&file));
+}
+
+/* Pieces so short that the rank has them saved and loaded by a job of its own. */
+static void scatter_over_own_file(void) {
+    char name[32];
+    MPI_Datatype short_piece, tile;
+    snprintf(name, sizeof name, "sheaf:scattered-%d", rank);
+    MPI_Type_contiguous(128, MPI_BYTE, &short_piece);
+    MPI_Type_create_resized(short_piece, 0, 256, &tile);
+    MPI_Type_commit(&tile);
+    MPI_File file = open_file(MPI_COMM_SELF, name, MPI_MODE_CREATE | MPI_MODE_RDWR);
+    OK(MPI_File_set_view(file, 0, MPI_BYTE, tile, "native", MPI_INFO_NULL));
     memset(bytes, rank, length);
     OK(MPI_File_write_at(file, 0, bytes, length, MPI_BYTE, MPI_STATUS_IGNORE));
     expect(file, 0, length, rank);
@@ -122,6 +138,7 @@ int main(int count, char **arguments) {
     for (int other = 0; other < size && rank == 0; other++) printf("%d ", ids[other]);
     wait_for_a_line("");
     if (!strcmp(arguments[1], "alone")) use_own_file(), use_common_file();
+    if (!strcmp(arguments[1], "scatter")) scatter_over_own_file();
     if (!strcmp(arguments[1], "own")) use_own_file();
     if (!strcmp(arguments[1], "touch")) touch_own_file();
     if (!strcmp(arguments[1], "files")) use_many_files(pair, rank / 2);

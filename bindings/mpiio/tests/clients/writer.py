@@ -1,4 +1,7 @@
-"""writer.py SEED BLOCKS: each rank writes BLOCKS MiB, and closes when a line comes on stdin."""
+"""writer.py SEED BLOCKS HOW: each rank writes BLOCKS MiB, and closes when a line comes on stdin.
+
+HOW is "synced" or "unsynced", which is what the writes are until then.
+"""
 
 import os
 import random
@@ -18,7 +21,7 @@ def peak_memory():
     return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
 
 
-def main(seed, blocks):
+def main(seed, blocks, how):
     from mpi4py import MPI
 
     world, before = MPI.COMM_WORLD, peak_memory()
@@ -32,14 +35,15 @@ def main(seed, blocks):
                 file.Write_at(index * BLOCK + start, data[start : start + CRUMB])
         else:
             file.Write_at_all(index * BLOCK, data)
-    file.Sync()
-    neighbour, read_back = (world.rank + 1) % RANKS, bytearray(BLOCK)
-    file.Read_at(neighbour * BLOCK, read_back)
-    assert read_back == block(seed, neighbour)
+    if how == "synced":
+        file.Sync()
+        neighbour, read_back = (world.rank + 1) % RANKS, bytearray(BLOCK)
+        file.Read_at(neighbour * BLOCK, read_back)
+        assert read_back == block(seed, neighbour)
 
     ids = world.gather(os.getpid())
     if world.rank == 0:
-        print("synced", ids[0], flush=True)
+        print(how, ids[0], flush=True)
     if world.bcast(world.rank == 0 and sys.stdin.readline() == "write again\n"):
         file.Write_at_all(index * BLOCK, data)
     try:
@@ -53,4 +57,4 @@ def main(seed, blocks):
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    main(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3])

@@ -35,6 +35,7 @@ use sheaf_core::{AttemptId, Call, Epoch, Failure, FileName, Outcome, RunId, Serv
 use sheaf_net::Host;
 
 pub use self::dead_runs::Sighting;
+pub use self::draft::{DraftStart, Opening};
 pub use self::feed::{Snapshot, Update};
 pub use self::read_only::allows_reading;
 pub use self::recovery::Recovery;

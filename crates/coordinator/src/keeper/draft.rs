@@ -1,59 +1,62 @@
 //! Writes that are stored with parity and can be read back, but are not yet a checkpoint.
 //!
 //! A *draft* is an ordinary file under a reserved name, which starts as a reference to the real
-//! file's newest checkpoint. Jobs save to it and load from it, and the keeper repairs it.
+//! file's newest checkpoint. Jobs save to it and load from it, ranks add segments to it through a
+//! [`DraftAccess`], and the keeper repairs it.
 //!
-//! Its owner is one long attempt on the real file. That attempt holds the base, keeps a lease, and
-//! ends like any save: it secures a manifest, which is the draft's, and commits it if the base is
-//! still the newest. If the lease lapses instead, the real file has never been touched.
+//! Each open of the file is one long attempt on the real file. That attempt keeps a lease, and
+//! ends like any save: it secures a manifest, which is the draft's, and commits it if the draft's
+//! base is still the newest. If the lease lapses instead, the real file has never been touched.
 
 use futures::FutureExt;
-use sheaf_catalog::Snapshot;
+use sheaf_catalog::{DraftStart, Opening, Snapshot};
 use sheaf_core::catalog_log::Policy;
+use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 use sheaf_core::folder::FilePolicy;
 use sheaf_core::image::{Manifest, Root};
-use sheaf_core::records::{Kept, Purpose};
+use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, Epoch, Failure, FileName, Report, RunId, Status};
+use sheaf_format::Stored;
 use sheaf_net::Task;
 
-use super::Keeper;
+#[cfg(doc)]
+use super::DraftAccess;
+use super::{DraftTicket, Keeper};
 use crate::attempt::Attempt;
+use crate::events;
 use crate::hold::Hold;
 use crate::secure::Fallback;
 
-/// How a draft begins.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Opening {
-    /// The file need not exist. Otherwise a missing one is [`Status::NotCommitted`].
-    pub create: bool,
-    /// The file must not exist. One that does is a [`Status::Conflict`].
-    pub exclusive: bool,
-    /// The draft starts empty, whatever the file holds.
-    pub truncate: bool,
-}
-
-/// The ownership of a draft. Dropping it is like dying: the draft goes when its lease lapses.
+/// One open's membership of a draft. Dropping it is like dying: it ends when its lease lapses.
 pub struct Draft {
     keeper: Keeper,
     id: AttemptId,
+    draft: RunId,
     policy: Policy,
     file_policy: Option<FilePolicy>,
     file: FileName,
     base: Option<Kept>,
-    is_blank: bool,
     last_epoch: Epoch,
     _lease: Task<Result<(), Failure>>,
 }
 
-/// The number of a draft that nothing has been saved to.
-const UNTOUCHED: Checkpoint = Checkpoint(1);
-
 impl Keeper {
-    /// Begins a draft of the next checkpoint of `file`.
+    /// Begins a draft of the next checkpoint of `file`, which no other open shares.
     pub async fn draft(&self, file: &FileName, opening: Opening) -> Result<Draft, Failure> {
+        Ok(self.draft_in(None, file, opening).await?.0)
+    }
+
+    /// Joins the draft that the other opens of a `job` have of `file`, or begins one. If it joins,
+    /// it is for the caller to truncate the draft.
+    pub async fn draft_in(
+        &self,
+        job: Option<JobDraft>,
+        file: &FileName,
+        opening: Opening,
+    ) -> Result<(Draft, DraftTicket), Failure> {
         let (Attempt { id, policy, file_policy, .. }, mut holds) =
             self.begin(file, Purpose::Draft).await?;
-        let (keeper, base) = (self.clone(), holds.pop());
+        let keeper = self.clone();
         let keep_lease = async move {
             let lease = keeper.resume(id).lease_holder();
             let by_proxy = keeper.context.renew_by_proxy(id, lease.every, None);
@@ -62,38 +65,44 @@ impl Keeper {
         let mut draft = Draft {
             keeper: self.clone(),
             id,
+            draft: id.run,
             policy,
             file_policy,
             file: file.clone(),
-            is_blank: base.is_none() || opening.truncate,
-            base,
+            base: holds.pop(),
             last_epoch: Epoch::default(),
             _lease: self.context.host.task(keep_lease),
         };
-        match draft.start(opening).await {
-            Ok(()) => Ok(draft),
+        match draft.start(job, opening).await {
+            Ok(revision) => {
+                draft.draft = revision.draft;
+                let ticket = DraftTicket { owner: id, parity: draft.policy.parity, revision };
+                Ok((draft, ticket))
+            }
             Err(failure) => self.end(id, Err(failure)).await,
         }
     }
 
-    /// Removes the drafts that have no owner in `snapshot`, and says whether there were any. A later
-    /// round frees their objects.
+    /// Removes the drafts that have no open member in `snapshot`, and says whether there were any.
+    /// A later round frees their objects.
     pub(super) async fn remove_abandoned_drafts(
         &self,
         snapshot: &Snapshot,
     ) -> Result<bool, Failure> {
         let is_gone = |owner| snapshot.open.iter().all(|open| open.id.run != owner);
-        let is_abandoned = |name: &&FileName| name.draft_owner().is_some_and(is_gone);
-        let abandoned: Vec<_> = snapshot.files.keys().filter(is_abandoned).collect();
-        for name in &abandoned {
-            self.persistently(|| self.context.ledger.remove(name)).await?;
+        let is_abandoned = |(name, file): &(&FileName, &File)| {
+            name.draft_owner().is_some_and(is_gone) && file.members().all(is_gone)
+        };
+        let abandoned: Vec<_> = snapshot.files.iter().filter(is_abandoned).collect();
+        for (name, file) in &abandoned {
+            self.persistently(|| self.context.ledger.remove_draft(name, file)).await?;
         }
         Ok(!abandoned.is_empty())
     }
 }
 
 impl Draft {
-    /// What others know the draft by.
+    /// What the open is known by. A draft that is not a job's has the same name.
     pub fn owner(&self) -> RunId {
         self.id.run
     }
@@ -103,35 +112,38 @@ impl Draft {
         Attempt { policy, file_policy: self.file_policy, last_epoch, ..self.keeper.resume(self.id) }
     }
 
-    async fn start(&mut self, opening: Opening) -> Result<(), Failure> {
-        let (file, context) = (&self.file, &self.keeper.context);
-        let first = match self.base.clone() {
-            None if !opening.create => {
-                return Err(Status::NotCommitted.because(format!("there is no file {file}")));
-            }
-            Some(_) if opening.exclusive => {
-                return Err(Status::Conflict.because(format!("there is already a file {file}")));
-            }
-            Some(base) if !self.is_blank => Kept { number: UNTOUCHED, ..base },
-            _ => {
-                let mut attempt = self.attempt();
-                let lease = attempt.lease_holder();
-                let root = lease.throughout(secure(&mut attempt, Manifest::default())).await?;
-                self.last_epoch = attempt.last_epoch;
-                let (number, (size, declared, time, report, arrays)) = (UNTOUCHED, <_>::default());
-                Kept { number, attempt: self.id, size, declared, time, report, root, arrays }
-            }
+    async fn start(
+        &mut self,
+        job: Option<JobDraft>,
+        opening: Opening,
+    ) -> Result<Revision, Failure> {
+        let blank = match opening.truncate || (opening.create && self.base.is_none()) {
+            true => Some(self.blank().await?),
+            false => None,
         };
-        context.ledger.start_draft(self.id, file, &first).await
+        // Each commit of a flat file has an image of its own to publish, so no close can rely on another's.
+        let job = job.filter(|_| self.attempt().flat_folder().is_none());
+        let (real, held, blank) = (&self.file, self.base.as_ref(), blank.as_ref());
+        let start = DraftStart { real, opening, held, blank, job };
+        self.keeper.context.ledger.start_draft(self.id, &start).await
     }
 
-    /// Commits the draft as the file's next checkpoint, unless nothing has changed it. The caller
-    /// vouches that every save to it has returned, and that they `declared` so many bytes.
+    async fn blank(&mut self) -> Result<Kept, Failure> {
+        let mut attempt = self.attempt();
+        let lease = attempt.lease_holder();
+        let root = lease.throughout(secure(&mut attempt, Manifest::default())).await?;
+        self.last_epoch = attempt.last_epoch;
+        let (number, (size, declared, time, report, arrays)) = (FIRST_REVISION, <_>::default());
+        Ok(Kept { number, attempt: self.id, size, declared, time, report, root, arrays })
+    }
+
+    /// Commits the draft as the file's next checkpoint, unless the file has its bytes already. The
+    /// caller vouches that all its writes are in the draft, and that they `declared` so many bytes.
     pub async fn commit(mut self, declared: u64) -> Result<(), Failure> {
         // The saves may have used servers that were added after the draft began.
         self.keeper = self.keeper.up_to_date().await;
         let outcome = self.secure_and_commit(self.attempt(), declared).await;
-        self.discard().await;
+        self.end(outcome.is_err()).await;
         outcome
     }
 
@@ -141,30 +153,69 @@ impl Draft {
         declared: u64,
     ) -> Result<(), Failure> {
         let (file, context) = (&self.file, &self.keeper.context);
-        let newest = context.ledger.hold_draft(self.id).await?;
-        if newest.number == UNTOUCHED && !self.is_blank {
+        let revision = context.ledger.hold_draft(self.id, self.draft).await?;
+        if revision.is_committed {
             return Ok(());
         }
-        let number = self.base.as_ref().map_or(0, |base| base.number.0).checked_add(1);
+        let (lease, Kept { size, arrays, .. }) = (attempt.lease_holder(), &revision.kept);
+        (attempt.report.file_size, attempt.report.bytes) = (*size, declared);
+        lease.during(attempt.create_image(file, *size, self.base.as_ref(), arrays)).await?;
+        let mut hold = Hold::new(&attempt, &FileName::of_draft(self.draft), revision.kept.clone());
+        let secured = hold.lend(&mut attempt, |attempt, newest| secure_as(attempt, newest).boxed());
+        let root = lease.throughout(secured).await?;
+        let (time, report) = (context.host.date(), attempt.report.clone());
+        let new = Kept { attempt: self.id, declared, time, report, root, ..revision.kept.clone() };
+        let add = |record: &mut File, base, keep| self.add(record, base, new.clone(), keep);
+        let report = context.ledger.commit_draft(self.id, (file, &revision), add).await?;
+        if let Some(folder) = attempt.flat_folder() {
+            context.publish(folder, self.id, file).await;
+        }
+        if report.checkpoint > Checkpoint(0) {
+            events::committed(self.id, file, &report);
+        }
+        Ok(())
+    }
+
+    /// Makes `new` the next checkpoint in the file's `record`.
+    fn add(
+        &self,
+        record: &mut File,
+        base: Option<AttemptId>,
+        new: Kept,
+        keep: u32,
+    ) -> Result<Report, Failure> {
+        let file = &self.file;
+        let number = record.kept.last().map_or(0, |newest| newest.number.0).checked_add(1);
         let number = number.map(Checkpoint).ok_or_else(|| {
             Status::Conflict.because(format!("{file} has used the highest checkpoint number"))
         })?;
-        let Report { checkpoint, file_size, bytes, .. } = &mut attempt.report;
-        (*checkpoint, *file_size, *bytes) = (number, newest.size, declared);
-        let (lease, arrays) = (attempt.lease_holder(), newest.arrays.clone());
-        lease.during(attempt.create_image(file, newest.size, self.base.as_ref(), &arrays)).await?;
-        let mut hold = Hold::new(&attempt, &FileName::of_draft(self.id.run), newest);
-        let secured = hold.lend(&mut attempt, |attempt, newest| secure_as(attempt, newest).boxed());
-        let root = lease.throughout(secured).await?;
-        attempt.commit_checkpoint(file, self.base.as_ref(), root, arrays).await.map(drop)
+        let report = Report { checkpoint: number, ..new.report.clone() };
+        let keep = self.file_policy.map_or(keep, |policy| policy.keep.get());
+        record.policy = self.file_policy;
+        let new = Kept { number, report: report.clone(), ..new };
+        record.commit(file, base, new, keep, File::stored_size).map(|()| report)
     }
 
-    /// Ends the draft. Whatever the catalog does not take now, the keeper clears up later.
+    /// Ends the draft, also for its other members: it may have only some of this one's writes.
     pub async fn discard(self) {
-        self.keeper.context.ledger.remove(&FileName::of_draft(self.id.run)).await.ok();
-        self.keeper.end(self.id, Ok(())).await.ok();
-        if let Some(folder) = &self.keeper.context.folder {
-            self.keeper.reclaim_folder(folder, &[self.file].into()).await.ok();
+        self.end(true).await
+    }
+
+    /// Leaves the draft to its other members, if it has any.
+    pub async fn leave(self) {
+        self.end(false).await
+    }
+
+    /// Whatever the catalog does not take now, the keeper clears up later.
+    async fn end(self, spoils: bool) {
+        let Self { keeper, id, draft, .. } = &self;
+        keeper
+            .persistently(|| keeper.context.ledger.leave_draft(id.run, *draft, spoils))
+            .await
+            .ok();
+        keeper.end(*id, Ok(())).await.ok();
+        if let Some(folder) = &keeper.context.folder {
+            keeper.reclaim_folder(folder, &[self.file.clone()].into()).await.ok();
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod dead_jobs;
 mod draft;
+mod draft_access;
 mod duty;
 mod extents;
 mod folder;
@@ -20,7 +21,9 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use draft::{Draft, Opening};
+pub use draft::Draft;
+pub(crate) use draft_access::FIRST_RANK_EPOCH;
+pub use draft_access::{Change, DraftAccess, DraftTicket};
 pub use folder::Backlog;
 pub use open_checkpoint::OpenCheckpoint;
 pub use recover::Recovered;

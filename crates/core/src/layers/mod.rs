@@ -8,6 +8,7 @@
 //! fast as they are made, and no one save is left with the bill. What to fold is decided by the
 //! image's own *backbone*, so it does not matter where the cells were cut.
 
+mod append;
 mod backbone;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ mod tests;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+pub use self::append::{MAX_DEPTH, layers_of};
 use self::backbone::Backbone;
 use crate::codec::scramble;
 use crate::image::{Manifest, Slice, slices_within};
@@ -231,9 +233,12 @@ pub fn stack(old: &Manifest, folds: &[Fold], written: impl Iterator<Item = Slice
     for fold in folds {
         fold.dropped.iter().for_each(|layer| removed[*layer].push(fold.range));
     }
-    let inherited = old.layers.iter().zip(removed).map(|(layer, removed)| {
-        ByteRange::ALL.without(&removed).flat_map(|kept| slices_within(layer, kept)).collect()
-    });
+    let inherited = old.layers.iter().zip(removed).map(|(layer, removed)| without(layer, &removed));
     let layers = [written.collect::<Vec<_>>()].into_iter().chain(inherited);
     Manifest { layers: layers.filter(|layer| !layer.is_empty()).collect() }
+}
+
+/// What is left of a `layer` outside the sorted `holes`.
+fn without(layer: &[Slice], holes: &[ByteRange]) -> Vec<Slice> {
+    ByteRange::ALL.without(holes).flat_map(|kept| slices_within(layer, kept)).collect()
 }

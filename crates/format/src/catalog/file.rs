@@ -1,10 +1,11 @@
 //! A file's record: the checkpoints that it keeps, and the numbers that have expired.
 
 use prost::Message;
-use sheaf_core::Checkpoint;
 use sheaf_core::codec::Malformed;
+use sheaf_core::draft::{DraftRecord, MAX_MEMBERS, Member};
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::records::{File, Kept, MAX_KEPT, MAX_SERIES, Series};
+use sheaf_core::{Checkpoint, RunId};
 
 use crate::Stored;
 use crate::arrays::{decode_arrays, encode_arrays};
@@ -25,6 +26,60 @@ pub struct FileSchema {
     /// Absent on a cluster.
     #[prost(message, optional, tag = 3)]
     policy: Option<PolicySchema>,
+    /// Only a draft has it.
+    #[prost(message, optional, tag = 4)]
+    draft: Option<DraftSchema>,
+}
+
+#[derive(Message)]
+struct DraftSchema {
+    #[prost(message, optional, tag = 1)]
+    base: Option<AttemptSchema>,
+    #[prost(uint64, tag = 2)]
+    committed: u64,
+    #[prost(bool, tag = 3)]
+    is_synced: bool,
+    #[prost(uint64, tag = 4)]
+    seconds_since_1970: u64,
+    /// A list of [`MemberSchema`].
+    #[prost(bytes = "vec", tag = 5)]
+    members: Vec<u8>,
+}
+
+#[derive(Message)]
+struct MemberSchema {
+    #[prost(fixed64, tag = 1)]
+    owner: u64,
+    #[prost(uint64, tag = 2)]
+    overlay: u64,
+}
+
+impl From<&DraftRecord> for DraftSchema {
+    fn from(draft: &DraftRecord) -> Self {
+        let member = |it: &Member| MemberSchema { owner: it.owner.0, overlay: it.overlay };
+        Self {
+            base: draft.base.map(Into::into),
+            committed: draft.committed.0,
+            is_synced: draft.is_synced,
+            seconds_since_1970: draft.began,
+            members: encode_list(draft.members.iter().map(member)),
+        }
+    }
+}
+
+impl TryFrom<DraftSchema> for DraftRecord {
+    type Error = Malformed;
+
+    fn try_from(draft: DraftSchema) -> Result<Self, Malformed> {
+        let member = |MemberSchema { owner, overlay }| Ok(Member { owner: RunId(owner), overlay });
+        Ok(Self {
+            base: optional(draft.base, "base")?,
+            committed: Checkpoint(draft.committed),
+            is_synced: draft.is_synced,
+            began: draft.seconds_since_1970,
+            members: decode_list(&draft.members, MAX_MEMBERS, member)?,
+        })
+    }
 }
 
 const SEGMENTS: u32 = 1;
@@ -83,6 +138,7 @@ impl Stored for File {
             kept: encode_checkpoints(&self.kept),
             expired: encode_list(self.expired.iter().map(series)),
             policy: self.policy.map(Into::into),
+            draft: self.draft.as_ref().map(Into::into),
         }
     }
 
@@ -92,6 +148,7 @@ impl Stored for File {
             kept: decode_checkpoints(&file.kept)?,
             expired: decode_list(&file.expired, MAX_SERIES, series)?,
             policy: optional(file.policy, "policy")?,
+            draft: optional(file.draft, "draft")?,
         })
     }
 }

@@ -121,6 +121,7 @@ impl Golden {
     fn check_folder(&mut self) {
         self.check("index-in-folder", samples::folder_index());
         self.check("file-segments", samples::folder_file(Format::Segments));
+        self.check("file-draft", samples::draft_file());
         self.check("file-flat", samples::folder_file(Format::Flat));
         let entry = samples::folder_log_entry();
         let stored = self.read("folder-log-file", &entry.to_file());

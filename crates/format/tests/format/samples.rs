@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order, Value};
+use sheaf_core::draft::{DraftRecord, Member};
 use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{
@@ -145,6 +146,7 @@ pub fn kept(number: u64) -> Kept {
 
 pub fn file() -> File {
     File {
+        draft: None,
         kept: vec![kept(50), Kept { arrays: arrays(), ..kept(60) }],
         expired: vec![
             Series { first: 10, last: 30, step: 5 },
@@ -209,7 +211,15 @@ pub fn folder_file(format: Format) -> File {
     let (blob, parts) = (span(4, Some(0), 900), vec![Part::in_folder(object(4), 900)]);
     let root = Root { blob, parts, attempts: [attempt(7)].into() };
     let policy = Some(FilePolicy { format, keep: 300.try_into().unwrap() });
-    File { kept: vec![Kept { root, ..kept(50) }], expired: Vec::new(), policy }
+    File { kept: vec![Kept { root, ..kept(50) }], expired: Vec::new(), policy, draft: None }
+}
+
+pub fn draft_file() -> File {
+    let members = [(u64::MAX - 1, 0), (77, 300)];
+    let members = members.map(|(owner, overlay)| Member { owner: RunId(owner), overlay }).into();
+    let (base, committed, began) = (Some(attempt(7)), Checkpoint(48), 1_800_000_000);
+    let draft = Some(DraftRecord { base, committed, is_synced: true, began, members });
+    File { draft, ..folder_file(Format::Segments) }
 }
 
 pub fn folder_log_entry() -> FolderLogEntry {

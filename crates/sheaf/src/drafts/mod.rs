@@ -1,48 +1,62 @@
 //! Building one checkpoint out of many writes, for interfaces that open, write and close.
 //!
-//! One process owns a [`Draft`], and tells the others its [`Draft::owner`]. Any job can then write
-//! to it and read from it. Each write is an ordinary save, so of two at once the second conflicts.
-//! Nothing shows in the real file until the owner commits.
+//! One process owns a [`Draft`], and gives the others its [`DraftTicket`]. A rank can then store
+//! segments with an [`Appender`] and read with a [`DirectReader`], by itself. Any job can also save
+//! to the draft and load from it, which suits large calls and tiny pieces. Nothing shows in the real
+//! file until the owner commits.
 //!
 //! Any process may come to lead one of those jobs, so none keeps a leader's buffers between calls.
 
+mod allowance;
+mod append;
+mod batch;
+mod cache;
+mod direct;
+mod launch;
 pub(crate) mod places;
+mod stream;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+pub use sheaf_coordinator::{Change, Draft, DraftAccess, DraftTicket, Opening};
 use sheaf_coordinator::{Context, Keeper};
-pub use sheaf_coordinator::{Draft, Opening};
-use sheaf_core::codec::encode;
+pub use sheaf_core::codec::{decode, encode};
+pub use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
+pub use sheaf_core::image::Segment;
+pub use sheaf_core::layers::MAX_DEPTH;
 use sheaf_core::summary::Intent;
 use sheaf_core::table::Table;
-pub use sheaf_core::{FileName, MAX_FILE_SIZE, RunId};
-use sheaf_net::Backoff;
+pub use sheaf_core::{ByteRange, FileName, MAX_FILE_SIZE, RunId};
 use sheaf_net::os::{Runtime, Site};
-use xxhash_rust::xxh3::{Xxh3, xxh3_128};
+use sheaf_net::{Backoff, Task};
+use xxhash_rust::xxh3::xxh3_128;
 
+use self::allowance::Allowance;
+pub use self::append::Appender;
+pub use self::batch::Batch;
+use self::cache::Cache;
+pub use self::direct::DirectReader;
+use self::launch::Launch;
 use self::places::Places;
 pub use self::places::{Holder, Place};
+use self::stream::Stream;
 use crate::exiting::{block_on, on_a_live_thread};
 use crate::{Checkpoint, Failure, Member, Memory, Outcome, Piece, Rank, Request, Settings};
 
 /// A piece, and its position in a [`Memory`].
 pub type Span = (Piece, u64);
 
-/// One state of a draft.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Revision {
-    /// One more with every write.
-    pub number: u64,
-    /// The size of the file.
-    pub size: u64,
-}
-
 /// A process's connection to a cluster, which any number of jobs and drafts share.
 pub struct Session {
     keeper: Keeper,
     context: Context,
     places: Places,
+    allowance: Allowance,
+    cache: Arc<Cache>,
+    stream: Mutex<Option<Stream>>,
+    launch: Option<Launch>,
     site: Site,
     settings: Settings,
     // Declared last, so that it is dropped last.
@@ -63,12 +77,51 @@ impl Session {
         let (host, patience) = (context.host.clone(), site.cluster.suspicion());
         let places = Places { host, name, patience, calls: Arc::default() };
         let settings = Settings { memory_group: Some(!name), ..settings };
-        Ok(Self { keeper, context, places, site, settings, runtime })
+        let (allowance, launch) = (Allowance::from_env(), Launch::from_env());
+        let cache = Arc::new(Cache::new(allowance.window));
+        Ok(Self {
+            keeper,
+            context,
+            places,
+            allowance,
+            cache,
+            stream: Mutex::default(),
+            launch,
+            site,
+            settings,
+            runtime,
+        })
     }
 
     /// Waits for one of the library's own futures, such as [`Draft::commit`]. An exit handler may.
     pub fn wait<T: Send>(&self, future: impl Future<Output = T> + Send) -> T {
         on_a_live_thread(|| block_on(&self.runtime, future))
+    }
+
+    fn spawn<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        on_a_live_thread(|| self.context.host.task(future))
+    }
+
+    /// How an open of `file` finds the job's other opens, unless the launcher gives the job no name.
+    pub fn job_draft(&self, file: &FileName, writes: bool) -> Option<JobDraft> {
+        self.launch.as_ref().map(|launch| launch.draft_of(file, writes))
+    }
+
+    /// Gives back the memory that is kept only to make later calls faster.
+    pub fn release_memory(&self) {
+        self.make_way_for(usize::MAX);
+        sheaf_net::release_buffers();
+    }
+
+    /// Drops what has been read ahead, if a window of `length` bytes needs that memory.
+    fn make_way_for(&self, length: usize) {
+        if length as u64 >= cache::LARGE {
+            self.cache.clear();
+            self.stream.lock().take();
+        }
     }
 
     /// What begins drafts, and removes files.
@@ -106,12 +159,6 @@ impl Session {
         (self.places.name as u64).max(1)
     }
 
-    /// The newest revision of a draft.
-    pub fn revision(&self, draft: RunId) -> Result<Revision, Failure> {
-        let newest = self.wait(self.context.ledger.draft(draft))?;
-        Ok(Revision { number: newest.number.0, size: newest.size })
-    }
-
     /// Waits until nobody seems to be writing to a draft, which makes a conflict unlikely.
     pub fn await_turn(&self, draft: RunId) {
         let mut backoff = Backoff::up_to(Duration::from_millis(250));
@@ -120,20 +167,20 @@ impl Session {
         }
     }
 
-    /// A collective call that makes revision `next`. It conflicts if another job has made that.
+    /// A collective call that makes the revision of this `number` and `size`. It conflicts if another job has made that.
     pub fn write(
         &self,
         member: &mut Member,
-        (draft, next): (RunId, Revision),
-        spans: &[Span],
+        (draft, number, size): (RunId, u64, u64),
+        batch: &Batch,
         memory: Arc<dyn Memory>,
     ) -> Outcome {
-        let (file, number) = (FileName::of_draft(draft), Checkpoint(next.number));
-        let (size, arrays) = (next.size, Default::default());
+        let (file, number) = (FileName::of_draft(draft), Checkpoint(number));
+        let arrays = Default::default();
         self.call(
             member,
             &Intent::Save { file, number, size, inherit: true, arrays, replicated: 0 },
-            spans,
+            batch,
             memory,
         )
     }
@@ -143,26 +190,22 @@ impl Session {
         &self,
         member: &mut Member,
         draft: RunId,
-        spans: &[Span],
+        batch: &Batch,
         memory: Arc<dyn Memory>,
     ) -> Outcome {
         let intent = Intent::Load { file: FileName::of_draft(draft), number: None, saved_by: None };
-        self.call(member, &intent, spans, memory)
+        self.call(member, &intent, batch, memory)
     }
 
     fn call(
         &self,
         member: &mut Member,
         intent: &Intent,
-        spans: &[Span],
+        batch: &Batch,
         memory: Arc<dyn Memory>,
     ) -> Outcome {
-        let mut digest = Xxh3::new();
-        for (piece, position) in spans {
-            digest.update(bytemuck::bytes_of(&[piece.offset, piece.length, *position]));
-        }
-        let build = |size, overlaps| Table::new(spans.iter().copied(), spans.len(), size, overlaps);
-        let call = member.call_with(Request::Draft(intent), digest.digest128(), build, memory);
+        let build = |size, overlaps| Table::new(batch.spans(), batch.count, size, overlaps);
+        let call = member.call_with(Request::Draft(intent), batch.digest(), build, memory);
         self.places.calls.update(|calls| *calls += 1);
         let outcome = self.wait(call);
         self.places.calls.update(|calls| *calls -= 1);

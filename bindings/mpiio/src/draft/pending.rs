@@ -5,10 +5,13 @@ use std::collections::BTreeMap;
 use sheaf::drafts::Span;
 use sheaf::{Memory, Piece};
 
+use crate::contents::Runs;
 use crate::mapped::Mapped;
 
 /// The most runs that are kept, which bounds the map as the capacity bounds the bytes.
 const MOST_RUNS: usize = 1 << 15;
+/// What a run takes, beyond the 32 bytes that promise 6 allows for each piece.
+pub const RUN_BYTES: u64 = 16;
 
 #[derive(Default)]
 pub struct Pending {
@@ -29,14 +32,31 @@ impl Pending {
         self.bytes.len() as u64 + length <= capacity && self.runs.len() < MOST_RUNS
     }
 
-    /// The memory that it takes, beyond the 32 bytes that promise 6 allows for each piece.
+    /// The memory that it takes.
     pub fn footprint(&self) -> u64 {
-        (self.bytes.len() + 16 * self.runs.len()) as u64
+        self.bytes.len() as u64 + RUN_BYTES * self.runs.len() as u64
+    }
+
+    /// The memory that a copy of it would take.
+    pub fn cost(&self) -> u64 {
+        self.length() + RUN_BYTES * self.runs.len() as u64
+    }
+
+    /// Forgets everything, and keeps its pages.
+    pub fn clear(&mut self) {
+        self.bytes.resize(0);
+        self.runs.clear();
     }
 
     /// Takes a write of a piece that is not empty, and gives the place for its bytes.
     pub fn add(&mut self, Piece { offset, length }: Piece) -> &mut [u8] {
         let (end, position) = (offset + length, self.bytes.len() as u64);
+        if let Some((start, run)) = self.runs.range(..=offset).next_back()
+            && run.end >= end
+        {
+            return &mut self.bytes[(run.position + (offset - start)) as usize..]
+                [..length as usize];
+        }
         self.bytes.resize((position + length) as usize);
         self.cut_at(offset);
         self.cut_at(end);
@@ -73,6 +93,47 @@ impl Pending {
     pub fn spans(&self) -> impl Iterator<Item = Span> {
         let piece = |offset, run: &Run| Piece { offset, length: run.end - offset };
         self.runs.iter().map(move |(offset, run)| (piece(*offset, run), run.position))
+    }
+
+    /// Copies what it has of `piece` to where that lies in `memory`.
+    fn paint(&self, (Piece { offset, length }, address): Span, memory: &dyn Memory) {
+        let before_end = self.runs.range(..offset + length).rev();
+        for (&start, run) in before_end.take_while(|(_, run)| run.end > offset) {
+            let (from, to) = (start.max(offset), run.end.min(offset + length));
+            let bytes = &self.bytes[(run.position + (from - start)) as usize..];
+            memory.write(address + (from - offset), &bytes[..(to - from) as usize]);
+        }
+    }
+}
+
+/// Completes a read of which the first `stored` bytes are in `memory`, from a file of `size` bytes
+/// with `layers` of writes on top, the lowest first. Says how many bytes have been read in all.
+pub fn read_over(
+    layers: [&Pending; 2],
+    size: u64,
+    runs: &dyn Runs,
+    stored: u64,
+    memory: &dyn Memory,
+) -> u64 {
+    static ZEROS: [u8; 4096] = [0; _];
+    if stored == runs.length() && layers.iter().all(|layer| layer.runs.is_empty()) {
+        return stored;
+    }
+    let mut moved = 0;
+    for (piece, address) in runs.spans().take_while(|(piece, _)| piece.offset < size) {
+        let length = piece.length.min(size - piece.offset);
+        for at in (stored.saturating_sub(moved)..length).step_by(ZEROS.len()) {
+            memory.write(address + at, &ZEROS[..ZEROS.len().min((length - at) as usize)]);
+        }
+        layers.iter().for_each(|layer| layer.paint((Piece { length, ..piece }, address), memory));
+        moved += length;
+    }
+    moved
+}
+
+impl Runs for Pending {
+    fn spans(&self) -> Box<dyn Iterator<Item = Span> + Send + '_> {
+        Box::new(self.spans())
     }
 }
 

@@ -1,6 +1,7 @@
 //! Reading ahead, for the many small reads with which a library finds its way round a file.
 //!
-//! It is only for a draft that nobody writes, so what is kept can never be stale.
+//! It is for an image that is too large for a rank to read directly, so that each fetch is a load.
+//! And it is only for a draft that nobody writes, so what is kept can never be stale.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,8 +10,8 @@ use parking_lot::Mutex;
 use sheaf::drafts::Span;
 use sheaf::{Memory, Piece};
 
+use super::stored::Stored;
 use crate::budget;
-use crate::contents::Contents;
 use crate::error::Result;
 use crate::mapped::Mapped;
 use crate::mpi::Comm;
@@ -30,7 +31,7 @@ impl Ahead {
     /// Reads as much of a span as lies within the file, and says how many bytes that was.
     pub fn read(
         &mut self,
-        contents: &mut dyn Contents,
+        stored: &mut Stored,
         span: Span,
         memory: Arc<dyn Memory>,
     ) -> Result<u64> {
@@ -40,11 +41,11 @@ impl Ahead {
             *self = Self { blocks: VecDeque::new(), block_size };
         }
         if length > block_size {
-            return contents.read(Comm::ALONE, &span, memory);
+            return stored.load(Comm::ALONE, &span, memory);
         }
         while moved < length {
             let within = (offset + moved) % block_size;
-            let block = self.block(contents, offset + moved - within)?;
+            let block = self.block(stored, offset + moved - within)?;
             let rest = block.get(within as usize..).unwrap_or_default();
             let bytes = &rest[..rest.len().min((length - moved) as usize)];
             if bytes.is_empty() {
@@ -56,30 +57,30 @@ impl Ahead {
         Ok(moved)
     }
 
-    fn block(&mut self, contents: &mut dyn Contents, offset: u64) -> Result<&[u8]> {
+    fn block(&mut self, stored: &mut Stored, offset: u64) -> Result<&[u8]> {
         let kept = self.blocks.iter().position(|(start, _)| *start == offset);
         let block = match kept.and_then(|index| self.blocks.remove(index)) {
             Some(block) => block,
             None => {
                 // A read needs one block, whether or not the budget has room.
-                while !self.reserve_another(contents) && self.blocks.pop_front().is_some() {}
-                (offset, fetch(contents, Piece { offset, length: self.block_size })?)
+                while !self.reserve_another(stored) && self.blocks.pop_front().is_some() {}
+                (offset, fetch(stored, Piece { offset, length: self.block_size })?)
             }
         };
         self.blocks.push_back(block);
         Ok(&self.blocks[self.blocks.len() - 1].1)
     }
 
-    fn reserve_another(&self, contents: &dyn Contents) -> bool {
+    fn reserve_another(&self, stored: &Stored) -> bool {
         let bytes = (self.blocks.len() as u64 + 1) * self.block_size;
-        bytes <= budget::equal_part().max(self.block_size) && budget::reserve(contents.id(), bytes)
+        bytes <= budget::equal_part().max(self.block_size) && budget::reserve(stored.id(), bytes)
     }
 }
 
-fn fetch(contents: &mut dyn Contents, piece: Piece) -> Result<Mapped> {
+fn fetch(stored: &mut Stored, piece: Piece) -> Result<Mapped> {
     let landing = Arc::new(Landing(Mutex::default()));
     landing.0.lock().resize(piece.length as usize);
-    let length = contents.read(Comm::ALONE, &(piece, 0), landing.clone())?;
+    let length = stored.load(Comm::ALONE, &(piece, 0), landing.clone())?;
     let mut bytes = std::mem::take(&mut *landing.0.lock());
     bytes.resize(length as usize);
     Ok(bytes)

@@ -1,4 +1,4 @@
-//! The ranks that move bytes together: a file's communicator, or one process alone.
+//! The ranks that save or load together, through the aggregators: a file's communicator, or one process alone.
 //!
 //! Every method is collective, and has the same result on all of them.
 
@@ -6,17 +6,14 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf::drafts::{Holder, Place, Revision, RunId, Span};
+use sheaf::drafts::{Batch, DraftAccess, Holder, Place, RunId, Span};
 use sheaf::{Failure, Member, Memory, Piece, Rank, Status};
 use xxhash_rust::xxh3::Xxh3;
 
+use super::pending::Pending;
 use crate::error::{Class, Error, Result};
 use crate::mpi::Comm;
-use crate::pending::Pending;
 use crate::session;
-
-/// The most spans that a rank brings to one save or load. An access with more takes several.
-const BATCH: usize = 1 << 17;
 
 /// The most bytes that a rank moves without a [`Place`]. Its own share covers so few.
 const MODEST: u64 = 1 << 18;
@@ -27,7 +24,8 @@ static IDLE: Mutex<Vec<Member>> = Mutex::new(Vec::new());
 
 pub struct Team {
     pub comm: Comm,
-    pub draft: RunId,
+    access: DraftAccess,
+    draft: RunId,
     /// Its job, once it has had something to move.
     member: Option<Member>,
     /// Whether this is the team's lowest rank on its node, once that has mattered.
@@ -35,8 +33,8 @@ pub struct Team {
 }
 
 impl Team {
-    pub fn new(comm: Comm, draft: RunId) -> Self {
-        Self { comm, draft, member: None, is_first_on_node: None }
+    pub fn new(comm: Comm, access: DraftAccess, draft: RunId) -> Self {
+        Self { comm, access, draft, member: None, is_first_on_node: None }
     }
 
     /// Lets other files use the job of a team that is this process alone.
@@ -44,14 +42,9 @@ impl Team {
         IDLE.lock().extend(self.member.take());
     }
 
-    /// The size of the draft.
-    pub fn size(&self) -> Result<u64> {
-        self.comm.lead(|| Ok(session()?.revision(self.draft)?.size))
-    }
-
-    /// Gives the draft the size that `resize` makes of its present one.
-    pub fn resize(&mut self, resize: impl Fn(u64) -> u64) -> Result<()> {
-        self.save(&[], &(Arc::new(Pending::default()) as _), resize)
+    /// Saves nothing, which folds the layers of the draft wherever they are due for that.
+    pub fn fold(&mut self) -> Result<()> {
+        self.save(&Batch::default(), &(Arc::new(Pending::default()) as _), 0)
     }
 
     /// Saves `spans`. Where those of several ranks overlap, each byte is that of one of them.
@@ -64,8 +57,9 @@ impl Team {
             let _place = self.place_for(&batch)?;
             match self.extend(&batch, &memory) {
                 Err(overlap) if overlap.class == Class::ARGUMENT && self.comm.size > 1 => {
-                    let batch = if self.repeats_a_lower_rank(&batch) { &[][..] } else { &batch };
-                    self.write_in_turns(batch, &memory, 0, 1)?
+                    let batch =
+                        if self.repeats_a_lower_rank(&batch) { Batch::default() } else { batch };
+                    self.write_in_turns(&batch, &memory, 0, 1)?
                 }
                 result => result?,
             }
@@ -73,13 +67,14 @@ impl Team {
         Ok(())
     }
 
-    /// Loads as much of `spans` as lies within the draft, and says how many bytes that was.
+    /// Loads as much of `spans` as lies within `size`, and says how many bytes that was.
     pub fn read(
         &mut self,
         spans: impl Iterator<Item = Span>,
+        size: u64,
         memory: Arc<dyn Memory>,
     ) -> Result<u64> {
-        let (size, draft, mut moved) = (self.size()?, self.draft, 0);
+        let (draft, mut moved) = (self.draft, 0);
         let cut = |(Piece { offset, length }, position)| {
             (offset < size).then(|| (Piece { offset, length: length.min(size - offset) }, position))
         };
@@ -88,24 +83,24 @@ impl Team {
             let _place = self.place_for(&batch)?;
             let outcome = session()?.read(self.member()?, draft, &batch, memory.clone());
             self.told_once(outcome)?;
-            moved += length(&batch);
+            moved += batch.length;
         }
         Ok(moved)
     }
 
     /// This rank's next spans, for as long as any rank has some.
-    fn next_batch(&self, spans: &mut impl Iterator<Item = Span>) -> Option<Vec<Span>> {
-        let batch: Vec<_> = spans.take(BATCH).collect();
-        (self.comm.max(batch.len() as u64) > 0).then_some(batch)
+    fn next_batch(&self, spans: &mut impl Iterator<Item = Span>) -> Option<Batch> {
+        let batch = Batch::take(spans);
+        (self.comm.max(batch.count as u64) > 0).then_some(batch)
     }
 
     /// Waits for room on all the team's nodes, if the batch is large. One rank of each holds it.
     ///
     /// A team waits for one node at a time, and meanwhile holds places only on nodes with higher
     /// numbers. So no two teams wait for each other.
-    fn place_for(&mut self, batch: &[Span]) -> Result<Option<Place>> {
+    fn place_for(&mut self, batch: &Batch) -> Result<Option<Place>> {
         let (session, comm, mut place) = (session()?, self.comm, None);
-        if comm.max(length(batch)) <= MODEST {
+        if comm.max(batch.length) <= MODEST {
             return Ok(None);
         }
         let (node, holder) =
@@ -129,9 +124,9 @@ impl Team {
     }
 
     /// The usual overlap is that many ranks write the very same bytes, and one is enough.
-    fn repeats_a_lower_rank(&self, batch: &[Span]) -> bool {
+    fn repeats_a_lower_rank(&self, batch: &Batch) -> bool {
         let mut digest = Xxh3::new();
-        batch.iter().for_each(|(piece, _)| digest.update(bytemuck::bytes_of(piece)));
+        batch.spans().for_each(|(piece, _)| digest.update(bytemuck::bytes_of(&piece)));
         let mine = digest.digest128();
         self.comm.gather(mine)[..self.comm.rank as usize].contains(&mine)
     }
@@ -139,12 +134,12 @@ impl Team {
     /// Saves for every `stride`th rank from the `first`. If they overlap, every other goes first.
     fn write_in_turns(
         &mut self,
-        batch: &[Span],
+        batch: &Batch,
         memory: &Arc<dyn Memory>,
         first: u32,
         stride: u32,
     ) -> Result<()> {
-        let mine = if self.comm.rank % stride == first { batch } else { &[] };
+        let mine = if self.comm.rank % stride == first { batch } else { &Batch::default() };
         match self.extend(mine, memory) {
             Err(overlap) if overlap.class == Class::ARGUMENT && first + stride < self.comm.size => {
                 self.write_in_turns(batch, memory, first, stride * 2)?;
@@ -155,31 +150,24 @@ impl Team {
     }
 
     /// Saves a batch, making the draft as long as that needs.
-    fn extend(&mut self, batch: &[Span], memory: &Arc<dyn Memory>) -> Result<()> {
-        let ends = batch.iter().map(|(piece, _)| piece.offset.saturating_add(piece.length));
-        match self.comm.max(ends.max().unwrap_or(0)) {
+    fn extend(&mut self, batch: &Batch, memory: &Arc<dyn Memory>) -> Result<()> {
+        match self.comm.max(batch.end) {
             0 => Ok(()),
-            end => self.save(batch, memory, |size| size.max(end)),
+            end => self.save(batch, memory, end),
         }
     }
 
     /// Makes the next revision. A conflict means that another team has, so someone always gets on.
-    fn save(
-        &mut self,
-        batch: &[Span],
-        memory: &Arc<dyn Memory>,
-        resize: impl Fn(u64) -> u64,
-    ) -> Result<()> {
+    fn save(&mut self, batch: &Batch, memory: &Arc<dyn Memory>, least_size: u64) -> Result<()> {
         let (session, draft, comm) = (session()?, self.draft, self.comm);
         loop {
-            let member = self.member()?;
             let [number, size] = comm.lead(|| {
                 session.await_turn(draft);
-                let Revision { number, size } = session.revision(draft)?;
-                Ok([number + 1, resize(size)])
+                let newest = session.wait(self.access.newest(draft, false))?.kept;
+                Ok([newest.number.0 + 1, newest.size.max(least_size)])
             })?;
-            let next = (draft, Revision { number, size });
-            let outcome = session.write(member, next, batch, memory.clone());
+            let outcome =
+                session.write(self.member()?, (draft, number, size), batch, memory.clone());
             match self.told_once(outcome) {
                 Err(conflict) if conflict.class == Class::FILE_IN_USE => {}
                 result => return result.map(drop),
@@ -208,10 +196,6 @@ impl Team {
         let tell = |error: Error| if self.comm.rank == 0 { error } else { error.class.quietly() };
         outcome.map_err(|failure| tell(failure.into()))
     }
-}
-
-fn length(batch: &[Span]) -> u64 {
-    batch.iter().map(|(piece, _)| piece.length).sum()
 }
 
 /// Leaves the jobs that this process has by itself, once it has no file open.

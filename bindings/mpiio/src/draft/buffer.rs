@@ -1,0 +1,90 @@
+//! A rank's small writes to one file, within the [`budget`] that all its files share.
+
+use sheaf::Memory;
+use sheaf::drafts::RunId;
+
+use super::pending::Pending;
+use super::stored::Stored;
+use crate::budget::{self, BUDGET};
+use crate::contents::Runs;
+use crate::error::Result;
+
+pub struct Buffer {
+    id: RunId,
+    pending: Pending,
+    /// How many bytes may be pending. If that is more than the budget, it is outside the budget.
+    pub capacity: u64,
+    /// What the budget has granted. A stream of writes keeps that, with its pages.
+    reserved: u64,
+}
+
+impl Buffer {
+    pub fn new(id: RunId) -> Self {
+        Self { id, pending: Pending::default(), capacity: BUDGET, reserved: 0 }
+    }
+
+    pub fn pending(&self) -> &Pending {
+        &self.pending
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pending.end() == 0
+    }
+
+    /// Hands over what is pending, and gives its memory back to the budget.
+    pub fn take(&mut self) -> Pending {
+        self.reserved = 0;
+        budget::release(self.id);
+        std::mem::take(&mut self.pending)
+    }
+
+    /// Appends what is pending to the rank's segments, and gives up its memory.
+    pub fn flush(&mut self, stored: &mut Stored) -> Result<()> {
+        let pending = self.take();
+        stored.append(&pending, &pending)
+    }
+
+    /// Keeps a write or, if there is no room for it, appends it to the rank's segments.
+    pub fn write(
+        &mut self,
+        stored: &mut Stored,
+        runs: &dyn Runs,
+        memory: &dyn Memory,
+    ) -> Result<()> {
+        let length = runs.length();
+        if length <= self.capacity && !self.has_room(length) {
+            self.make_room(stored)?;
+        }
+        if !self.has_room(length) {
+            self.flush(stored)?;
+            return stored.append(runs, memory);
+        }
+        for (piece, address) in runs.spans() {
+            if !self.pending.has_room(piece.length, self.capacity) {
+                self.make_room(stored)?;
+            }
+            memory.read(address, self.pending.add(piece));
+        }
+        Ok(())
+    }
+
+    fn make_room(&mut self, stored: &mut Stored) -> Result<()> {
+        let appended = stored.append(&self.pending, &self.pending);
+        self.pending.clear();
+        appended
+    }
+
+    fn has_room(&mut self, length: u64) -> bool {
+        let needed = self.pending.footprint() + length;
+        if !self.pending.has_room(length, self.capacity) {
+            return false;
+        }
+        if self.capacity <= BUDGET && needed > self.reserved {
+            if !budget::reserve(self.id, needed) {
+                return false;
+            }
+            self.reserved = needed;
+        }
+        true
+    }
+}

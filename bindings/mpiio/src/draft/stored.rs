@@ -1,0 +1,392 @@
+//! What lies below a rank's buffer: its own segments, the overlay, and a revision of the draft.
+
+use std::sync::Arc;
+
+use sheaf::drafts::{Appender, Change, DirectReader, DraftAccess, DraftTicket, FileName, Revision};
+use sheaf::drafts::{RunId, Segment, Session, decode, encode};
+use sheaf::{Memory, Rank};
+
+use super::hull_of;
+use super::overlay::Overlay;
+use super::pending::Pending;
+use super::team::Team;
+use crate::contents::Runs;
+use crate::error::{Class, Result};
+use crate::mpi::Comm;
+
+/// A rank that has this many segments adds them to the draft, where the keeper repairs them.
+const MAX_SEGMENTS: usize = 32;
+/// When a segment that the draft does not have yet was added.
+const NOT_YET: u64 = u64::MAX;
+
+/// How far publishing must go.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Goal {
+    /// The ranks of the open see it.
+    Visible,
+    /// The draft has it.
+    Stored,
+    /// The job's other opens see it, and this one sees what they have synced.
+    Synced,
+}
+
+/// What holds for any of the ranks that publish together.
+#[derive(Clone, Copy)]
+pub struct Status {
+    pub has_buffered: bool,
+    pub has_segments: bool,
+    has_full_overlay: bool,
+}
+
+/// The segments of a rank that has overwritten another's deferred write. See [`super::order`].
+#[derive(Default)]
+struct Late {
+    /// How many of the appender's segments are from before that.
+    early: usize,
+    /// Those that the rank has added by itself, each with the number of the revision that did it.
+    added: Vec<(u64, Arc<Segment>)>,
+}
+
+pub struct Stored {
+    pub session: &'static Session,
+    id: RunId,
+    /// How many ranks the open has.
+    ranks: u32,
+    access: DraftAccess,
+    revision: Revision,
+    /// Whether this rank must ask for the newest revision before it reads.
+    is_stale: bool,
+    /// Once it has been needed: the revision's reader, if it can have one.
+    reader: Option<Option<DirectReader>>,
+    overlay: Overlay,
+    has_overflowed: bool,
+    appender: Appender,
+    late: Option<Late>,
+    /// One for each communicator that has saved or loaded.
+    teams: Vec<Team>,
+}
+
+impl Stored {
+    pub fn new(session: &'static Session, comm: Comm, ticket: DraftTicket) -> Self {
+        let access = session.keeper().access(&ticket, Rank(comm.rank));
+        Self {
+            session,
+            id: ticket.owner.run,
+            ranks: comm.size,
+            appender: Appender::new(session, access.clone()),
+            access,
+            revision: ticket.revision,
+            is_stale: false,
+            reader: None,
+            overlay: Overlay::default(),
+            has_overflowed: false,
+            late: None,
+            teams: Vec::new(),
+        }
+    }
+
+    pub fn id(&self) -> RunId {
+        self.id
+    }
+
+    /// Whether `comm`, which is that of a handle, has all the ranks of the open.
+    pub fn is_whole(&self, comm: Comm) -> bool {
+        comm.size == self.ranks
+    }
+
+    pub fn has_one_rank(&self) -> bool {
+        self.ranks == 1
+    }
+
+    pub fn revision(&self) -> &Revision {
+        &self.revision
+    }
+
+    pub fn overlay(&self) -> &Pending {
+        &self.overlay.pending
+    }
+
+    /// Whether the overlay has ever had to be stored for its size.
+    pub fn has_overflowed(&self) -> bool {
+        self.has_overflowed
+    }
+
+    pub fn mark_stale(&mut self) {
+        self.is_stale = true;
+    }
+
+    fn adopt(&mut self, revision: Revision) {
+        self.reader.take_if(|_| revision.kept != self.revision.kept);
+        self.overlay.drop_if_in(&revision);
+        (self.revision, self.is_stale) = (revision, false);
+    }
+
+    /// Gives all ranks the revision that `find` gives rank zero.
+    fn adopt_from(
+        &mut self,
+        comm: Comm,
+        find: impl FnOnce(&mut Self) -> Result<Revision>,
+    ) -> Result<()> {
+        let found = comm.lead_with_bytes(|| Ok(encode(&find(self)?)))?;
+        self.adopt(decode(&found).expect("rank zero encoded it"));
+        Ok(())
+    }
+
+    fn newest(&mut self) -> Result<Revision> {
+        Ok(self.session.wait(self.access.newest(self.revision.draft, false))?)
+    }
+
+    fn refresh(&mut self) -> Result<()> {
+        if self.is_stale { self.adopt_from(Comm::ALONE, Self::newest) } else { Ok(()) }
+    }
+
+    /// Moves a read-only open on to what its job has synced since.
+    pub fn follow(&mut self, comm: Comm, name: &FileName) -> Result<()> {
+        self.adopt_from(comm, |it| match it.session.job_draft(name, false) {
+            Some(job) => Ok(it.session.wait(it.access.follow(name, job))?),
+            None => Ok(it.revision.clone()),
+        })
+    }
+
+    pub fn size(&mut self) -> Result<u64> {
+        self.refresh().map(|()| self.known_size())
+    }
+
+    pub fn known_size(&self) -> u64 {
+        let appended = self.appender.hull().map_or(0, |hull| hull.end);
+        self.revision.kept.size.max(self.overlay.least_size).max(appended)
+    }
+
+    /// The ranks of `comm` have just published.
+    pub fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
+        if self.is_whole(comm) && (only_grows || size >= self.known_size()) {
+            self.overlay.grow(size);
+            return Ok(());
+        }
+        self.adopt_from(comm, |it| {
+            let mut change = it.change(false)?;
+            change.least_size = size;
+            change.size = (!only_grows).then_some(size);
+            it.apply(change)
+        })
+    }
+}
+
+/// Writing.
+impl Stored {
+    pub fn is_late(&self) -> bool {
+        self.late.is_some()
+    }
+
+    pub fn become_late(&mut self) {
+        self.appender.end_segment();
+        self.late = Some(Late { early: self.appender.count(), added: Vec::new() });
+    }
+
+    /// Whether this rank has segments to publish.
+    pub fn has_segments(&self) -> bool {
+        self.appender.count() > 0 || self.is_late()
+    }
+
+    pub fn append(&mut self, runs: &dyn Runs, memory: &dyn Memory) -> Result<()> {
+        self.appender.write(runs.spans(), runs.length(), memory)?;
+        if self.appender.count() > MAX_SEGMENTS { self.add_alone(false) } else { Ok(()) }
+    }
+
+    /// Waits for this rank's segments, and gives the early ones and the late ones.
+    fn finish_segments(&mut self) -> Result<[Vec<Arc<Segment>>; 2]> {
+        let mut early = self.appender.finish()?;
+        let count = self.late.as_mut().map_or(early.len(), |late| std::mem::take(&mut late.early));
+        let late = early.split_off(count);
+        Ok([early, late])
+    }
+
+    /// Adds the overlay and this rank's segments to the draft.
+    pub fn add_alone(&mut self, syncs: bool) -> Result<()> {
+        self.appender.end_segment();
+        let mut change = self.change(syncs)?;
+        let [early, late] = self.finish_segments()?;
+        change.segments = [early, late.clone()].concat();
+        if syncs || !change.is_done_on(&self.revision) {
+            self.adopt_from(Comm::ALONE, |it| it.apply(change))?;
+        }
+        let number = self.revision.kept.number.0;
+        if let Some(Late { added, .. }) = &mut self.late {
+            added.extend(late.into_iter().map(|segment| (number, segment)));
+        }
+        Ok(())
+    }
+
+    /// Brings all the ranks of the open to one revision, unless one has `failed` to write.
+    pub fn status(&mut self, comm: Comm, failed: Result<()>, has_buffered: bool) -> Result<Status> {
+        let number = self.revision.kept.number.0;
+        let flags = [failed.is_err(), self.is_stale, has_buffered, self.has_segments()];
+        let [a, b, c, d] = flags.map(u64::from);
+        let [has_failed, is_stale, has_buffered, has_segments, newest, oldest] =
+            comm.max_each([a, b, c, d, number, !number]);
+        if has_failed > 0 {
+            comm.agree(failed)?;
+        }
+        if is_stale > 0 || newest != !oldest {
+            self.adopt_from(comm, Self::newest)?;
+        }
+        let (has_buffered, has_segments) = (has_buffered > 0, has_segments > 0);
+        Ok(Status { has_buffered, has_segments, has_full_overlay: false })
+    }
+
+    /// Adds every rank's `own` small writes to the overlay.
+    pub fn exchange(&mut self, comm: Comm, own: &Pending, status: &mut Status) {
+        status.has_full_overlay = comm.max(self.overlay.exchange(comm, own).into()) > 0;
+        self.has_overflowed |= status.has_full_overlay;
+    }
+
+    /// Adds the overlay and the segments of all ranks to the draft, if `status` or `goal` needs it.
+    /// This rank's deferred writes were not in the draft before the revision `deferred_until`.
+    pub fn add_all(
+        &mut self,
+        comm: Comm,
+        status: Status,
+        deferred_until: u64,
+        goal: Goal,
+    ) -> Result<()> {
+        let stores_overlay = self.overlay.is_unstored && goal != Goal::Visible;
+        if !(status.has_segments
+            || status.has_full_overlay
+            || stores_overlay
+            || goal == Goal::Synced)
+        {
+            return Ok(());
+        }
+        self.appender.end_segment();
+        let change = (comm.rank == 0).then(|| self.change(goal == Goal::Synced));
+        let own = self.own_segments(comm.max(deferred_until));
+        let (change, own) = comm.agree(change.transpose().and_then(|change| Ok((change, own?))))?;
+        let messages = comm.gather_bytes(&encode(&own), false);
+        self.adopt_from(comm, |it| {
+            let decoded = |message: &Vec<u8>| decode::<Vec<_>>(message).expect("a rank encoded it");
+            let mut all: Vec<(u64, Arc<Segment>)> = messages.iter().flat_map(decoded).collect();
+            all.sort_by_key(|(order, _)| *order);
+            let segments = all.into_iter().map(|(_, segment)| segment).collect();
+            it.apply(Change { segments, ..change.unwrap_or_default() })
+        })
+    }
+
+    /// This rank's segments, each with a number that is higher for those that go above others.
+    /// Late ones that were added before some rank's deferred writes were are added once more.
+    fn own_segments(&mut self, deferred_until: u64) -> Result<Vec<(u64, Arc<Segment>)>> {
+        let [early, late] = self.finish_segments()?;
+        let mut again = self.late.take().unwrap_or_default().added;
+        again.retain(|(added, _)| *added < deferred_until);
+        let numbered = |order, segments: Vec<_>| segments.into_iter().map(move |it| (order, it));
+        Ok(numbered(0, early).chain(again).chain(numbered(NOT_YET, late)).collect())
+    }
+
+    /// Stores the overlay, unless the draft is known to have it, and gives the change that adds it.
+    fn change(&mut self, syncs: bool) -> Result<Change> {
+        self.session.wait(self.access.update());
+        let mut change = Change { syncs, ..Change::default() };
+        if self.overlay.is_unstored {
+            let Overlay { pending, least_size, generation, .. } = &self.overlay;
+            let mut appender = Appender::new(self.session, self.access.clone());
+            appender.write(pending.spans(), Runs::length(pending), pending)?;
+            change.overlay = Some((*generation, *least_size, appender.finish()?));
+        }
+        Ok(change)
+    }
+
+    /// Makes revisions until they have all of `change`. A save of nothing folds what has piled up.
+    fn apply(&mut self, mut change: Change) -> Result<Revision> {
+        let mut revision = self.revision.clone();
+        loop {
+            let mut excess;
+            (revision, excess) = self.session.wait(self.access.revise(revision, &mut change))?;
+            while excess > 0 {
+                self.with_team(Comm::ALONE, Team::fold)?;
+                revision = self.newest()?;
+                let left = self.session.wait(self.access.excess(&revision))?;
+                excess = if left < excess { left } else { 0 };
+            }
+            if change.is_done_on(&revision) {
+                return Ok(revision);
+            }
+        }
+    }
+
+    /// Has the aggregators store `runs`. The draft must have all that the ranks wrote before.
+    pub fn save(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<()> {
+        self.is_stale = true;
+        self.with_team(comm, |team| team.write(runs.spans(), memory))
+    }
+
+    fn with_team<T>(&mut self, comm: Comm, work: impl FnOnce(&mut Team) -> T) -> T {
+        let index = self.teams.iter().position(|team| team.comm == comm).unwrap_or_else(|| {
+            self.teams.push(Team::new(comm, self.access.clone(), self.revision.draft));
+            self.teams.len() - 1
+        });
+        self.session.release_memory();
+        let result = work(&mut self.teams[index]);
+        if comm.size == 1 {
+            self.teams[index].return_member();
+        }
+        result
+    }
+
+    pub fn release(&mut self, comm: Comm) {
+        self.teams.retain(|team| team.comm != comm);
+    }
+}
+
+/// Reading from the revision. The caller puts the overlay on top.
+impl Stored {
+    /// Sees to it that the revision has all of `runs` that this rank has stored.
+    pub fn prepare_read(&mut self, runs: &dyn Runs) -> Result<()> {
+        if self.appender.hull().is_some_and(|own| own.intersect(hull_of(runs)).is_some()) {
+            self.add_alone(false)?;
+        }
+        self.refresh()
+    }
+
+    pub fn can_read_directly(&mut self) -> Result<bool> {
+        self.with_reader(|reader| Ok(reader.is_some()))
+    }
+
+    pub fn read_directly(&mut self, runs: &dyn Runs, memory: &dyn Memory) -> Result<u64> {
+        let read =
+            self.with_reader(|it| Ok(it.map(|it| it.read(runs.spans(), memory)).transpose()?));
+        match read? {
+            Some(moved) => Ok(moved),
+            None => Err(Class::IO.because("the file has changed under a read")),
+        }
+    }
+
+    /// A revision that has been replaced or repaired may be reclaimed, so a failure counts only if
+    /// the revision is still the newest.
+    fn with_reader<T>(&mut self, work: impl Fn(Option<&DirectReader>) -> Result<T>) -> Result<T> {
+        loop {
+            let failure = match self.open_reader().and_then(&work) {
+                Ok(done) => return Ok(done),
+                Err(failure) => failure,
+            };
+            let newest = self.newest()?;
+            if newest.kept == self.revision.kept {
+                return Err(failure);
+            }
+            self.adopt(newest);
+        }
+    }
+
+    fn open_reader(&mut self) -> Result<Option<&DirectReader>> {
+        if self.reader.is_none() {
+            self.session.wait(self.access.update());
+            self.reader =
+                Some(DirectReader::open(self.session, &self.access, &self.revision.kept)?);
+        }
+        Ok(self.reader.as_ref().and_then(Option::as_ref))
+    }
+
+    /// Has the aggregators read `runs`.
+    pub fn load(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<u64> {
+        let size = self.revision.kept.size;
+        self.with_team(comm, |team| team.read(runs.spans(), size, memory))
+    }
+}

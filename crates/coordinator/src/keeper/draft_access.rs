@@ -1,0 +1,293 @@
+//! What any rank of an open can do with its draft, with no attempt of its own and no aggregator.
+//!
+//! - A rank stores segments under the attempt of the open, in an epoch of its own. Nothing of an
+//!   open attempt is reclaimed, and the servers refuse the rank's writes once the attempt is over.
+//! - The rank has each object sealed when it has written it. A part whose server did not say that
+//!   it is sealed gets a boot that no server has, so the close rebuilds it.
+//! - Segments become part of the draft in a new revision: one manifest and one compare-and-swap.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sheaf_core::draft::{JobDraft, Revision};
+use sheaf_core::extents::Extents;
+use sheaf_core::folder::Format;
+use sheaf_core::image::{Entry, Manifest, Part, Root, Segment};
+use sheaf_core::layers::layers_of;
+use sheaf_core::records::Kept;
+use sheaf_core::{AttemptId, Boot, ByteRange, Call, Checkpoint, Epoch, Failure, FileName};
+use sheaf_core::{ObjectId, Rank, RunId, Status};
+use sheaf_net::Backoff;
+use sheaf_store::{Image, SegmentReader, SegmentWriter, Writer};
+
+use super::Keeper;
+
+/// The epoch of rank zero. Those that a coordinator grants are all below it.
+pub const FIRST_RANK_EPOCH: Epoch = Epoch(1 << 31);
+
+/// What the ranks of an open must be told of it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DraftTicket {
+    /// The attempt of the open.
+    pub owner: AttemptId,
+    /// The parity that the catalog asks for.
+    pub parity: u8,
+    /// The draft when it was opened.
+    pub revision: Revision,
+}
+
+/// One rank's way to a draft. Clones share their numbering of objects.
+#[derive(Clone)]
+pub struct DraftAccess {
+    keeper: Keeper,
+    owner: AttemptId,
+    parity: u8,
+    epoch: Epoch,
+    serials: Arc<AtomicU32>,
+}
+
+/// What is to become of a draft, in this order.
+#[derive(Debug, Default)]
+pub struct Change {
+    /// A generation of the open's overlay, with its least size and its segments. They are left out if
+    /// the draft has that generation.
+    pub overlay: Option<(u64, u64, Vec<Arc<Segment>>)>,
+    /// Each lies over those before it.
+    pub segments: Vec<Arc<Segment>>,
+    /// The file becomes at least this long.
+    pub least_size: u64,
+    /// The file becomes just this long.
+    pub size: Option<u64>,
+    /// Whether it is for a sync.
+    pub syncs: bool,
+}
+
+impl Change {
+    /// Whether nothing is left of it that `revision` lacks.
+    pub fn is_done_on(&self, revision: &Revision) -> bool {
+        let is_long_enough = self.least_size <= revision.kept.size && self.size.is_none();
+        self.overlay.is_none() && self.segments.is_empty() && is_long_enough
+    }
+}
+
+impl Keeper {
+    /// The access of one `rank` of the open that has this `ticket`.
+    pub fn access(self, ticket: &DraftTicket, rank: Rank) -> DraftAccess {
+        let (owner, epoch) = (ticket.owner, Epoch(FIRST_RANK_EPOCH.0 + rank.0));
+        DraftAccess { keeper: self, owner, parity: ticket.parity, epoch, serials: Arc::default() }
+    }
+}
+
+impl DraftAccess {
+    /// Starts to use the servers that the cluster file has now.
+    pub async fn update(&mut self) {
+        self.keeper = self.keeper.up_to_date().await;
+    }
+
+    /// A reader of the draft's segments.
+    pub fn reader(&self) -> Arc<dyn SegmentReader> {
+        self.keeper.context.reader()
+    }
+
+    /// Whether some reads will have to be rebuilt from parity.
+    pub fn is_degraded(&self) -> bool {
+        !self.keeper.context.servers.down().is_empty()
+    }
+
+    /// A writer of a new object.
+    pub fn writer(&self) -> Arc<dyn SegmentWriter> {
+        let (context, serial) = (&self.keeper.context, self.serials.fetch_add(1, Relaxed));
+        let object = ObjectId { attempt: self.owner, epoch: self.epoch, serial };
+        match &context.folder {
+            Some(folder) => folder.writer(object, Format::Segments),
+            None => Arc::new(
+                Writer::new(&context.servers, object, BTreeSet::new()).with_parity(self.parity),
+            ),
+        }
+    }
+
+    /// Does `step`, and again for as long as its failure may pass.
+    pub async fn retrying<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        mut step: impl FnMut() -> F,
+    ) -> Result<T, Failure> {
+        let mut tries = self.keeper.resume(self.owner).patience.tries(1);
+        loop {
+            let failure = match step().await {
+                Ok(done) => return Ok(done),
+                Err(failure) => self.keeper.context.servers.explain(failure),
+            };
+            if failure.status == Status::NoSpace {
+                self.keeper.make_room(self.owner, &BTreeSet::new(), true).await.ok();
+            }
+            tries.bear(failure).await?;
+        }
+    }
+
+    /// Stores a window. A writer never again uses a server that has refused it, so after a failure
+    /// the window goes in an object of its own, whose parts are given too.
+    pub async fn put(
+        &self,
+        writer: &dyn SegmentWriter,
+        extents: Extents,
+        bytes: Bytes,
+    ) -> Result<(Entry, Vec<Part>), Failure> {
+        if let Ok(data) = writer.put_window(&extents, bytes.clone()).await {
+            return Ok((Entry { extents, data }, Vec::new()));
+        }
+        let put_apart = async || {
+            let writer = self.writer();
+            Ok((writer.put_window(&extents, bytes.clone()).await?, writer.close().await?))
+        };
+        let (data, parts) = self.retrying(&put_apart).await?;
+        Ok((Entry { extents, data }, parts))
+    }
+
+    /// Makes a durable segment of what [`Self::put`] has stored with `writer`.
+    pub async fn finish(
+        &self,
+        writer: &dyn SegmentWriter,
+        stored: Vec<(Entry, Vec<Part>)>,
+    ) -> Result<Arc<Segment>, Failure> {
+        let (entries, parts): (Vec<_>, Vec<_>) = stored.into_iter().unzip();
+        let mut segment = match writer.finish(&entries, &parts.concat()).await {
+            Ok(segment) => segment,
+            // A sync that has failed may have dropped the bytes, and must not be tried again.
+            Err(failure) if self.keeper.context.folder.is_some() => return Err(failure),
+            Err(_) => {
+                let parts = [parts.concat(), writer.close().await?].concat();
+                let apart = async || self.writer().finish(&entries, &parts).await;
+                self.retrying(&apart).await?
+            }
+        };
+        self.seal(&mut Arc::make_mut(&mut segment).parts).await;
+        Ok(segment)
+    }
+
+    /// In a folder, closing the writer has synced them.
+    async fn seal(&self, parts: &mut [Part]) {
+        if self.keeper.context.folder.is_none() {
+            let lacking = self.keeper.context.servers.seal(parts.iter().copied()).await;
+            let unsealed = |part: &&mut Part| lacking.contains_key(&(part.server, part.object));
+            parts.iter_mut().filter(unsealed).for_each(|part| part.boot = Boot(0));
+        }
+    }
+
+    /// The newest revision of the `draft`.
+    pub async fn newest(&self, draft: RunId, syncs: bool) -> Result<Revision, Failure> {
+        self.keeper.context.ledger.draft(self.owner, draft, syncs).await
+    }
+
+    /// For a read-only open of `file`, takes in what has been synced or committed since.
+    pub async fn follow(&self, file: &FileName, job: JobDraft) -> Result<Revision, Failure> {
+        self.keeper.context.ledger.follow_draft(self.owner, file, job).await
+    }
+
+    /// Makes one revision after `known`, or after a newer one, and takes what that has out of
+    /// `change`. Also gives its [`Self::excess`].
+    pub async fn revise(
+        &self,
+        mut known: Revision,
+        change: &mut Change,
+    ) -> Result<(Revision, u64), Failure> {
+        let context = &self.keeper.context;
+        let mut backoff = Backoff::up_to(context.cluster.suspicion() / 16);
+        loop {
+            change.overlay.take_if(|(generation, ..)| *generation <= known.overlay);
+            if change.is_done_on(&known) {
+                return Ok((self.newest(known.draft, change.syncs).await?, 0));
+            }
+            let (new, count, excess) = match self.next_revision(&known, change).await {
+                Ok(next) => next,
+                // The revision may have been replaced, and then reclaimed.
+                Err(failure) => match self.newest(known.draft, false).await? {
+                    newest if newest.kept == known.kept => return Err(failure),
+                    newest => {
+                        known = newest;
+                        continue;
+                    }
+                },
+            };
+            known = context.ledger.revise_draft(self.owner, &known, &new, change.syncs).await?;
+            if known.kept.root.parts == new.kept.root.parts {
+                (change.overlay, change.size, change.least_size) = (None, None, 0);
+                change.segments.drain(..count);
+                return Ok((known, excess));
+            }
+            backoff.wait(&context.host).await;
+            known = self.newest(known.draft, false).await?;
+        }
+    }
+
+    /// Stores the manifest that `change` makes of `old`. Also says how many of its segments that has.
+    async fn next_revision(
+        &self,
+        old: &Revision,
+        change: &Change,
+    ) -> Result<(Revision, usize, u64), Failure> {
+        let mut image = self.manifest(&old.kept.root).await?;
+        let (overlay, least_size, small) =
+            change.overlay.clone().unwrap_or((old.overlay, 0, Vec::new()));
+        let (new, count) = layers_of(&[&small[..], &change.segments].concat());
+        let ends = new.slices().map(|slice| slice.range.end);
+        let sizes = ends.chain([least_size, change.least_size]);
+        let size = change.size.unwrap_or(sizes.fold(old.kept.size, u64::max));
+        let hidden = self.hidden_by(&new, &image).await?;
+        image = image.under(new, &hidden).cut_to(ByteRange::new(0, size));
+        let number = Checkpoint(old.kept.number.0 + 1);
+        let attempt = AttemptId { call: Call(number.0), ..self.owner };
+        let (root, arrays) = (self.store(&image).await?, Default::default());
+        let kept = Kept { number, attempt, size, root, arrays, ..old.kept.clone() };
+        let excess = image.excess(&self.keeper.context.cluster, size);
+        Ok((Revision { kept, overlay, ..old.clone() }, count - small.len(), excess))
+    }
+
+    /// Zero unless `revision` should be folded before more is added. Folding makes it less.
+    pub async fn excess(&self, revision: &Revision) -> Result<u64, Failure> {
+        let image = self.manifest(&revision.kept.root).await?;
+        Ok(image.excess(&self.keeper.context.cluster, revision.kept.size))
+    }
+
+    /// Reads a manifest, waiting a while for servers to return if that is what it takes.
+    pub async fn manifest(&self, root: &Root) -> Result<Manifest, Failure> {
+        self.keeper.resume(self.owner).manifest(root).await
+    }
+
+    /// The long ranges of which `new` has every byte, if `old` may have enough there to matter.
+    async fn hidden_by(&self, new: &Manifest, old: &Manifest) -> Result<Vec<ByteRange>, Failure> {
+        /// Extents that are read of each layer at a time.
+        const BATCH: usize = 1024;
+        let (stripe, mut hidden) = (self.keeper.context.cluster.stripe, Vec::<ByteRange>::new());
+        let (image, mut rest) = (Image::new(self.reader(), new.clone()), ByteRange::ALL);
+        let is_worth_it = old.bytes_under(new) >= stripe;
+        while is_worth_it && !rest.is_empty() {
+            let (until, held) = self.retrying(|| image.list_all(rest, BATCH)).await?;
+            for range in held {
+                match hidden.last_mut() {
+                    Some(last) if last.end == range.start => last.end = range.end,
+                    Some(short) if short.len() < stripe => *short = range,
+                    _ => hidden.push(range),
+                }
+            }
+            rest.start = until;
+        }
+        hidden.retain(|range| range.len() >= stripe);
+        Ok(hidden)
+    }
+
+    async fn store(&self, manifest: &Manifest) -> Result<Root, Failure> {
+        let try_once = async || {
+            let mut root = self.writer().root(manifest).await?;
+            self.seal(&mut root.parts).await;
+            // Another member may commit these files, and it syncs only the names of its own.
+            if let Some(folder) = &self.keeper.context.folder {
+                folder.sync_names(self.owner).await?;
+            }
+            Ok(root)
+        };
+        self.retrying(&try_once).await
+    }
+}

@@ -1,0 +1,36 @@
+//! The memory with which a rank stores and fetches the bytes of drafts by itself.
+
+use sheaf_net::Budget;
+use sheaf_net::os::parse_variable;
+
+/// What comes out of the rank's own 4 MB.
+const OWN: usize = 1 << 20;
+/// What comes out of the node's 128 MB, in equal parts, and the most that one rank takes of it.
+const OF_NODE: usize = 24 << 20;
+const MOST_OF_NODE: usize = 7 << 20;
+/// Launchers' names for the number of ranks on this node.
+const LOCAL_SIZES: [&str; 4] =
+    ["OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS", "PMI_LOCAL_SIZE", "PALS_LOCAL_SIZE"];
+
+/// It is for all of a process's files, and for either writing or reading at any one time.
+pub struct Allowance {
+    /// How many bytes it is.
+    pub bytes: usize,
+    /// The size of the largest window.
+    pub window: usize,
+    /// Windows that are being stored.
+    pub windows: Budget,
+}
+
+impl Allowance {
+    pub fn from_env() -> Self {
+        let variable = |name: &str| std::env::var(name).ok();
+        let number = |name: &&str| parse_variable::<usize>(&variable, name).ok().flatten();
+        let share =
+            LOCAL_SIZES.iter().find_map(number).and_then(|ranks| OF_NODE.checked_div(ranks));
+        let bytes = OWN + share.unwrap_or(0).min(MOST_OF_NODE);
+        sheaf_net::retain_buffers(bytes * 3 / 2);
+        let window = 1 << (bytes / 2).max(OWN).ilog2();
+        Self { bytes, window, windows: Budget::new(bytes) }
+    }
+}

@@ -1,0 +1,181 @@
+//! A rank's own segments, which are stored behind the caller while other ranks store theirs.
+//!
+//! Bytes are copied into a window, and a task stores that. A segment is a series of windows in file
+//! order, so a write that goes backwards begins a new one. Nobody else can see a segment until it is
+//! added to the draft.
+
+use std::sync::{Arc, OnceLock};
+
+use futures::future::try_join_all;
+use sheaf_coordinator::DraftAccess;
+use sheaf_core::ByteRange;
+use sheaf_core::extents::Extents;
+use sheaf_core::image::{Entry, Part, Segment};
+use sheaf_net::{Buffer, Task};
+use sheaf_store::SegmentWriter;
+
+use super::{Session, Span};
+use crate::{Failure, Memory};
+
+/// A segment ends at these sizes of its data and of its index. Its sync then runs behind the writes.
+const SEGMENT_BYTES: u64 = 64 << 20;
+const INDEX_BYTES: usize = 16 << 10;
+/// About what an entry takes in an index, without its extents.
+const ENTRY_BYTES: usize = 256;
+const EXTENTS_A_WINDOW: usize = 1 << 15;
+
+type Storing<T> = Task<Result<T, Failure>>;
+
+/// The segments that one rank has written to one draft, and has yet to hand over.
+pub struct Appender {
+    session: &'static Session,
+    access: DraftAccess,
+    open: Option<OpenSegment>,
+    finishing: Vec<Storing<Arc<Segment>>>,
+    /// The first failure to store a window. It stops later writes, which would each wait as long.
+    failure: Arc<OnceLock<Failure>>,
+    /// From the first byte that they have to the last.
+    hull: Option<ByteRange>,
+}
+
+struct OpenSegment {
+    writer: Arc<dyn SegmentWriter>,
+    windows: Vec<Storing<(Entry, Vec<Part>)>>,
+    end: u64,
+    bytes: u64,
+    index_bytes: usize,
+}
+
+/// Ranges in file order, of which those that touch are joined.
+#[derive(Default)]
+pub(super) struct Joined {
+    extents: Extents,
+    pub last: ByteRange,
+}
+
+impl Joined {
+    pub fn push(&mut self, range: ByteRange) {
+        if range.start != self.last.end {
+            (!self.last.is_empty()).then(|| self.extents.push(self.last));
+            self.last.start = range.start;
+        }
+        self.last.end = range.end;
+    }
+
+    pub fn finish(mut self) -> Extents {
+        self.extents.push(self.last);
+        self.extents
+    }
+}
+
+struct Window {
+    ranges: Joined,
+    buffer: Buffer,
+    filled: usize,
+}
+
+impl Window {
+    /// Takes as much from the start of `range` as there is room for, and says how much that was.
+    fn take(&mut self, range: ByteRange, memory: &dyn Memory, position: u64) -> u64 {
+        let length = range.len().min((self.buffer.len() - self.filled) as u64);
+        memory.read(position, &mut self.buffer[self.filled..][..length as usize]);
+        self.ranges.push(ByteRange::at(range.start, length));
+        self.filled += length as usize;
+        length
+    }
+
+    fn precedes(&self, offset: u64) -> bool {
+        self.filled < self.buffer.len()
+            && self.ranges.last.end <= offset
+            && self.ranges.extents.count() < EXTENTS_A_WINDOW
+    }
+}
+
+impl Appender {
+    /// One that has no segments.
+    pub fn new(session: &'static Session, access: DraftAccess) -> Self {
+        let (open, finishing, failure, hull) = Default::default();
+        Self { session, access, open, finishing, failure, hull }
+    }
+
+    /// From the first byte that it holds to the last, if it holds any.
+    pub fn hull(&self) -> Option<ByteRange> {
+        self.hull
+    }
+
+    /// How many segments it holds.
+    pub fn count(&self) -> usize {
+        self.finishing.len() + usize::from(self.open.is_some())
+    }
+
+    /// Copies `spans`, which have `length` bytes in all. It waits only for memory.
+    pub fn write(
+        &mut self,
+        spans: impl Iterator<Item = Span>,
+        mut length: u64,
+        memory: &dyn Memory,
+    ) -> Result<(), Failure> {
+        let mut filling: Option<Window> = None;
+        for (piece, mut position) in spans {
+            let mut rest = ByteRange::at(piece.offset, piece.length);
+            while !rest.is_empty() {
+                if let Some(full) = filling.take_if(|window| !window.precedes(rest.start)) {
+                    self.store(full)?;
+                }
+                let window = filling.get_or_insert_with(|| self.window(length));
+                let taken = window.take(rest, memory, position);
+                (rest.start, position, length) =
+                    (rest.start + taken, position + taken, length - taken);
+            }
+        }
+        filling.map_or(Ok(()), |last| self.store(last))
+    }
+
+    fn window(&self, wanted: u64) -> Window {
+        let allowance = &self.session.allowance;
+        let length = wanted.min(allowance.window as u64) as usize;
+        self.session.make_way_for(length);
+        let buffer = self.session.wait(allowance.windows.buffer(length));
+        Window { ranges: Joined::default(), buffer, filled: 0 }
+    }
+
+    fn store(&mut self, Window { ranges, buffer, filled }: Window) -> Result<(), Failure> {
+        let (extents, bytes) = (ranges.finish(), buffer.freeze().slice(..filled));
+        let hull = extents.hull();
+        self.hull = Some(self.hull.map_or(hull, |all| all.cover(hull)));
+        let is_over = |open: &OpenSegment| {
+            hull.start < open.end || open.bytes >= SEGMENT_BYTES || open.index_bytes >= INDEX_BYTES
+        };
+        if self.open.as_ref().is_some_and(is_over) {
+            self.end_segment();
+        }
+        let (access, failure) = (self.access.clone(), self.failure.clone());
+        let open = self.open.get_or_insert_with(|| {
+            let (windows, end, bytes, index_bytes) = Default::default();
+            OpenSegment { writer: access.writer(), windows, end, bytes, index_bytes }
+        });
+        (open.end, open.bytes) = (hull.end, open.bytes + extents.bytes());
+        open.index_bytes += ENTRY_BYTES + extents.encoded_len();
+        let writer = open.writer.clone();
+        open.windows.push(self.session.spawn(async move {
+            let stored = access.put(&*writer, extents, bytes).await;
+            stored.inspect_err(|why| _ = failure.set(why.clone()))
+        }));
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Has the next write begin a new segment, and starts to make the last one durable.
+    pub fn end_segment(&mut self) {
+        let Some(OpenSegment { writer, windows, .. }) = self.open.take() else { return };
+        let access = self.access.clone();
+        let finish = async move { access.finish(&*writer, try_join_all(windows).await?).await };
+        self.finishing.push(self.session.spawn(finish));
+    }
+
+    /// Waits until all its segments are durable, and hands them over, the oldest first.
+    pub fn finish(&mut self) -> Result<Vec<Arc<Segment>>, Failure> {
+        self.end_segment();
+        let (finishing, _) = (std::mem::take(&mut self.finishing), self.hull.take());
+        self.session.wait(try_join_all(finishing))
+    }
+}
