@@ -1,8 +1,10 @@
 """Writes that wait in buffers, overlays and the ranks' own segments, and opens that share a draft."""
 
+import re
 import sys
+from array import array
 
-from rig import CLIENTS, MPIS, Rig
+from rig import CLIENTS, MPIS, PATIENCE, Rig
 
 
 class SmallCalls(Rig):
@@ -26,6 +28,34 @@ class SmallCalls(Rig):
                 for name, contents in expected.items():
                     self.assertEqual(self.export(name).read_bytes(), contents)
                     self.sheaf("rm", name)
+
+    def interleave(self, ranks, how, records, passes=1):
+        """Gives the size of the file, and how many times its draft was folded or saved to."""
+        self.env["SHEAF_LOG"] = "info"
+        client = self.compile("mpicc.openmpi", "layers.c")
+        job = self.launch("openmpi", ranks, client, how, records, passes)
+        log = job.communicate(timeout=PATIENCE)[1]
+        self.assertEqual(job.returncode, 0, log)
+        expected = array("l", range(ranks * records * 5876)).tobytes()
+        self.assertTrue(self.export("layers").read_bytes() == expected)
+        self.sheaf("verify", "layers")
+        return len(expected), len(re.findall(r'event\W+draft', log))
+
+    def test_small_writes_are_not_saves(self):
+        for how in ["alone", "together"]:
+            self.assertEqual(self.interleave(4, how, 100)[1], 0)
+
+    def test_layers_that_pile_up_are_folded(self):
+        self.assertIn(self.interleave(2, "zigzag", 150)[1], range(1, 5))
+
+    def test_more_ranks_than_an_image_may_have_layers(self):
+        self.assertGreater(self.interleave(66, "alone", 25)[1], 0)
+        self.sheaf("rm", "layers")
+        self.assertEqual(self.interleave(66, "together", 2)[1], 2)
+
+    def test_a_file_that_is_written_over_and_over_does_not_grow(self):
+        size, _ = self.interleave(4, "alone", 50, passes=8)
+        self.eventually("old passes were freed", lambda: self.stored_bytes() < 3 * size)
 
 
 class SmallCallsInFolder(SmallCalls):
