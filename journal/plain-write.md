@@ -75,19 +75,23 @@ share memory. **Ranks that send their own stripes were not built.** `plain` is t
 
 ## On one machine
 
-32 quiet cores and one disk, 32 ranks on 8 nodes, 10 servers. 0.2.0 and the new build ran alternately, three times each.
-Milliseconds: each run's median of the saves after the first.
+32 quiet cores and one disk, 32 ranks on 8 nodes, 10 servers. 0.2.0 and `758d8ea` ran alternately, three times each.
+Milliseconds: each run's median of the saves after the first ([all](results/one-machine.txt)).
 
-| | 0.2.0 | now, 8 separate aggregators | now, in the job |
-| --- | --- | --- | --- |
-| Cirrus-9, 2 GB | 1,011, 1,381, 1,359 | 1,283, 1,197, 1,260 | 1,032, 1,175, 1,097 |
-| its restart on another grid | 912, 949, 891 | 890, 1,051, 945 | 889, 882, 850 |
-| `plain`, 2 GB | 859, 1,033, 1,171 | 984, 963, 1,135 | |
-| skewed, 2 GB | 1,285, 1,385, 1,407 | 1,288, 1,274, 1,467 | 1,222, 1,395, 1,347 |
-| tiny pieces, 128 MB | 193, 211, 231 | 211, 221, 228 | 216, 243, 242 |
-| 8 MB | 26, 30, 27 | 31, 29, 30 | 30, 28, 30 |
-| 2% of 1 GB | 84, 83, 79 | 102, 112, 114 | 144, 120, 112 |
+| | 0.2.0 | now, 8 separate aggregators | now, in the job | that, as a share of `plain`'s speed |
+| --- | --- | --- | --- | --- |
+| Cirrus-9, 2 GB | 964, 1,132, 1,432 | 1,176, 1,089, 1,118 | 1,040, 1,021, 1,152 | 92, 99, 87% |
+| records | 987, 1,109, 1,185 | 1,139, 1,125, 1,157 | 1,107, 1,059, 1,088 | 98, 88, 91% |
+| holes | 1,086, 1,184, 1,304 | 1,159, 1,092, 1,175 | 1,072, 1,130, 1,088 | 95, 88, 90% |
+| skewed | 1,237, 1,137, 1,300 | 1,029, 1,054, 1,043 | 1,065, 1,090, 1,130 | 90, 89, 94% |
+| Cirrus-9's restart on another grid | 718, 753, 787 | 814, 793, 798 | 733, 751, 825 | |
+| tiny pieces, 128 MB, the first save | 442, 372, 427 | 370, 378, 337 | 352, 355, 368 | |
+| and later ones | 173, 174, 197 | 186, 183, 183 | 226, 217, 193 | |
+| 8 MB | 26, 23, 25 | 27, 28, 28 | 27, 27, 29 | |
+| 2% of 1 GB | 97, 104, 111 | 92, 98, 101 | 104, 102, 104 | |
 
-In the job, large pieces reach 95, 82 and 103% of `plain`, against an aim of 90. With separate aggregators they reach 77 to 90%.
-**A 2% update has fallen behind 0.2.0, by a third to a half**, and a small save by about 3 ms. The suspects are updates over a gathered
-layer, whose folds open an index for every node, and the commit's second sync on the servers. Neither has been shown.
+In the job, large pieces reach 90 to 92% of `plain` in the median, against an aim of 90. With separate aggregators they reach 83 to 96%.
+The disk is the limit for all of them. The 2% update, which had fallen behind by a third to a half, is level again.
+
+**Two rows are behind 0.2.0.** A small save takes 2 to 3 ms longer, probably for the commit's copy on the servers, which 0.2.0 did not make. And
+in the job, later saves of tiny pieces take a quarter longer, while the first is faster.
