@@ -193,7 +193,7 @@ extern "C" fn core_byte_offset(file: &Handle, offset: i64, byte: &mut i64) -> c_
 
 #[unsafe(no_mangle)]
 extern "C" fn core_size(file: &Handle, size: &mut i64) -> c_int {
-    guarded(|| file.lock().file.size().map(|found| *size = found as i64))
+    guarded(|| file.lock().size().map(|found| *size = found as i64))
 }
 
 #[unsafe(no_mangle)]

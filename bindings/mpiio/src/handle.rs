@@ -117,6 +117,15 @@ impl Handle {
         Ok(())
     }
 
+    /// In atomic mode, asking for the size is like reading all of the file.
+    pub fn size(&mut self) -> Result<u64> {
+        if !self.needs_locks() {
+            return self.file.size();
+        }
+        let file = &mut self.file;
+        self.hub.locked(0..u64::MAX, false, || file.publish(false).and_then(|()| file.size()))
+    }
+
     pub fn seek(&mut self, offset: i64, whence: Whence) -> Result<()> {
         self.unless_sequential()?;
         self.position = self.sought(offset, whence, |handle| Ok(handle.position))?;
@@ -244,7 +253,7 @@ impl Handle {
         let from = match whence {
             Whence::Start => 0,
             Whence::Pointer => pointer(self)?,
-            Whence::End => self.view.end(self.file.size()?),
+            Whence::End => self.size().map(|size| self.view.end(size))?,
             Whence::Invalid => return Err(Class::ARGUMENT.because("a seek has no such origin")),
         };
         let position = from.checked_add(offset).filter(|position| *position >= 0);

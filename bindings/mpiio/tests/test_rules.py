@@ -48,6 +48,10 @@ class Rules(Rig):
         self.job("openmpi", 5, client, self.prefix("openmpi") + "columns", 300000)
         self.assertTrue(self.written("openmpi", "columns") == array("q", range(1500000)).tobytes())
 
+    def test_every_kind_of_call_in_a_random_order(self):
+        for seed, mpi in enumerate(MPIS):
+            self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "mixed.c", "-O2"), self.prefix(mpi), seed, 60)
+
     def test_fortran(self):
         self.check("rules.f90", fortran=struct.pack(">4i", *range(4)))
 
@@ -64,6 +68,14 @@ class PathRules(Rules):
 
     def written(self, mpi, name):
         return (self.dir / f"{mpi}-{name}").read_bytes()
+
+
+class Faults(Rig):
+    def test_calls_of_every_kind_outlast_the_loss_of_a_server(self):
+        job = self.launch("mpich", 4, self.compile("mpicc.mpich", "mixed.c", "-O2"), "sheaf:", 2, 80)
+        self.assertEqual(job.stdout.readline(), "begun\n")
+        self.destroy(self.servers()[0])
+        self.finish(job)
 
 
 class Formats(Rig):
