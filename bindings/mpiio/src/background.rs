@@ -91,8 +91,9 @@ fn run(comm: Comm, state: &State, messages: mpsc::Receiver<Message>) {
         match message {
             Message::Mark(mark) => _ = mark.set(()),
             Message::Call(Call { writes, access, completion }) => {
-                let number = numbers.next().unwrap_or_default();
-                let made = caught(|| match lock_together(comm, state, number) {
+                let has_bytes = access.as_ref().is_ok_and(|(access, _)| access.length > 0);
+                let start = Request::Start { call: numbers.next().unwrap_or_default(), has_bytes };
+                let made = caught(|| match lock_together(comm, state, start) {
                     Some(mut share) => {
                         let needs_peers = share.contents.as_ordinary().is_some();
                         if needs_peers && !std::mem::replace(&mut has_sought_peers, true) {
@@ -100,6 +101,7 @@ fn run(comm: Comm, state: &State, messages: mpsc::Receiver<Message>) {
                         }
                         make(&mut share, comm, writes, access)
                     }
+                    None if !has_bytes => access.map(|_| 0),
                     None => make(&mut state.lock(), Comm::ALONE, writes, access),
                 });
                 completion.set(made.and_then(|result| result)).ok();
@@ -114,8 +116,8 @@ fn run(comm: Comm, state: &State, messages: mpsc::Receiver<Message>) {
 ///
 /// The application's thread may hold the file in a barrier, and wait there for a rank that is
 /// itself waiting for this call. So no rank keeps the file unless all have it.
-fn lock_together(comm: Comm, state: &State, call: u64) -> Option<MutexGuard<'_, Share>> {
-    let is_together = ask(Request::Start { call }, &[]).inspect_err(warn).ok()? == [1];
+fn lock_together(comm: Comm, state: &State, start: Request) -> Option<MutexGuard<'_, Share>> {
+    let is_together = ask(start, &[]).inspect_err(warn).ok()? == [1];
     for _ in (0..TRIES).filter(|_| is_together) {
         let share = state.try_lock_for(EACH_TRY);
         if caught(|| comm.max(share.is_none().into())).inspect_err(warn).ok()? == 0 {

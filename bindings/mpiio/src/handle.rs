@@ -5,6 +5,7 @@ use crate::buffer::{Buffer, Given};
 use crate::error::{Class, Result};
 use crate::file::{File, Transfer};
 use crate::hub::Hub;
+use crate::layout::Layout;
 use crate::view::{Access, View, Wanted};
 
 /// Where a transfer starts. At the shared pointer, a collective one is in the order of the ranks.
@@ -42,6 +43,11 @@ pub struct Handle {
     shared_epoch: u64,
     pub is_atomic: bool,
     hub: Hub,
+}
+
+/// Whether moving its bytes alone costs a rank less than waiting to agree with the others.
+fn is_trivial(access: &Access) -> bool {
+    access.length <= 1 << 16 && (access.length == 0 || access.run_at(0).1 >= access.length)
 }
 
 impl Handle {
@@ -179,17 +185,28 @@ impl Handle {
         };
         self.has_started = true;
         let access = self.prepare(Transfer { writes, together: true }, start, given);
-        let worker = match &mut self.worker {
-            Some(worker) => worker,
-            none => none.insert(Worker::spawn(self.file.comm(), self.file.state(), connection)?),
-        };
         if let (Start::Individual, Ok((access, _))) = (start, &access) {
             self.position += self.view.units(access.length);
         }
-        // A bad argument is reported at once, and the call is still made, to fail it on all ranks.
-        let (refusal, completion) = (access.as_ref().err().cloned(), Completion::default());
+        let state = self.file.state();
+        // A rank that has its result at once still joins the call, since others may need it there.
+        let (result, access) = match access {
+            Err(error) => (Some(Err(error.clone())), Err(error)),
+            Ok((access, buffer)) if is_trivial(&access) && !state.is_locked() => {
+                let alone = Transfer { writes, together: false };
+                let moved = self.file.transfer(alone, Ok(access), buffer.memory());
+                let nothing = self.view.access(0, Layout::default()).map(|it| (it, Buffer::empty()));
+                (Some(moved.map(|moved| buffer.bytes_in_memory(moved))), nothing)
+            }
+            access => (None, access),
+        };
+        let worker = match &mut self.worker {
+            Some(worker) => worker,
+            none => none.insert(Worker::spawn(self.file.comm(), state, connection)?),
+        };
+        let completion = Completion::default();
         worker.start(Call { writes, access, completion: completion.clone() });
-        refusal.map_or(Ok(completion), Err)
+        result.map_or(Ok(completion), |moved| Ok(Completion::new(Ok(moved?).into())))
     }
 
     /// Checks a call's arguments, and moves the shared pointer if it starts there.

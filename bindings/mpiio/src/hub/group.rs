@@ -36,6 +36,8 @@ pub struct Group {
     /// The first nonblocking call that is undecided, and the ranks that have started it.
     next_call: u64,
     started: Vec<Sender<Reply>>,
+    /// Whether any of those has bytes left to move.
+    has_bytes: bool,
     /// The last call for which ranks were late, and how many of those have yet to start it.
     late: (u64, usize),
     round: Vec<(u32, Vec<u8>, Sender<Reply>)>,
@@ -82,7 +84,7 @@ impl Group {
 
     /// A rank has started a nonblocking call. The answer is 1 if all ranks make it together, and 0
     /// if each makes it alone. All ranks get the same answer.
-    pub fn start(&mut self, call: u64) -> Receiver<Reply> {
+    pub fn start(&mut self, call: u64, has_bytes: bool) -> Receiver<Reply> {
         let (waiter, answer) = channel();
         if call < self.next_call {
             self.late.1 = self.late.1.saturating_sub(usize::from(call == self.late.0));
@@ -90,11 +92,12 @@ impl Group {
             return answer;
         }
         self.started.push(waiter);
+        self.has_bytes |= has_bytes;
         // A rank that is still late for an earlier call is not waited for again.
         if self.late.1 > 0 || self.is_broken || call > self.next_call {
             self.decide(call, false);
         } else if self.started.len() == self.size {
-            self.decide(call, true);
+            self.decide(call, self.has_bytes);
         }
         answer
     }
@@ -108,7 +111,7 @@ impl Group {
     }
 
     fn decide(&mut self, call: u64, together: bool) {
-        self.next_call = call + 1;
+        (self.next_call, self.has_bytes) = (call + 1, false);
         self.started.drain(..).for_each(|waiter| drop(waiter.send([u8::from(together)].into())));
     }
 
@@ -173,16 +176,26 @@ mod tests {
     #[test]
     fn ranks_go_alone_until_a_late_one_has_caught_up() {
         let mut group = Group::new(2);
-        let mut early = group.start(0);
+        let mut early = group.start(0, true);
         assert_eq!(early.try_recv(), Err(Empty));
         group.stop_waiting(0);
         assert_eq!(early.try_recv(), Ok([0].into()));
         for call in [1, 0, 1] {
-            assert_eq!(group.start(call).try_recv(), Ok([0].into()));
+            assert_eq!(group.start(call, true).try_recv(), Ok([0].into()));
         }
-        let mut early = group.start(2);
+        let mut early = group.start(2, true);
         group.stop_waiting(1);
-        assert_eq!((group.start(2).try_recv(), early.try_recv()), (Ok([1].into()), Ok([1].into())));
+        assert_eq!((group.start(2, true).try_recv(), early.try_recv()), (Ok([1].into()), Ok([1].into())));
+    }
+
+    #[test]
+    fn a_call_is_made_together_if_any_rank_has_bytes_left() {
+        let mut group = Group::new(2);
+        for (call, first, second) in [(0, true, false), (1, false, false), (2, false, true)] {
+            let (mut early, expected) = (group.start(call, first), Ok([(first || second).into()].into()));
+            assert_eq!(group.start(call, second).try_recv(), expected);
+            assert_eq!(early.try_recv(), expected);
+        }
     }
 
     #[test]
@@ -195,6 +208,6 @@ mod tests {
         group.break_rounds();
         assert_eq!(stranded.try_recv(), Err(Closed));
         assert_eq!(group.contribute(0, vec![], Combination::Joined).try_recv(), Err(Closed));
-        assert_eq!(group.start(7).try_recv(), Ok([0].into()));
+        assert_eq!(group.start(7, true).try_recv(), Ok([0].into()));
     }
 }

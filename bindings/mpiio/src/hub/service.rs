@@ -118,9 +118,9 @@ impl Peer {
                 group.lock().unlock(rank);
                 return Some(Reply::default());
             }
-            Request::Start { call } => {
+            Request::Start { call, has_bytes } => {
                 self.has_started = true;
-                let mut decision = group.lock().start(call);
+                let mut decision = group.lock().start(call, has_bytes);
                 if let Ok(decided) = timeout(STARTING, &mut decision).await {
                     return decided.ok();
                 }

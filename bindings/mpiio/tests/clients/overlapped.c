@@ -69,6 +69,17 @@ static void mixed_with_blocking_calls(void) {
     }
 }
 
+/* A rank with one number needs no help, and one with none has nothing to do. Both still take part. */
+static void uneven_parts(void) {
+    MPI_Request request;
+    MPI_Status status;
+    int count = rank < 2 ? rank : COUNT;
+    for (int i = 0; i < count; i++) mine[i] += 7;
+    OK(MPI_File_iwrite_at_all(file, 0, mine, count, MPI_INT, &request) || MPI_Wait(&request, &status));
+    CHECK(count_of(&status, MPI_INT) == count);
+    check_written();
+}
+
 static void note(MPI_File *handle, int *class, ...) {
     handled = *class;
 }
@@ -82,7 +93,7 @@ static void one_mistake_fails_all(void) {
     for (int is_several = 0; is_several < 2; is_several++) {
         handled = 0;
         OK(MPI_File_iread_at_all(file, 0, found, 1, MPI_INT, &requests[0]));
-        int code = MPI_File_iwrite_at_all(file, rank == 1 ? -1 : 0, &rank, 1, MPI_INT, &requests[1]);
+        int code = MPI_File_iwrite_at_all(file, rank == 1 ? -1 : 0, (int[2]){0}, 2, MPI_INT, &requests[1]);
         if (rank != 1 && is_several) {
             FAILS(MPI_Waitall(2, requests, statuses), IN_STATUS);
             OK(statuses[0].MPI_ERROR);
@@ -105,6 +116,7 @@ int main(int count, char **arguments) {
     OK(view(file, 0, MPI_INT, committed(column)));
     progress();
     mixed_with_blocking_calls();
+    uneven_parts();
     one_mistake_fails_all();
     /* The close waits for a call whose request was freed. */
     MPI_Request request = start_writing(0);
