@@ -16,7 +16,7 @@ Only the last of these was built. The others were ruled out by reasoning, not by
 
 That thread is the hub (`bindings/mpiio/src/hub`). An open costs it two reductions and a broadcast, and ranks connect
 only when they first need it. It is a star, and so does not scale as MPI's trees do: rank 0 holds up to two sockets for each rank, and a round
-takes time in proportion to the ranks. If its limit on descriptors is below four for each rank, nonblocking calls go alone.
+takes time in proportion to the ranks. If its limit on descriptors is below eight for each rank, nonblocking calls go alone.
 
 The hub has no redundancy. It lives and dies with rank 0, without which the file cannot be committed anyway. A paused
 rank 0 makes the others wait. A request is never repeated, so a broken connection is an error, and never a pointer that moved twice.
@@ -54,11 +54,39 @@ hub decides for all. Ranks go alone if one is 10 s late or cannot connect, and t
 if they cannot all take the file's lock within a second. That happens in a legal program: one rank is in `MPI_Barrier`, where the
 layer publishes writes under that lock, and another is in `MPI_Wait`.
 
+### Two wrong guesses
+
+I had taken agreeing to be all that the threads needed. But on an ordinary path, tiny pieces are exchanged between the ranks
+through MPI, and without that each rank wrote its own. So the threads now connect to each other (`hub/peers.rs`), after checking
+that each can reach the next. These are the seconds from open to close, sync included, for 4 ranks that each write a column of
+8-byte numbers (`tests/clients/columns.c`, MPICH). The machine was busy. Each is the range of three runs, or one run, in
+[results/mpiio-nonblocking.txt](results/mpiio-nonblocking.txt).
+
+| | 64 MB, a local disk | 6.4 MB, CephFS with four clients |
+| --- | --- | --- |
+| ROMIO, `iwrite_all` | 1.06 to 1.16 | 0.34 to 0.91 |
+| Sheaf, `write_all` | 0.11 to 0.14 | 0.33 to 0.85 |
+| Sheaf, `iwrite_all`, no exchange | 0.18 to 0.24 | over 60 |
+| **Sheaf, `iwrite_all`** | 0.11 to 0.39 | 0.29 to 0.70 |
+
+One earlier run of `write_all` on CephFS stalled for six minutes, until it was ended. Nothing was captured, 63 more runs did not
+stall, and the cause is not known.
+
+I had also expected the hub's rounds to cost nothing beside a call. MPICH's `iwriteatallf90` makes thousands of calls of four bytes,
+and waits for each. It took 22 s on a path and 69 s on a cluster, where ROMIO takes 1. Now a rank with one small run moves it at once, and its
+thread joins the call with nothing, in case others need it. If no rank has bytes left, the call is one round. That gives 5 and 7 s.
+
 ## external32
 
 Converting through a buffer would make a save of each megabyte, or break the memory limit. So numbers are converted as
 they are copied. A copy may end within a number, and copies come in any order, so the parts of such a number are kept until it is whole.
 The bounds of a file type are worked out with the file's sizes, as the standard says.
+
+## Views
+
+A type's tree gives, without being flattened, its lowest and highest byte and whether its runs ascend. That is enough to refuse what
+ROMIO refuses. Copies of a file type may also overlap *each other*, which MPI forbids and ROMIO does not check. Only an access that spans
+two such copies is refused.
 
 ## Errors
 

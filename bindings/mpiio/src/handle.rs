@@ -195,7 +195,8 @@ impl Handle {
             Ok((access, buffer)) if is_trivial(&access) && !state.is_locked() => {
                 let alone = Transfer { writes, together: false };
                 let moved = self.file.transfer(alone, Ok(access), buffer.memory());
-                let nothing = self.view.access(0, Layout::default()).map(|it| (it, Buffer::empty()));
+                let nothing =
+                    self.view.access(0, Layout::default()).map(|it| (it, Buffer::empty()));
                 (Some(moved.map(|moved| buffer.bytes_in_memory(moved))), nothing)
             }
             access => (None, access),

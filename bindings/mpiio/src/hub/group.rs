@@ -185,14 +185,18 @@ mod tests {
         }
         let mut early = group.start(2, true);
         group.stop_waiting(1);
-        assert_eq!((group.start(2, true).try_recv(), early.try_recv()), (Ok([1].into()), Ok([1].into())));
+        assert_eq!(
+            (group.start(2, true).try_recv(), early.try_recv()),
+            (Ok([1].into()), Ok([1].into()))
+        );
     }
 
     #[test]
     fn a_call_is_made_together_if_any_rank_has_bytes_left() {
         let mut group = Group::new(2);
         for (call, first, second) in [(0, true, false), (1, false, false), (2, false, true)] {
-            let (mut early, expected) = (group.start(call, first), Ok([(first || second).into()].into()));
+            let (mut early, expected) =
+                (group.start(call, first), Ok([(first || second).into()].into()));
             assert_eq!(group.start(call, second).try_recv(), expected);
             assert_eq!(early.try_recv(), expected);
         }
