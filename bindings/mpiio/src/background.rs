@@ -24,6 +24,9 @@ use crate::view::Access;
 const TRIES: u32 = 100;
 const EACH_TRY: Duration = Duration::from_millis(10);
 
+/// A request can end before its call has left the queue. This bounds the memory that those take.
+const MOST_UNAWAITED: usize = 256;
+
 thread_local! {
     static CONNECTION: RefCell<Option<Connection>> = const { RefCell::new(None) };
     static PEERS: RefCell<Option<Peers>> = const { RefCell::new(None) };
@@ -33,18 +36,22 @@ thread_local! {
 pub type Completion = Arc<OnceLock<Result<u64>>>;
 
 pub struct Call {
+    /// How many such calls the handle has had before. It is the same on all ranks.
+    pub number: u64,
     pub writes: bool,
     pub access: Result<(Access, Buffer)>,
     pub completion: Completion,
 }
 
 enum Message {
-    Call(Call),
+    Call(Call, Arc<()>),
     /// It is set once all earlier calls have ended.
     Mark(Arc<OnceLock<()>>),
 }
 
 pub struct Worker {
+    /// Each call that has yet to end holds a reference.
+    backlog: Arc<()>,
     queue: Option<mpsc::Sender<Message>>,
     thread: Option<JoinHandle<()>>,
 }
@@ -58,11 +65,16 @@ impl Worker {
             run(comm.without_mpi(), &state, messages);
         });
         let thread = thread.map_err(|error| Class::IO.because(format!("no thread: {error}")))?;
-        Ok(Self { queue: Some(queue), thread: Some(thread) })
+        Ok(Self { backlog: Arc::default(), queue: Some(queue), thread: Some(thread) })
     }
 
     pub fn start(&self, call: Call) {
-        self.send(Message::Call(call));
+        self.send(Message::Call(call, self.backlog.clone()));
+    }
+
+    /// Whether so many calls are queued that the program should have to wait for its next.
+    pub fn is_behind(&self) -> bool {
+        Arc::strong_count(&self.backlog) > MOST_UNAWAITED
     }
 
     /// Waits until every call that was started has ended.
@@ -86,13 +98,13 @@ impl Drop for Worker {
 }
 
 fn run(comm: Comm, state: &State, messages: mpsc::Receiver<Message>) {
-    let (mut numbers, mut has_sought_peers) = (0.., false);
+    let mut has_sought_peers = false;
     for message in messages {
         match message {
             Message::Mark(mark) => _ = mark.set(()),
-            Message::Call(Call { writes, access, completion }) => {
+            Message::Call(Call { number, writes, access, completion }, _in_backlog) => {
                 let has_bytes = access.as_ref().is_ok_and(|(access, _)| access.length > 0);
-                let start = Request::Start { call: numbers.next().unwrap_or_default(), has_bytes };
+                let start = Request::Start { call: number, has_bytes };
                 let made = caught(|| match lock_together(comm, state, start) {
                     Some(mut share) => {
                         let needs_peers = share.contents.as_ordinary().is_some();

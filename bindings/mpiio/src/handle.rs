@@ -32,6 +32,8 @@ pub struct Handle {
     worker: Option<Worker>,
     /// Whether a nonblocking collective call has started since the last blocking one.
     has_started: bool,
+    /// How many have started in all.
+    started: u64,
     pub file: File,
     pub view: View,
     /// Whether this rank has written through that view in an independent call.
@@ -58,6 +60,7 @@ impl Handle {
         Ok(Self {
             worker: None,
             has_started: false,
+            started: 0,
             file,
             view: View::whole(),
             has_written_alone: false,
@@ -183,16 +186,18 @@ impl Handle {
             let moved = self.transfer(Transfer { writes, together: false }, start, given)?;
             return Ok(Completion::new(Ok(moved).into()));
         };
-        self.has_started = true;
+        let number = self.started;
+        (self.has_started, self.started) = (true, number + 1);
         let access = self.prepare(Transfer { writes, together: true }, start, given);
         if let (Start::Individual, Ok((access, _))) = (start, &access) {
             self.position += self.view.units(access.length);
         }
         let state = self.file.state();
+        let is_free = !state.is_locked() && !self.worker.as_ref().is_some_and(Worker::is_behind);
         // A rank that has its result at once still joins the call, since others may need it there.
         let (result, access) = match access {
             Err(error) => (Some(Err(error.clone())), Err(error)),
-            Ok((access, buffer)) if is_trivial(&access) && !state.is_locked() => {
+            Ok((access, buffer)) if is_free && is_trivial(&access) => {
                 let alone = Transfer { writes, together: false };
                 let moved = self.file.transfer(alone, Ok(access), buffer.memory());
                 let nothing =
@@ -206,7 +211,7 @@ impl Handle {
             none => none.insert(Worker::spawn(self.file.comm(), state, connection)?),
         };
         let completion = Completion::default();
-        worker.start(Call { writes, access, completion: completion.clone() });
+        worker.start(Call { number, writes, access, completion: completion.clone() });
         result.map_or(Ok(completion), |moved| Ok(Completion::new(Ok(moved?).into())))
     }
 

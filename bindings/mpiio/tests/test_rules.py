@@ -56,8 +56,10 @@ class Rules(Rig):
         self.check("rules.f90", fortran=struct.pack(">4i", *range(4)))
 
 
-class FolderRules(Rules):
+class FolderRules(Rig):
     folder_format = "segments"
+    prefix = Rules.prefix
+    test_every_kind_of_call_in_a_random_order = Rules.test_every_kind_of_call_in_a_random_order
 
 
 class PathRules(Rules):
