@@ -75,7 +75,8 @@ stall, and the cause is not known.
 I had also expected the hub's rounds to cost nothing beside a call. MPICH's `iwriteatallf90` makes thousands of calls of four bytes,
 and waits for each. It took 22 s on a path and 69 s on a cluster, where ROMIO takes 1. Now a rank with one small run moves it at once, and its
 thread joins the call with nothing, in case others need it. If no rank has bytes left, the call is one round. That gives 5 and 7 s.
-A rank that is 256 calls ahead of its thread stops taking this shortcut, so that the queue stays short.
+A rank that is 256 calls ahead of its thread stops taking this shortcut, so that the queue stays short. Nor does a read take it
+after a collective write: `tests/clients/mixed.c` found that it then missed bytes that other ranks had yet to publish. MPI allows that, but ROMIO's users do not expect it.
 
 ## external32
 

@@ -38,6 +38,8 @@ pub struct Handle {
     pub view: View,
     /// Whether this rank has written through that view in an independent call.
     has_written_alone: bool,
+    /// Whether there has been a collective write, which other ranks may not have published.
+    has_written_together: bool,
     /// The individual file pointer, as an offset of the view.
     pub position: i64,
     /// Where the shared pointer was last set, and how often it has been. The hub counts from there.
@@ -64,6 +66,7 @@ impl Handle {
             file,
             view: View::whole(),
             has_written_alone: false,
+            has_written_together: false,
             position,
             shared_origin: position,
             shared_epoch: 0,
@@ -165,6 +168,7 @@ impl Handle {
             self.together();
         }
         self.has_written_alone |= transfer.writes && !transfer.together;
+        self.has_written_together |= transfer.writes && transfer.together;
         let (access, buffer) = match self.prepare(transfer, start, given) {
             Ok((access, buffer)) => (Ok(access), buffer),
             Err(error) => (Err(error), Buffer::empty()),
@@ -194,10 +198,13 @@ impl Handle {
         }
         let state = self.file.state();
         let is_free = !state.is_locked() && !self.worker.as_ref().is_some_and(Worker::is_behind);
+        // Programs read what others have written collectively with no sync, as ROMIO lets them.
+        let may_be_stale = !writes && self.has_written_together;
+        self.has_written_together |= writes;
         // A rank that has its result at once still joins the call, since others may need it there.
         let (result, access) = match access {
             Err(error) => (Some(Err(error.clone())), Err(error)),
-            Ok((access, buffer)) if is_free && is_trivial(&access) => {
+            Ok((access, buffer)) if is_free && !may_be_stale && is_trivial(&access) => {
                 let alone = Transfer { writes, together: false };
                 let moved = self.file.transfer(alone, Ok(access), buffer.memory());
                 let nothing =

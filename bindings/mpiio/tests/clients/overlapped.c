@@ -80,6 +80,17 @@ static void uneven_parts(void) {
     check_written();
 }
 
+/* A small read, too, sees what another rank wrote in a collective call before it. */
+static void after_a_collective_write(void) {
+    static int block[COUNT];
+    MPI_Request request;
+    MPI_File other = open_file("blocks", NEW | MPI_MODE_DELETE_ON_CLOSE);
+    block[0] = rank + 1;
+    OK(MPI_File_write_at_all(other, rank * sizeof block, block, COUNT, MPI_INT, IGNORED));
+    OK(MPI_File_iread_at_all(other, (rank ^ 1) * sizeof block, block, 1, MPI_INT, &request));
+    OK(MPI_Wait(&request, IGNORED) || block[0] != (rank ^ 1) + 1 || MPI_File_close(&other));
+}
+
 static void note(MPI_File *handle, int *class, ...) {
     handled = *class;
 }
@@ -117,6 +128,7 @@ int main(int count, char **arguments) {
     progress();
     mixed_with_blocking_calls();
     uneven_parts();
+    after_a_collective_write();
     one_mistake_fails_all();
     /* The close waits for a call whose request was freed. */
     MPI_Request request = start_writing(0);
