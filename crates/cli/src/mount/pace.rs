@@ -15,28 +15,37 @@ const BURST: Duration = Duration::from_secs(2);
 /// After a request that hung, the next waits no longer than this.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
+struct Account {
+    next_start: Duration,
+    /// Requests that overlap wait for each other, so the time up to here is not counted again.
+    counted_until: Duration,
+}
+
 pub struct Pace {
     host: Host,
-    /// When the next request may start. A cluster's catalog needs no pacing, and has none.
-    next_start: Option<Mutex<Duration>>,
+    /// A cluster's catalog needs no pacing, and has none.
+    account: Option<Mutex<Account>>,
 }
 
 impl Pace {
     pub fn new(host: &Host) -> Self {
-        Self { host: host.clone(), next_start: host.file_system().map(|_| Mutex::default()) }
+        Self { host: host.clone(), account: host.file_system().map(|_| Mutex::default()) }
     }
 
     pub async fn run<T>(&self, request: impl Future<Output = T>) -> T {
-        let Some(next_start) = &self.next_start else { return request.await };
-        let wait = next_start.lock().saturating_sub(self.host.now());
+        let Some(account) = &self.account else { return request.await };
+        let wait = account.lock().next_start.saturating_sub(self.host.now());
         if !wait.is_zero() {
             self.host.sleep(wait).await;
         }
         let began = self.host.now();
         let answer = request.await;
-        let (now, mut next_start) = (self.host.now(), next_start.lock());
-        let owed = began.saturating_sub(BURST).max(*next_start) + (now - began) * SHARE;
-        *next_start = owed.min(now + LONGEST_WAIT);
+        let mut account = account.lock();
+        let now = self.host.now();
+        let used = now - began.max(account.counted_until);
+        let owed = began.saturating_sub(BURST).max(account.next_start) + used * SHARE;
+        *account = Account { next_start: owed.min(now + LONGEST_WAIT), counted_until: now };
         answer
     }
 }
