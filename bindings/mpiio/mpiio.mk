@@ -11,7 +11,7 @@ link_mpiio = for mpi in $(MPIS); do \
 		-Wl,--version-script=bindings/mpiio/shim/exports.map,--gc-sections,--no-undefined || exit; \
 	done
 
-.PHONY: mpiio test-mpiio
+.PHONY: mpiio debug-mpiio test-mpiio test-paths-ceph
 
 # Leaves target/release/libsheaf_mpiio_MPI.so for each MPI that is installed.
 mpiio:
@@ -20,13 +20,19 @@ mpiio:
 	$(MAKE) build
 	$(call link_mpiio,$(TARGET_DIR)/release)
 
-test-mpiio: MPIS = openmpi mpich
-test-mpiio: tools
+debug-mpiio: MPIS = openmpi mpich
+debug-mpiio: tools
 	$(CARGO) build $(PRODUCTS)
 	$(call link_mpiio,$(TARGET_DIR)/debug)
+
+test-mpiio: debug-mpiio
 	$(MAKE) --jobs=4 --keep-going --output-sync $(MPIIO_TESTS:%=run-mpiio-%)
 
 # One file of tests, such as run-mpiio-clients, with what test-mpiio has built.
 run-mpiio-%:
 	SHEAF_BUILD=$(TARGET_DIR)/debug /usr/bin/python3 -m unittest discover -v -s bindings/mpiio/tests \
 		-p test_$*.py
+
+# The tests of SHEAF_PATHS, on a CephFS with a client for each rank. It needs root and FUSE.
+test-paths-ceph: debug-mpiio
+	scripts/with-file-system cephfs $(MAKE) run-mpiio-paths

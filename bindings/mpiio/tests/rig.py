@@ -1,5 +1,6 @@
 """A cluster or a shared folder to test against, and MPI jobs that use it."""
 
+import itertools
 import json
 import os
 import shutil
@@ -15,6 +16,8 @@ BUILD = Path(os.environ["SHEAF_BUILD"]).resolve()
 MPIS = ["openmpi", "mpich"]
 # Only there so that a test which would hang fails instead.
 PATIENCE = 300
+# Under scripts/with-file-system each rank has a mount of its own, and each job starts at the next.
+TURNS = itertools.count()
 
 LAUNCH = {
     "openmpi": "mpiexec.openmpi --allow-run-as-root --oversubscribe --bind-to none"
@@ -37,10 +40,12 @@ class Rig(unittest.TestCase):
     has_paths = False
 
     def setUp(self):
-        self.dir = Path(tempfile.mkdtemp(prefix="mpiio-", dir=BUILD))
+        self.mounts = os.environ.get("SHEAF_FS_DIR") if self.has_paths else None
+        parent = f"{self.mounts}/n0" if self.mounts else BUILD
+        self.dir = Path(tempfile.mkdtemp(prefix="mpiio-", dir=parent))
         self.addCleanup(shutil.rmtree, self.dir)
         if self.has_paths:
-            self.env = {**os.environ, "SHEAF_PATHS": str(self.dir)}
+            self.env = {**os.environ, "SHEAF_PATHS": self.mounts or str(self.dir)}
             return
         if self.folder_format:
             self.store = self.dir / "store"
@@ -82,6 +87,9 @@ class Rig(unittest.TestCase):
         """Starts a job. The library is preloaded, as it would be in a batch script."""
         node = "n$((${OMPI_COMM_WORLD_RANK:-$PMI_RANK} % " + f"{nodes}))"
         script = f'SHEAF_NODE={node} LD_PRELOAD=$0 exec "$@"'
+        if self.mounts and preload:
+            mount = "n$(((${OMPI_COMM_WORLD_RANK:-$PMI_RANK} + " + f"{next(TURNS)}) % 4))"
+            script = f"cd {self.mounts}/{mount}/{self.dir.name} && {script}"
         preloaded = library(mpi) if preload else ""
         return self.start(*LAUNCH[mpi], "-n", ranks, "sh", "-c", script, preloaded, *command)
 
