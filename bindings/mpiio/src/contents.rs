@@ -3,6 +3,7 @@
 //! A process has one [`Contents`] for each such file, which all its handles on the file share.
 
 use std::fmt;
+use std::path::Path;
 use std::sync::Arc;
 
 use sheaf::Memory;
@@ -10,7 +11,7 @@ use sheaf::drafts::{FileName, RunId, Span};
 
 use crate::budget::BUDGET;
 use crate::draft;
-use crate::error::Result;
+use crate::error::{Class, Result};
 use crate::file::Mode;
 use crate::mpi::Comm;
 use crate::paths::{self, Location, PathFile};
@@ -134,9 +135,33 @@ pub trait Contents: Send {
 /// Opens a file on all the ranks of `comm`.
 pub fn open(comm: Comm, name: &Name, mode: Mode) -> Result<Box<dyn Contents>> {
     Ok(match name {
-        Name::Stored(name) => Box::new(draft::DraftContents::open(comm, name, mode)?),
+        Name::Stored(name) => {
+            comm.lead(|| check_no_local_namesake(name, mode))?;
+            match paths::flat_location(comm, name, mode)? {
+                Some(location) => Box::new(PathFile::open(comm, &location, mode)?),
+                None => Box::new(draft::DraftContents::open(comm, name, mode)?),
+            }
+        }
         Name::Path(location) => Box::new(PathFile::open(comm, location, mode)?),
     })
+}
+
+/// A program that does not use MPI-IO takes `sheaf:NAME` for the name of a local file. If one has
+/// written that, what Sheaf has is probably not what the user wants to read.
+fn check_no_local_namesake(name: &FileName, mode: Mode) -> Result<()> {
+    if mode.truncate || !Path::new(&format!("sheaf:{name}")).is_file() {
+        return Ok(());
+    }
+    let error = Class::BAD_FILE.because(format!(
+        "a serial program has made a local file named sheaf:{name}, which is not the file {name} \
+         in Sheaf. Import it or remove it, or use SHEAF_PATHS for files that such programs write"
+    ));
+    // HDF5 empties a file that it creates only after it has opened it.
+    if !mode.create {
+        return Err(error);
+    }
+    error.print();
+    Ok(())
 }
 
 /// Removes a file, with all its checkpoints.

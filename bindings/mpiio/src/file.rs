@@ -230,12 +230,14 @@ impl Drop for File {
 }
 
 impl Common {
-    fn new(contents: Box<dyn Contents>, name: Name, mode: Mode) -> Arc<Self> {
+    fn new(mut contents: Box<dyn Contents>, name: Name, mode: Mode) -> Arc<Self> {
+        // The opens of an ordinary file find each other through the file system.
+        let may_be_shared = mode.writes && contents.as_ordinary().is_none();
         let draft = contents.id();
         let state = Arc::new(Mutex::new(Share::new(contents, mode)));
         budget::open(draft, Arc::downgrade(&state));
         let common = Arc::new(Self { name, draft, state });
-        WRITING.lock().extend(mode.writes.then(|| common.clone()));
+        WRITING.lock().extend(may_be_shared.then(|| common.clone()));
         common
     }
 }
@@ -250,8 +252,6 @@ impl Drop for Common {
 
 /// The draft of `name` that every rank is writing, if there is one and `mode` writes too.
 fn already_writing(comm: Comm, name: &Name, mode: Mode) -> Option<Arc<Common>> {
-    // The opens of an ordinary path find each other through the file system.
-    name.stored()?;
     let mine = WRITING.lock().iter().rfind(|common| mode.writes && common.name == *name).cloned();
     let is_common = comm.all_have(mine.as_ref().map_or(0, |common| common.draft.0));
     mine.filter(|_| is_common)

@@ -81,6 +81,10 @@ class Rig(unittest.TestCase):
 
     def compile(self, compiler, source, *flags):
         self.succeeds(compiler, "-Wall", "-Werror", CLIENTS / source, *flags, "-o", "client")
+        if self.mounts:
+            # ceph-fuse has hung when a program was started from it.
+            local = Path(self.enterContext(tempfile.TemporaryDirectory(dir=BUILD))) / "client"
+            (self.dir / "client").symlink_to(shutil.move(self.dir / "client", local))
         return "./client"
 
     def launch(self, mpi, ranks, *command, preload=True, nodes=2):
@@ -125,7 +129,7 @@ class Rig(unittest.TestCase):
 
     def stored_bytes(self):
         total, files = 0, "store/.sheaf/data/*/*" if self.folder_format else "data/server-*/*"
-        for path in self.dir.glob(files):
+        for path in [*self.dir.glob(files), *self.dir.glob("store/.sheaf/open/*/*/new/*")]:
             try:
                 total += path.stat().st_blocks * 512
             except FileNotFoundError:

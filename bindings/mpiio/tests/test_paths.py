@@ -56,7 +56,7 @@ class Clients(PathRig):
 
     def test_random_calls_match_an_image_in_memory(self):
         for seed, mpi in enumerate(MPIS, 1):
-            self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "path_model.c", "-O2"), seed, 150)
+            self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "path_model.c", "-O2"), seed, 150, "model")
             self.succeeds("rm", "model")
 
 

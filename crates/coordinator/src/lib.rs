@@ -28,6 +28,7 @@ pub use call::{Coordinator, Surveyor};
 pub use keeper::{
     Backlog, Change, Draft, DraftAccess, DraftTicket, Keeper, OpenCheckpoint, Recovered, Verdict,
 };
+pub use keeper::{CheckedImage, FlatAttempt};
 pub use proxies::Proxy;
 use sheaf_catalog::Ledger;
 pub use sheaf_catalog::Opening;

@@ -9,6 +9,7 @@
 //! | `.sheaf/data/ATTEMPT/0-0` | the image of a flat checkpoint, which all aggregators write |
 //! | `.sheaf/data/ATTEMPT/publish` | a link to that image, until it is renamed to `FILE` |
 //! | `.sheaf/data/ATTEMPT/undescribe`, `describe` | what is renamed to `FILE.sheaf.json` before and after that |
+//! | `.sheaf/open/` | flat files that are being written through MPI-IO |
 //! | `.sheaf/jobs/` | for each job that is joining, its root's address and its secret |
 
 use std::fmt;
@@ -25,6 +26,8 @@ pub const OWN_DIR: &str = ".sheaf";
 pub const CATALOG_DIR: &str = ".sheaf/catalog";
 /// The directory that has one directory for each attempt.
 pub const DATA_DIR: &str = ".sheaf/data";
+/// The directory in which MPI-IO hides the flat files that it is writing.
+pub const OPEN_DIR: &str = ".sheaf/open";
 /// The directory in which the nodes of a job find each other.
 pub const JOBS_DIR: &str = ".sheaf/jobs";
 

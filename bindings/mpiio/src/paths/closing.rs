@@ -4,7 +4,9 @@ use std::io::{self, ErrorKind};
 use std::sync::Once;
 use std::time::{Duration, Instant};
 
-use super::draft::check_unreplaced;
+use super::data::DataFile;
+use super::draft::{Base, Membership};
+use super::flat::{HeldAttempt, Segments, take_checksums};
 use super::location::Location;
 use super::opening::{Opened, Writer};
 use super::state::Flag;
@@ -17,7 +19,13 @@ const SLOW_COPY: Duration = Duration::from_secs(10);
 
 impl Opened {
     /// Leaves the draft, which this rank `has_changed`. If no other open has it, commits it.
-    pub fn close(&mut self, comm: Comm, location: &Location, has_changed: bool) -> Result<()> {
+    pub fn close(
+        &mut self,
+        comm: Comm,
+        location: &Location,
+        has_changed: bool,
+        declared: u64,
+    ) -> Result<()> {
         let has_changed = comm.max(has_changed.into()) > 0 || self.version.inode == 0;
         let mut writer = self.writer.take();
         let is_last = comm.lead(|| {
@@ -29,13 +37,22 @@ impl Opened {
         if is_last == 0 {
             return Ok(());
         }
-        let copied = self.copy_rest(comm, location);
+        let segments = self.copy_rest(comm, location).and_then(|()| {
+            let Some(_) = location.flat else { return Ok(Segments::new()) };
+            take_checksums(
+                comm,
+                location,
+                writer.as_ref().and_then(Writer::attempt),
+                &mut self.bytes.data,
+            )
+        });
         comm.lead(|| {
             let Some(writer) = writer else { return Ok(()) };
-            let replace =
-                || writer.membership.replace(location, writer.old.as_ref(), &self.bytes.data.file);
-            let losers =
-                copied.and_then(|()| replace().map_err(|why| writer.explain(location, why)));
+            let commit = |segments| writer.commit(location, &self.bytes.data, declared, segments);
+            let losers = match segments {
+                Ok(segments) => commit(segments).map_err(|why| writer.explain(location, why)),
+                Err(error) => Err(error),
+            };
             writer.membership.end(losers.clone().unwrap_or_default());
             losers.map(drop)
         })
@@ -52,7 +69,7 @@ impl Opened {
         if comm.rank == 0 && megabytes > 0 && began.elapsed() > SLOW_COPY {
             let notice = format!(
                 "closing {location} took {} s to copy the {megabytes} MB that were not \
-                 overwritten. Keep such a file open, or leave it out of SHEAF_PATHS",
+                 overwritten. It is faster to keep such a file open",
                 began.elapsed().as_secs()
             );
             TOLD.call_once(|| Class::IO.because(notice).print());
@@ -72,6 +89,33 @@ impl Opened {
 }
 
 impl Writer {
+    fn attempt(&self) -> Option<&HeldAttempt> {
+        match &self.base {
+            Base::Checkpoint(attempt) => Some(attempt),
+            Base::File(_) => None,
+        }
+    }
+
+    /// Makes the finished `draft` the file. Gives the other drafts, which can then never be committed.
+    fn commit(
+        &self,
+        location: &Location,
+        draft: &DataFile,
+        declared: u64,
+        segments: Segments,
+    ) -> io::Result<Vec<u64>> {
+        let Membership { dir, label, .. } = &self.membership;
+        // Handles that go on reading need nothing of the old version any more.
+        self.state.drop_chunks(0)?;
+        match &self.base {
+            Base::File(old) => self.membership.replace(location, old.as_ref(), &draft.file),
+            Base::Checkpoint(attempt) => {
+                let losers = dir.drafts();
+                attempt.commit(&dir.data(label.id), draft, declared, segments).map(|()| losers)
+            }
+        }
+    }
+
     /// Leaves the draft, and says whether the caller is to commit it.
     fn leave(&mut self, has_changed: bool) -> io::Result<bool> {
         let flagged = if has_changed { self.state.raise(Flag::Changed) } else { Ok(()) };
@@ -107,10 +151,7 @@ impl Writer {
 
     /// Why the draft could not become the file.
     fn explain(&self, location: &Location, error: io::Error) -> Error {
-        let is_replaced = || {
-            let check = check_unreplaced(&location.target, self.old.as_ref());
-            check.is_err_and(|error| error.kind() == ErrorKind::AlreadyExists)
-        };
+        let is_replaced = || location.inode().is_ok_and(|now| now != 0 && now != self.inode);
         if error.kind() == ErrorKind::AlreadyExists || (is_absence(&error) && is_replaced()) {
             return Class::FILE_IN_USE.because(format!(
                 "another job or program has replaced {location} since this one opened it, \

@@ -15,10 +15,7 @@ use nix::sys::statfs::{self, FsType, fstatfs};
 use nix::unistd::{Whence, lseek};
 
 use super::sys;
-use crate::mapped::Mapped;
 
-/// The most that is copied through memory at a time.
-const COPY_STEP: usize = 1 << 20;
 /// After this many bytes have gone into the page cache, they start for the disk.
 const WRITEBACK_AFTER: u64 = 4 << 20;
 /// Pieces that are this close on average cost less through a mapping than with a call each.
@@ -123,6 +120,10 @@ impl DataFile {
         Ok(done)
     }
 
+    pub fn read_or_zeros(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.read(offset, into).map(|length| into[length..].fill(0))
+    }
+
     /// The first part of `range` that is not a hole, if there is one.
     pub fn next_data(&self, range: Range<u64>) -> Option<Range<u64>> {
         let seek = |offset: u64, whence| lseek(&self.file, offset as i64, whence);
@@ -134,21 +135,9 @@ impl DataFile {
         (start < end).then_some(start..end)
     }
 
-    /// Copies `range` of `source` to the same place here, where there must be only zeros so far.
-    /// Holes stay holes, and a file system that can share the blocks does.
-    pub fn copy(&mut self, source: &mut Self, mut range: Range<u64>) -> io::Result<()> {
-        while !range.is_empty()
-            && let Some(data) = source.next_data(range.clone())
-        {
-            range.start = data.end;
-            let rest = self.copy_in_kernel(source, data);
-            self.copy_through_memory(source, rest)?;
-        }
-        Ok(())
-    }
-
-    /// Gives what the kernel would not copy. A real error shows when that is tried in another way.
-    fn copy_in_kernel(&mut self, source: &Self, mut range: Range<u64>) -> Range<u64> {
+    /// Copies `range` of `source` to the same place here, and gives what the kernel would not copy.
+    /// A real error shows when that is tried in another way.
+    pub fn copy_in_kernel(&mut self, source: &Self, mut range: Range<u64>) -> Range<u64> {
         // Other file systems take a lock on the whole file for it, or copy a few pages at a time.
         let is_worth_it = self.is_local() || self.kind == statfs::NFS_SUPER_MAGIC;
         while is_worth_it && !range.is_empty() {
@@ -162,18 +151,5 @@ impl DataFile {
             range.start = to as u64;
         }
         range
-    }
-
-    fn copy_through_memory(&mut self, source: &mut Self, range: Range<u64>) -> io::Result<()> {
-        let mut buffer = Mapped::default();
-        for offset in range.clone().step_by(COPY_STEP) {
-            buffer.resize((range.end - offset).min(COPY_STEP as u64) as usize);
-            let length = source.read(offset, &mut buffer)?;
-            // Some file systems do not say where their holes are.
-            if buffer[..length].iter().any(|byte| *byte != 0) {
-                self.write(offset, &buffer[..length])?;
-            }
-        }
-        Ok(())
     }
 }

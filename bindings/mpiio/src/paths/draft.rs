@@ -10,6 +10,9 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown, sym
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use nix::unistd::{AccessFlags, eaccess};
+
+use super::flat::{Flat, HeldAttempt, version_of};
 use super::hidden::{HiddenDir, KeepAlive, ids_in, is_missing, make_dir_like};
 use super::inherited::CHUNK;
 use super::job::{self, JOB, STARTED};
@@ -20,6 +23,32 @@ use crate::error::Class;
 
 /// How long another job may be about to replace the file, before it is taken for dead.
 const PATIENCE_WITH_CLOSING: Duration = Duration::from_secs(1);
+
+/// What an open began with. While it is held, no other version is known by the same number.
+pub enum Base {
+    /// The file that was at the path, if there was one.
+    File(Option<File>),
+    Checkpoint(HeldAttempt),
+}
+
+impl Base {
+    /// Holds what is at `location` now. Also gives the number for it, as [`Location::inode`] does,
+    /// and its size.
+    pub fn hold(location: &Location) -> io::Result<(Self, u64, u64)> {
+        if let Some(attempt) = location.flat.as_ref().map(Flat::begin).transpose()? {
+            let (number, size) =
+                (version_of(attempt.base()), attempt.base().map_or(0, |it| it.size));
+            return Ok((Self::Checkpoint(attempt), number, size));
+        }
+        let Some(old) = if_present(File::open(&location.target))? else {
+            return Ok((Self::File(None), 0, 0));
+        };
+        // Replacing a file needs no permission on it, and so has to ask.
+        if_present(eaccess(&location.target, AccessFlags::W_OK).map_err(Into::into))?;
+        let found = old.metadata()?;
+        Ok((Self::File(Some(old)), found.ino(), found.len()))
+    }
+}
 
 /// What the link to a draft says of it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -82,12 +111,7 @@ impl Slot {
 
     /// Makes a draft that starts as the first `inherited` bytes of the `old` file. Fails with
     /// `AlreadyExists` if another open has been quicker.
-    pub fn create(
-        self,
-        parent: &Path,
-        old: Option<&File>,
-        inherited: u64,
-    ) -> io::Result<Membership> {
+    pub fn create(self, parent: &Path, old: &Base, inherited: u64) -> io::Result<Membership> {
         let (label, open) =
             (Label { id: job::random(), made: job::now(), inherited }, job::random());
         let built = self.build(&fs::metadata(parent)?, old, label, open);
@@ -101,13 +125,7 @@ impl Slot {
         }
     }
 
-    fn build(
-        &self,
-        parent: &Metadata,
-        old: Option<&File>,
-        label: Label,
-        open: u64,
-    ) -> io::Result<()> {
+    fn build(&self, parent: &Metadata, old: &Base, label: Label, open: u64) -> io::Result<()> {
         let (dir, Label { id, inherited, .. }) = (&self.dir, label);
         dir.make(parent)?;
         for subdirectory in ["", "new", "handles"] {
@@ -115,10 +133,21 @@ impl Slot {
         }
         State::create(&dir.state(id), inherited.div_ceil(CHUNK))?;
         File::create_new(handle_path(dir, id, open))?;
-        // A draft of an existing file is private until it is given that file's permissions.
-        let mode = if old.is_some() { 0o600 } else { 0o666 };
-        let data = File::options().write(true).create_new(true).mode(mode).open(dir.data(id))?;
-        if inherited > 0 { data.set_len(inherited) } else { Ok(()) }
+        match old {
+            Base::File(old) => {
+                // A draft of an existing file is private until it is given that file's permissions.
+                let mode = if old.is_some() { 0o600 } else { 0o666 };
+                File::options().write(true).create_new(true).mode(mode).open(dir.data(id))?;
+            }
+            Base::Checkpoint(attempt) => {
+                fs::write(dir.base(id), attempt.encoded_base())?;
+                sheaf_net::os::create_shared(&dir.data(id))?;
+            }
+        }
+        if inherited > 0 {
+            File::options().write(true).open(dir.data(id))?.set_len(inherited)?;
+        }
+        Ok(())
     }
 }
 
@@ -244,7 +273,7 @@ pub fn inode_at(path: &Path) -> io::Result<u64> {
 
 /// A file that has only been removed or renamed is no obstacle. Since `old` is open, no other file
 /// has its inode.
-pub fn check_unreplaced(target: &Path, old: Option<&File>) -> io::Result<()> {
+fn check_unreplaced(target: &Path, old: Option<&File>) -> io::Result<()> {
     let old = old.map(File::metadata).transpose()?.map_or(0, |old| old.ino());
     match inode_at(target)? {
         found if found == 0 || found == old => Ok(()),

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `ID/new/ID` | a draft: what will be the file |
 //! | `ID/state` | what its handles tell each other. Its date shows that the job is alive |
+//! | `ID/base` | for a flat file in a store, where the checkpoint that it inherits from is |
 //! | `ID/handles/` | a file for each open that is writing it |
 //! | `JOB.INODE.N` | a symbolic link that names a job's draft of the file with that inode |
 //! | `closing/ID` | the one draft that may replace the file now |
@@ -62,6 +63,10 @@ impl HiddenDir {
 
     pub fn state(&self, id: u64) -> PathBuf {
         self.draft(id).join("state")
+    }
+
+    pub fn base(&self, id: u64) -> PathBuf {
+        self.draft(id).join("base")
     }
 
     pub fn closing(&self) -> PathBuf {

@@ -14,6 +14,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use super::data::DataFile;
+use super::old::Old;
 use super::state::State;
 use super::{Pause, share_of};
 use crate::mpi::Comm;
@@ -24,7 +25,7 @@ const GROUP: usize = 16;
 const GROUP_BYTES: u64 = GROUP as u64 * CHUNK;
 
 pub struct Inherited {
-    old: DataFile,
+    old: Old,
     state: State,
     /// Where the locks are made.
     dir: PathBuf,
@@ -58,7 +59,7 @@ fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
 
 impl Inherited {
     /// The first `length` bytes of `old`.
-    pub fn new(old: DataFile, length: u64, state: State, dir: PathBuf) -> Self {
+    pub fn new(old: Old, length: u64, state: State, dir: PathBuf) -> Self {
         Self { old, state, dir, end: length, copied: BTreeSet::new() }
     }
 
@@ -123,8 +124,8 @@ impl Inherited {
         let group = self.group(number)?;
         let mut bytes = group.bytes.clone();
         for (index, chunk) in group.meeting(hull.clone()) {
-            new.copy(&mut self.old, overlap(&chunk, &(0..overwritten.start.min(self.end))))?;
-            new.copy(&mut self.old, overlap(&chunk, &(overwritten.end..self.end)))?;
+            self.old.copy_to(new, overlap(&chunk, &(0..overwritten.start.min(self.end))))?;
+            self.old.copy_to(new, overlap(&chunk, &(overwritten.end..self.end)))?;
             bytes[index] = 1;
         }
         new.flush()?;
@@ -149,8 +150,8 @@ impl Inherited {
             for (_, chunk) in self.group(number)?.meeting(wanted.clone()) {
                 let part = overlap(&overlap(&chunk, &wanted), &(0..self.end));
                 let part = (part.start - offset) as usize..(part.end - offset) as usize;
-                fill(new, offset + done as u64, &mut into[done..part.start])?;
-                fill(&mut self.old, offset + part.start as u64, &mut into[part.clone()])?;
+                new.read_or_zeros(offset + done as u64, &mut into[done..part.start])?;
+                self.old.read(offset + part.start as u64, &mut into[part.clone()])?;
                 done = part.end;
             }
         }
@@ -160,23 +161,20 @@ impl Inherited {
     /// Copies this rank's share of all that is still inherited, and says how many bytes that was.
     /// No other handle is writing any more.
     pub fn copy_rest(&mut self, new: &mut DataFile, comm: Comm, length: u64) -> io::Result<u64> {
+        // Another rank may have emptied the draft.
+        self.group(0)?;
         let groups = share_of(length.div_ceil(GROUP_BYTES), comm);
         let (mut rest, mut copied) = (groups.start * GROUP_BYTES..groups.end * GROUP_BYTES, 0);
-        while let Some(data) = self.old.next_data(overlap(&rest, &(0..self.end))) {
+        while let Some(data) = self.old.next_data(overlap(&rest, &(0..self.end)))? {
             for number in self.groups_in(&data) {
                 for (_, chunk) in self.group(number)?.meeting(data.clone()) {
                     let part = overlap(&chunk, &data);
                     copied += part.end - part.start;
-                    new.copy(&mut self.old, part)?;
+                    self.old.copy_to(new, part)?;
                 }
             }
             rest.start = data.end;
         }
         Ok(copied)
     }
-}
-
-/// Reads bytes that are within the draft. Another program may have cut the old file short.
-fn fill(file: &mut DataFile, offset: u64, into: &mut [u8]) -> io::Result<()> {
-    file.read(offset, into).map(|length| into[length..].fill(0))
 }

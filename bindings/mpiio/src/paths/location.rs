@@ -4,7 +4,10 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::LazyLock;
-use std::{env, fs};
+use std::{env, fs, io};
+
+use super::draft::inode_at;
+use super::flat::Flat;
 
 /// What ROMIO lets a program put before a path, to name the file system.
 const DRIVERS: [&str; 8] =
@@ -25,6 +28,8 @@ pub struct Location {
     pub given: PathBuf,
     /// The path of the file itself, without links.
     pub target: PathBuf,
+    /// If this is set, `given` is a name in the store, and `target` only says where drafts are hidden.
+    pub flat: Option<Flat>,
 }
 
 impl Location {
@@ -49,7 +54,12 @@ impl Location {
                 || target.starts_with(&real)
         };
         let is_regular = || fs::metadata(&target).map_or(true, |found| found.is_file());
-        (folders.iter().any(covers) && is_regular()).then_some(Self { given, target })
+        (folders.iter().any(covers) && is_regular()).then_some(Self { given, target, flat: None })
+    }
+
+    /// A number for the version of the file that is there now, or zero if there is none.
+    pub fn inode(&self) -> io::Result<u64> {
+        self.flat.as_ref().map_or_else(|| inode_at(&self.target), Flat::newest_version)
     }
 
     pub fn dir(&self) -> &Path {

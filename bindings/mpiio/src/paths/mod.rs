@@ -5,6 +5,8 @@
 //! time, each by itself ([`direct`]) or through an [`exchange`], and the close renames it over the
 //! file ([`draft`]). What was not overwritten is copied as late as possible ([`inherited`]).
 //!
+//! A [`flat`] file in a store is written in the same way, and committed through the catalog.
+//!
 //! Nothing waits in a buffer of this library's. The page cache gathers small writes, and so all the
 //! handles on a draft see each other's writes as soon as they would on any other file.
 
@@ -14,10 +16,12 @@ mod data;
 mod direct;
 mod draft;
 mod exchange;
+mod flat;
 mod hidden;
 mod inherited;
 mod job;
 mod location;
+mod old;
 mod opening;
 mod state;
 mod sys;
@@ -34,6 +38,7 @@ use sheaf::drafts::RunId;
 
 use self::draft::{Slot, inode_at};
 use self::exchange::Exchange;
+pub use self::flat::flat_location;
 use self::hidden::{HiddenDir, SILENCE_WHEN_FULL};
 pub use self::location::Location;
 use self::opening::Opened;
@@ -200,9 +205,9 @@ impl Contents for PathFile {
     }
 
     /// Ends the open, whose ranks have just synced. The job's last close replaces the file.
-    fn commit(&mut self, comm: Comm, _: u64) -> Result<()> {
+    fn commit(&mut self, comm: Comm, declared: u64) -> Result<()> {
         if self.mode.writes {
-            self.opened.close(comm, &self.location, self.has_changed)
+            self.opened.close(comm, &self.location, self.has_changed, declared)
         } else {
             Ok(())
         }
@@ -239,6 +244,10 @@ impl Location {
     /// What the program is told when the layer could not `verb` this file.
     fn failure<'a>(&'a self, verb: &'a str) -> impl Fn(io::Error) -> Error + 'a {
         move |error| {
+            let error = match error.downcast::<sheaf::Failure>() {
+                Ok(failure) => return failure.into(),
+                Err(error) => error,
+            };
             let class = match error.kind() {
                 // Libraries open a file in order to learn whether it exists.
                 ErrorKind::NotFound if matches!(verb, "open" | "delete") => {

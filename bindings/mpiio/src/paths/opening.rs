@@ -1,22 +1,23 @@
 //! Opening a file on all the ranks of a communicator, so that all have the very same one.
 
-use std::fs::File;
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
-use nix::unistd::{AccessFlags, eaccess};
 
 use super::bytes::Bytes;
 use super::data::DataFile;
-use super::draft::{Membership, Slot, inode_at};
+use super::draft::{Base, Membership, Slot};
+use super::flat::OldCheckpoint;
 use super::hidden::{HiddenDir, SILENCE, is_missing};
 use super::inherited::Inherited;
 use super::location::Location;
+use super::old::Old;
 use super::state::State;
 use super::window::WINDOW;
-use super::{Pause, if_present, is_absence, job};
+use super::{Pause, is_absence, job};
 use crate::error::{Class, Result};
 use crate::file::Mode;
 use crate::mpi::Comm;
@@ -49,8 +50,9 @@ pub struct Opened {
 pub struct Writer {
     pub membership: Membership,
     pub state: State,
-    /// The file that was at the path.
-    pub old: Option<File>,
+    pub base: Base,
+    /// The number for that.
+    pub inode: u64,
 }
 
 impl Opened {
@@ -81,7 +83,7 @@ impl Opened {
             let is_outdated = |(version, writer): &mut (Version, Writer)| {
                 agreed.is_err()
                     || writer.membership.is_revoked()
-                    || inode_at(&location.target).ok() != Some(version.inode)
+                    || location.inode().ok() != Some(version.inode)
             };
             writer.take_if(is_outdated).inspect(|(_, writer)| writer.withdraw());
             agreed?;
@@ -108,12 +110,13 @@ impl Writer {
 /// What a reader gets: the job's draft if it has one, and otherwise the file.
 pub fn find(location: &Location) -> io::Result<Version> {
     loop {
-        let inode = inode_at(&location.target)?;
+        let inode = location.inode()?;
         match Slot::find(location, inode)?.label {
             Some(it) => return Ok(Version { inode, draft: it.id, inherited: it.inherited }),
             // A draft has become the file between the two looks.
-            None if inode_at(&location.target)? != inode => {}
-            None if inode == 0 => return Err(ErrorKind::NotFound.into()),
+            None if location.inode()? != inode => {}
+            // A checkpoint in a store is not read through here.
+            None if inode == 0 || location.flat.is_some() => return Err(ErrorKind::NotFound.into()),
             None => return Ok(Version { inode, ..Version::default() }),
         }
     }
@@ -137,27 +140,22 @@ fn begin(comm: Comm, location: &Location, mode: Mode) -> Result<(Version, Writer
 }
 
 fn try_begin(location: &Location, mode: Mode) -> io::Result<Option<(Version, Writer)>> {
-    let old = if_present(File::open(&location.target))?;
-    let found = old.as_ref().map(File::metadata).transpose()?;
-    let (inode, length) = found.map_or((0, 0), |found| (found.ino(), found.len()));
+    let (base, inode, length) = Base::hold(location)?;
     let slot = Slot::find(location, inode)?;
-    let is_current = || inode_at(&location.target).map(|now| now == inode);
-    match (old.is_some() || slot.label.is_some(), old.is_some()) {
-        (true, _) if mode.exclusive => return Err(ErrorKind::AlreadyExists.into()),
-        (false, _) if !mode.create && is_current()? => return Err(ErrorKind::NotFound.into()),
-        (_, true) => {
-            _ = if_present(eaccess(&location.target, AccessFlags::W_OK).map_err(Into::into))?
-        }
+    let is_current = || location.inode().map(|now| now == inode);
+    match inode != 0 || slot.label.is_some() {
+        true if mode.exclusive => return Err(ErrorKind::AlreadyExists.into()),
+        false if !mode.create && is_current()? => return Err(ErrorKind::NotFound.into()),
         _ => {}
     }
     let is_joining = slot.label.is_some();
     let membership = match slot.label {
         Some(label) => slot.join(label),
-        None => slot.create(location.dir(), old.as_ref(), length),
+        None => slot.create(location.dir(), &base, length),
     };
     let opened = membership.and_then(|membership| {
         let state = State::open(&membership.dir.state(membership.label.id), true)?;
-        Ok(Writer { membership, state, old })
+        Ok(Writer { membership, state, base, inode })
     });
     let writer = match opened {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(None),
@@ -190,7 +188,11 @@ fn open_bytes(location: &Location, version: Version, writes: bool) -> io::Result
     let data = DataFile::open_shared(&dir.data(draft), writes)?;
     let inherit = || {
         let state = State::open(&dir.state(draft), writes)?;
-        io::Result::Ok(Inherited::new(open_old()?, inherited, state, dir.draft(draft)))
+        let old = match location.flat {
+            Some(_) => Old::Checkpoint(OldCheckpoint::new(&fs::read(dir.base(draft))?)?.into()),
+            None => Old::File(open_old()?),
+        };
+        io::Result::Ok(Inherited::new(old, inherited, state, dir.draft(draft)))
     };
     Ok(Bytes { data, inherited: (inherited > 0).then(inherit).transpose()? })
 }

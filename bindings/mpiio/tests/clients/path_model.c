@@ -1,4 +1,5 @@
-/* path_model SEED STEPS: random calls on the file "model", which must match an image in memory. */
+/* path_model SEED STEPS PATH: random calls on a file, which must match an image in memory.
+ * After each close it is read as an ordinary file, at READ_BACK if that is set. */
 #include "check.h"
 #include <stdlib.h>
 
@@ -82,9 +83,9 @@ static void resize(void) {
     OK(MPI_File_set_size(file, size));
 }
 
-static void close_and_compare(void) {
+static void close_and_compare(const char *path) {
     OK(MPI_File_close(&file));
-    FILE *plain = rank == 0 ? fopen("model", "r") : NULL;
+    FILE *plain = rank == 0 ? fopen(getenv("READ_BACK") ?: path, "r") : NULL;
     if (plain) CHECK((long)fread(buffer, 1, LARGEST, plain) == size && !memcmp(buffer, image, size));
     if (rank == 0) CHECK(plain && !fclose(plain));
 }
@@ -93,15 +94,15 @@ int main(int count, char **arguments) {
     begin();
     srandom(atoi(arguments[1]));
     buffer = aligned_alloc(4096, LARGEST);
-    OK(MPI_File_open(WORLD, "model", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file));
+    OK(MPI_File_open(WORLD, arguments[3], MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file));
     for (int step = 0; step < atoi(arguments[2]); step++) {
         int choice = draw(12);
         if (choice < 5) write_pattern(step);
         else if (choice < 9) read_pattern();
         else if (choice < 10) resize();
         else {
-            close_and_compare();
-            OK(MPI_File_open(WORLD, "model", MPI_MODE_RDWR, MPI_INFO_NULL, &file));
+            close_and_compare(arguments[3]);
+            OK(MPI_File_open(WORLD, arguments[3], MPI_MODE_RDWR, MPI_INFO_NULL, &file));
         }
         MPI_Offset found;
         OK(MPI_File_sync(file));
@@ -109,6 +110,6 @@ int main(int count, char **arguments) {
         CHECK(found == size);
         MPI_Barrier(WORLD);
     }
-    close_and_compare();
+    close_and_compare(arguments[3]);
     return MPI_Finalize();
 }

@@ -47,7 +47,7 @@ pub struct FileIo {
 }
 
 /// Creates a file that many nodes will write. Lustre's default may be to put it on one target.
-fn create_shared(path: &Path) -> io::Result<()> {
+pub fn create_shared(path: &Path) -> io::Result<()> {
     let is_lustre = |dir| statfs(dir).is_ok_and(|found| found.filesystem_type() == LUSTRE);
     let mut options = File::options();
     options.write(true).create_new(true);

@@ -31,6 +31,7 @@ mod writer;
 
 pub use address::{ip_for_job, listening_place};
 pub use descriptors::{descriptor_limit, explain_shortage, raise_descriptor_limit};
+pub use file_io::create_shared;
 pub use frame::Protection;
 pub use keys::Keys;
 pub use location::{Location, environment, parse_variable};

@@ -16,11 +16,13 @@ mod launch;
 pub(crate) mod places;
 mod stream;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 pub use sheaf_coordinator::{Change, Draft, DraftAccess, DraftTicket, Opening};
+pub use sheaf_coordinator::{CheckedImage, FlatAttempt};
 use sheaf_coordinator::{Context, Keeper};
 pub use sheaf_core::codec::{decode, encode};
 pub use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
@@ -122,6 +124,11 @@ impl Session {
             self.cache.clear();
             self.stream.lock().take();
         }
+    }
+
+    /// The folder that files are saved to, unless they go to a cluster.
+    pub fn folder(&self) -> Option<&Path> {
+        self.site.cluster.folder.map(|_| &*self.site.path)
     }
 
     /// What begins drafts, and removes files.

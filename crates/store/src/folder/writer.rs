@@ -53,6 +53,15 @@ fn as_write_failure(failure: Failure) -> Failure {
     }
 }
 
+impl Folder {
+    /// What an index says of `bytes` in `object`. In a flat image they have no `offset` of their own.
+    pub fn blob(&self, object: ObjectId, offset: Option<u64>, bytes: &[u8]) -> Blob {
+        let (length, block) = (bytes.len() as u64, (self.stripe / BLOCKS_A_STRIPE) as u32);
+        let checksums = bytes.chunks(block as usize).map(checksum).collect();
+        Blob::File(FileSpan { object, offset, length, block, checksums })
+    }
+}
+
 impl FolderWriter {
     pub fn new(folder: Folder, object: ObjectId, format: Format) -> Self {
         let image = Target::new(flat_image(object.attempt), OpenMode::Write);
@@ -72,16 +81,14 @@ impl FolderWriter {
         bytes: Bytes,
     ) -> Result<Blob, Failure> {
         let (files, path) = (&self.folder.files, object_path(target.object));
-        let (length, block) = (bytes.len() as u64, self.folder.stripe / BLOCKS_A_STRIPE);
-        let checksums = bytes.chunks(block as usize).map(checksum).collect();
+        let blob = self.folder.blob(target.object, offset, &bytes);
         let write = async {
             let file = target.file.get_or_try_init(|| files.open(&path, target.mode)).await?;
             file.write(places, bytes).await
         };
         write.await.map_err(files.failure("write", &path)).map_err(as_write_failure)?;
-        target.written.fetch_add(length, Relaxed);
-        let (object, block) = (target.object, block as u32);
-        Ok(Blob::File(FileSpan { object, offset, length, block, checksums }))
+        target.written.fetch_add(blob.length(), Relaxed);
+        Ok(blob)
     }
 
     async fn sync(&self, target: Option<&Target>) -> Result<Option<Part>, Failure> {

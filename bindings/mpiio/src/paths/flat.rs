@@ -1,0 +1,239 @@
+//! Writing `sheaf:NAME` where that is a flat file in a store.
+//!
+//! Its draft is hidden in the store's own directory, and is written as any other is. Three things
+//! differ: the catalog says which version is the newest, what is inherited is read against its
+//! checksums, and the close takes new checksums and commits through the catalog.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use sheaf::drafts::{CheckedImage, FileName, FlatAttempt, Session};
+use sheaf_core::codec::{decode, encode};
+use sheaf_core::folder::OPEN_DIR;
+use sheaf_core::image::{Root, Segment};
+use sheaf_core::records::Kept;
+use sheaf_core::{AttemptId, ByteRange, Call, Failure, RunId};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use super::data::DataFile;
+use super::location::Location;
+use super::{is_being_written, share_of};
+use crate::error::{Class, Result};
+use crate::file::Mode;
+use crate::mapped::Mapped;
+use crate::mpi::Comm;
+
+/// Bytes in an entry of the index, and entries in a segment.
+const WINDOW: u64 = 1 << 20;
+const WINDOWS_A_SEGMENT: usize = 1024;
+/// No rank takes checksums of less than this, so a small file has one segment.
+const LEAST_SHARE: u64 = 8 << 20;
+
+/// A flat file in the process's store.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Flat(FileName);
+
+fn session() -> &'static Session {
+    crate::session().expect("a flat file has been found through it")
+}
+
+fn store() -> &'static Path {
+    session().folder().expect("a flat file is in a folder")
+}
+
+/// Carries a failure of the store's through code that deals in those of the file system.
+fn wrapped(failure: Failure) -> io::Error {
+    io::Error::other(failure)
+}
+
+/// What stands for the inode of a checkpoint, or of none.
+pub fn version_of(checkpoint: Option<&Kept>) -> u64 {
+    checkpoint.map_or(0, |kept| xxh3_64(&encode(&kept.attempt)).max(1))
+}
+
+/// The location of `name`, if it is a flat file that is to be written, or that this job is writing.
+pub fn flat_location(comm: Comm, name: &FileName, mode: Mode) -> Result<Option<Location>> {
+    let session = comm.agree(crate::session())?;
+    let Some(store) = session.folder() else { return Ok(None) };
+    let target = store.join(OPEN_DIR).join(format!("{:032x}", xxh3_128(name.as_str().as_bytes())));
+    let location = Location { given: name.as_str().into(), target, flat: Some(Flat(name.clone())) };
+    let is_hidden = comm.lead(|| {
+        let Some(newest) = session.wait(session.keeper().flat_newest(name))? else { return Ok(0) };
+        newest.inspect(|newest| Flat(name.clone()).warn_if_changed(newest));
+        Ok(u8::from(mode.writes || is_being_written(&location)))
+    })?;
+    Ok((is_hidden > 0).then_some(location))
+}
+
+impl Flat {
+    pub fn newest_version(&self) -> io::Result<u64> {
+        let newest = session().wait(session().keeper().flat_newest(&self.0)).map_err(wrapped)?;
+        Ok(version_of(newest.flatten().as_ref()))
+    }
+
+    /// A change within the file fails its checksums. Other changes would go unnoticed.
+    fn warn_if_changed(&self, newest: &Kept) {
+        let (shown, image) =
+            (store().join(self.0.as_str()), FlatAttempt::image_path(newest.attempt));
+        let (Ok(found), Ok(image)) = (fs::metadata(&shown), fs::metadata(store().join(image)))
+        else {
+            return;
+        };
+        let is_newer = (found.mtime(), found.mtime_nsec()) >= (image.mtime(), image.mtime_nsec());
+        if is_newer
+            && (found.ino(), found.len()) != (image.ino(), newest.size)
+            && self.newest_version().ok() == Some(version_of(Some(newest)))
+        {
+            let (shown, name) = (shown.display(), &self.0);
+            let why = format!(
+                "another program has changed or replaced {shown}, and sheaf:{name} still gives the \
+                 checkpoint that was saved before. Use sheaf import to take the new file"
+            );
+            Class::IO.because(why).print();
+        }
+    }
+
+    /// Begins an attempt, which holds the newest checkpoint.
+    pub fn begin(&self) -> io::Result<HeldAttempt> {
+        let attempt = session().wait(session().keeper().begin_flat(&self.0)).map_err(wrapped)?;
+        let held = HeldAttempt(Some(attempt.into()));
+        let open_dir = store().join(OPEN_DIR);
+        match super::hidden::make_dir_like(&open_dir, &fs::metadata(store())?) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => Ok(held),
+        }
+    }
+}
+
+/// An attempt that is ended when it is dropped.
+pub struct HeldAttempt(Option<Box<FlatAttempt>>);
+
+impl std::ops::Deref for HeldAttempt {
+    type Target = FlatAttempt;
+
+    fn deref(&self) -> &FlatAttempt {
+        self.0.as_ref().expect("it is taken only when it is dropped")
+    }
+}
+
+impl Drop for HeldAttempt {
+    fn drop(&mut self) {
+        // A second panic would abort the program.
+        if let Some(attempt) = self.0.take().filter(|_| !std::thread::panicking()) {
+            session().wait(attempt.end());
+        }
+    }
+}
+
+impl HeldAttempt {
+    /// Commits the draft that is at `path`, unless that name has been revoked.
+    pub fn commit(
+        &self,
+        path: &Path,
+        draft: &DataFile,
+        declared: u64,
+        segments: Segments,
+    ) -> io::Result<()> {
+        draft.file.sync_all()?;
+        let image = store().join(FlatAttempt::image_path(self.id()));
+        // A request that was sent twice reports failure although it has succeeded.
+        fs::hard_link(path, image).or_else(|error| match error.kind() {
+            ErrorKind::AlreadyExists => Ok(()),
+            _ => Err(error),
+        })?;
+        session()
+            .wait(FlatAttempt::commit(self, draft.size()?, declared, segments))
+            .map_err(wrapped)
+    }
+}
+
+pub type Segments = Vec<Arc<Segment>>;
+
+/// Has every rank take the checksums of a share of the finished `draft`. Rank zero, which has the
+/// `attempt`, is given the segments.
+pub fn take_checksums(
+    comm: Comm,
+    location: &Location,
+    attempt: Option<&HeldAttempt>,
+    draft: &mut DataFile,
+) -> Result<Segments> {
+    let [run, call, size] = comm.lead(|| {
+        let AttemptId { run, call } = attempt.expect("rank zero has the attempt").id();
+        Ok([run.0, call.0, draft.size().map_err(location.failure("read"))?])
+    })?;
+    let (attempt, share) = (
+        AttemptId { run: RunId(run), call: Call(call) },
+        share_of(size.div_ceil(LEAST_SHARE), comm),
+    );
+    let range = share.start * LEAST_SHARE..size.min(share.end * LEAST_SHARE);
+    let own =
+        comm.agree(index(attempt, comm.rank, draft, range).map_err(location.failure("index")))?;
+    let decoded = |message: Vec<u8>| decode::<Segments>(&message).expect("a rank encoded it");
+    Ok(comm.gather_bytes(&encode(&own), false).into_iter().flat_map(decoded).collect())
+}
+
+fn index(
+    attempt: AttemptId,
+    rank: u32,
+    draft: &mut DataFile,
+    mut range: Range<u64>,
+) -> io::Result<Segments> {
+    let (keeper, mut window) = (session().keeper(), Mapped::default());
+    let (mut segments, mut entries) = (Vec::new(), Vec::new());
+    let mut finish = |entries: Vec<_>| {
+        let stored = keeper.flat_segment(attempt, (rank, segments.len() as u32), &entries);
+        session().wait(stored).map(|segment| segments.push(segment)).map_err(wrapped)
+    };
+    while let Some(data) = draft.next_data(range.clone()) {
+        range.start = data.end;
+        for offset in data.clone().step_by(WINDOW as usize) {
+            window.resize(WINDOW.min(data.end - offset) as usize);
+            if draft.read(offset, &mut window)? < window.len() {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            entries.push(keeper.flat_entry(attempt, offset, &window));
+            if entries.len() == WINDOWS_A_SEGMENT {
+                finish(std::mem::take(&mut entries))?;
+            }
+        }
+    }
+    if !entries.is_empty() {
+        finish(entries)?;
+    }
+    Ok(segments)
+}
+
+/// The checkpoint that a draft inherits from. Its manifest is read only if that is needed.
+pub struct OldCheckpoint {
+    root: Root,
+    image: Option<CheckedImage>,
+}
+
+impl OldCheckpoint {
+    pub fn new(encoded: &[u8]) -> io::Result<Self> {
+        Ok(Self { root: decode(encoded).map_err(|_| ErrorKind::NotFound)?, image: None })
+    }
+
+    fn image(&mut self) -> io::Result<&CheckedImage> {
+        let image = match self.image.take() {
+            Some(image) => image,
+            None => {
+                session().wait(session().keeper().checked_image(&self.root)).map_err(wrapped)?
+            }
+        };
+        Ok(self.image.insert(image))
+    }
+
+    pub fn read(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        session().wait(self.image()?.read(offset, into)).map_err(wrapped)
+    }
+
+    pub fn next_data(&mut self, range: Range<u64>) -> io::Result<Option<Range<u64>>> {
+        let found = session().wait(self.image()?.next_data(ByteRange::new(range.start, range.end)));
+        Ok(found.map_err(wrapped)?.map(|data| data.start..data.end))
+    }
+}
