@@ -145,6 +145,8 @@ class Promises(Writers):
         self.assertEqual(os.getxattr(self.file, "user.project"), b"ocean")
 
     def test_a_file_that_may_not_be_written_is_not_replaced(self):
+        if self.mounts:
+            self.skipTest("ceph-fuse lets root write any file")
         self.file.write_text("before")
         self.file.chmod(0o444)
         unprivileged = ["setpriv", "--bounding-set=-dac_override"] if os.getuid() == 0 else []
@@ -152,6 +154,8 @@ class Promises(Writers):
         self.assertEqual(self.file.read_text(), "before")
 
     def test_holes_stay_holes(self):
+        if self.mounts:
+            self.skipTest("ceph-fuse does not say where holes are")
         self.write("state", "a", 1 << 40, 2)
         self.write("state", "b", 1 << 39, 2)
         self.assertEqual(self.file.stat().st_size, (1 << 40) + 2)

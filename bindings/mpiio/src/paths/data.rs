@@ -42,10 +42,11 @@ impl DataFile {
         Ok(Self { file, kind, dirty: (0..0, 0) })
     }
 
-    /// Opens a file that other nodes are writing. NFS keeps no cache of such a file coherent.
+    /// Opens a file that other nodes are writing. The page cache of NFS or of FUSE may go on
+    /// showing what they have overwritten, so it is not used. Neither needs any alignment for that.
     pub fn open_shared(path: &Path, writes: bool) -> io::Result<Self> {
         let opened = Self::open(path, writes)?;
-        if opened.kind == statfs::NFS_SUPER_MAGIC {
+        if [statfs::NFS_SUPER_MAGIC, statfs::FUSE_SUPER_MAGIC].contains(&opened.kind) {
             fcntl(&opened.file, FcntlArg::F_SETFL(OFlag::O_DIRECT))?;
         }
         Ok(opened)
