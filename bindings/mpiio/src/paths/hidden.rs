@@ -49,6 +49,10 @@ impl HiddenDir {
         Self(location.dir().join(format!("{PREFIX}{hash:032x}")))
     }
 
+    pub fn exists(&self) -> bool {
+        !is_missing(&self.0)
+    }
+
     pub fn join(&self, name: impl AsRef<Path>) -> PathBuf {
         self.0.join(name)
     }

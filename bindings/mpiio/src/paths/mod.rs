@@ -237,7 +237,7 @@ pub fn delete(location: &Location) -> Result<()> {
 
 /// Whether this job is writing the file, so that what is at its path is out of date.
 pub fn is_being_written(location: &Location) -> bool {
-    opening::find(location).is_ok_and(|found| found.draft != 0)
+    HiddenDir::of(location).exists() && opening::find(location).is_ok_and(|found| found.draft != 0)
 }
 
 impl Location {
