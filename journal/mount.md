@@ -25,19 +25,20 @@ blocks nor take more memory. A block that fails is read again in the kernel's pi
 ## Speed
 
 `bench/mount.py` runs the export and the mount in turn, three times each, from a cold cache into memory, and compares the copies. These are the mount's speed over the
-export's, by medians, for 1 GB. The build was an optimised debug one, and the machine had a load of 45 to 75 on 32 cores, so single runs differ by up to 1.8 times.
+export's, by medians, for 1 GB. That was a release build on an idle virtual machine of 32 cores, where `cp` ran at about 1.1 GB/s.
 
 | | cluster | `segments` | `flat` |
 | --- | --- | --- | --- |
-| `cp`, Cirrus-9, exchanged | 1.90 | 1.11 | 0.82 |
-| `cp`, Cirrus-9, gathered on 8 nodes | 1.20 | 0.96 | |
-| `cp`, records of 4,100 bytes, gathered on 32 nodes | 1.71 | 1.09 | |
-| `cp`, 40% of the file in holes of about 8 KB | 0.71 | 0.68 | 1.09 (300 MB) |
-| `ncdump` of 32 MB of CDF-5, against an export and then `ncdump` | 1.22 | 0.98 | |
-| `nccopy` of CDF-5, likewise | 1.30 | 1.19 | |
-| `h5dump -b`, likewise | 1.18 | 1.28 | |
+| `cp`, Cirrus-9, exchanged | 1.20 | 1.12 | 1.18 |
+| `cp`, Cirrus-9, gathered on 8 nodes | 1.30 | 1.22 | |
+| `cp`, records of 4,100 bytes, gathered on 32 nodes | 1.48 | 1.34 | |
+| `cp`, 40% of the file in holes of about 8 KB | 0.76 | 0.77 | 0.69 |
+| `ncdump` of 32 MB of CDF-5, against an export and then `ncdump` | 1.11 | 1.01 | |
+| `nccopy` of CDF-5, likewise | 1.24 | 1.26 | |
+| `h5dump -b`, likewise | 1.07 | 1.13 | |
 
-Small holes are the worst case: the export skips them, and `cp` reads and writes their zeros. The mount's peak resident size was 205 MB.
+Small holes are the worst case: the export skips them, and `cp` reads and writes their zeros. A debug build on a machine at a load of 45 to 75 gave 0.68 to 1.90,
+and the table of options above is from that. The mount's peak resident size was 205 MB.
 
 ## One inode for each checkpoint
 
