@@ -1,7 +1,7 @@
 //! One attempt, from its opening in the catalog to its outcome.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use sheaf_catalog::{Opened, Unknown};
@@ -29,6 +29,8 @@ pub struct Attempt<'a> {
     pub silence: Duration,
     /// While this is set, only one task runs at a time.
     pub yielding: Option<&'a AtomicBool>,
+    /// Raised to its call's number before it proposes any outcome to the catalog.
+    pub proposed: Option<&'a AtomicU64>,
     /// Whether the catalog has opened it.
     pub is_open: bool,
     /// The cluster's policy. It is the cluster file's only until the attempt is opened.
@@ -60,6 +62,7 @@ impl<'a> Attempt<'a> {
             policy,
             file_policy: None,
             yielding,
+            proposed: None,
             last_epoch,
             shunned,
             late,
@@ -121,10 +124,15 @@ impl<'a> Attempt<'a> {
 
     /// Records the outcome of a call that changes no file, unless it has one, and gives what it has.
     pub async fn decide(&self, outcome: Outcome) -> Outcome {
+        self.note_proposal();
         match self.is_open {
             true => self.context.ledger.close(self.id, outcome).await,
             false => self.context.ledger.decide(self.id, outcome).await,
         }
+    }
+
+    fn note_proposal(&self) {
+        self.proposed.inspect(|proposed| proposed.store(self.id.call.0, SeqCst));
     }
 
     /// What keeps the attempt open while work goes on.
@@ -162,6 +170,7 @@ impl<'a> Attempt<'a> {
         apply: impl Fn(&mut File, u32) -> Result<(), Failure> + Sync,
     ) -> Outcome {
         let apply = |record: &mut File, keep| apply(record, keep).map(|()| self.report.clone());
+        self.note_proposal();
         self.context.ledger.commit(self.id, file, apply).await
     }
 

@@ -1,6 +1,7 @@
 //! One collective call, once every rank has entered it: plan, transfer, secure, decide.
 
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -46,6 +47,8 @@ pub struct Coordinator {
     domains: Domains,
     /// The pieces of the last save that had no overlaps, so that a repeat need not be checked.
     checked: Option<Fingerprint>,
+    /// The number of the last call for which an outcome has been proposed. Joining is call 0.
+    proposed: AtomicU64,
 }
 
 impl Coordinator {
@@ -53,7 +56,12 @@ impl Coordinator {
     pub fn new(context: Context, nodes: Vec<Node>, silence: Duration, domains: Domains) -> Self {
         let context = context.or_with_aggregators(|cluster| cluster.with_aggregators_on(&nodes));
         let crew = Crew::new(&context, nodes);
-        Self { context, crew, silence, domains, checked: None }
+        Self { context, crew, silence, domains, checked: None, proposed: AtomicU64::new(0) }
+    }
+
+    /// Whether it has proposed an outcome for `call`, the latest call, which any catalog may then have.
+    pub fn has_proposed(&self, call: Call) -> bool {
+        self.proposed.load(SeqCst) >= call.0
     }
 
     /// Brings a call to an outcome that the catalog has recorded.
@@ -66,7 +74,8 @@ impl Coordinator {
         self.follow_cluster_file().await;
         let host = &self.context.host;
         self.crew.muster();
-        let attempt = Attempt::new(&self.context, &self.crew, id, self.silence);
+        let mut attempt = Attempt::new(&self.context, &self.crew, id, self.silence);
+        attempt.proposed = Some(&self.proposed);
         let to_reclaim = summary.as_ref().ok().and_then(|demand| match &demand.intent {
             Intent::Save { file, .. } => Some(file.clone()),
             // A restart is the first chance to clear up after the run that crashed.

@@ -33,7 +33,7 @@ pub use proxies::Proxy;
 use sheaf_catalog::Ledger;
 pub use sheaf_catalog::Opening;
 use sheaf_core::records::Fate;
-use sheaf_core::{AttemptId, Cluster, ServerId};
+use sheaf_core::{AttemptId, Cluster, RunId, ServerId};
 use sheaf_net::Host;
 use sheaf_store::{Folder, Reader, SegmentReader, Servers};
 
@@ -74,9 +74,33 @@ impl Context {
         // so silent servers get less than usual.
         let replicas = Arc::new(ServerReplicas(self.servers.clone()));
         let hasty = self.ledger.replicated_to(replicas, self.cluster.suspicion() / 2);
-        let fate = hasty.insist(|| hasty.give_up(id, reason)).await;
+        let fate = tokio::select! {
+            biased;
+            fate = hasty.insist(|| hasty.give_up(id, reason)) => fate,
+            fate = self.ended_by_coordinator(id.run), if self.folder.is_none() => fate,
+        };
         self.publish_if_saved(id, fate.outcome(id.call)).await;
         fate
+    }
+
+    /// As [`Self::give_up`], for a run's coordinator that `knows` the outcome of every call before
+    /// `id`, and has proposed none for `id`. It needs no server, and lets the other ranks do without.
+    pub async fn end_run(&self, id: AttemptId, knows: &Fate, reason: &str) -> Fate {
+        if self.folder.is_some() {
+            return self.give_up(id, reason).await;
+        }
+        events::lost(id.run, reason);
+        self.ledger.insist(|| self.ledger.end_run(id.run, knows, reason)).await
+    }
+
+    /// Waits until the catalog says that the coordinator has ended `run`.
+    async fn ended_by_coordinator(&self, run: RunId) -> Fate {
+        loop {
+            self.host.sleep(self.cluster.suspicion() / 8).await;
+            if let Ok(Some(fate)) = self.ledger.fate_if_ended(run).await {
+                return fate;
+            }
+        }
     }
 
     /// The same with the cluster file as it is now, if that has changed.

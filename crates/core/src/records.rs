@@ -78,6 +78,16 @@ pub struct Run {
     pub job: String,
     /// The outcomes that a rank could still ask for.
     pub fate: Fate,
+    /// Whether its coordinator has found it lost, with no commit in doubt. Then `fate` is right even
+    /// if the catalog has lost changes.
+    pub ended_by_coordinator: bool,
+}
+
+impl Run {
+    /// A run of `job` that has decided nothing yet.
+    pub fn new(job: impl Into<String>) -> Self {
+        Self { job: job.into(), fate: Fate::default(), ended_by_coordinator: false }
+    }
 }
 
 /// An attempt in progress. While this record exists, nothing that it holds or writes is reclaimed.

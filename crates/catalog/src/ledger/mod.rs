@@ -96,7 +96,7 @@ impl Ledger {
         run: RunId,
         address: Option<&str>,
     ) -> Result<u64, Unknown> {
-        let record = Run { job: job.to_owned(), fate: Fate::default() };
+        let record = Run::new(job);
         self.try_change(&[Key::run(run).into(), Key::job(job).into()], |transaction| {
             let known = transaction.get(&Key::run(run))?;
             if known.is_none() {
@@ -241,10 +241,10 @@ impl Ledger {
         self.change(&Self::keys_of(id.run, None), |transaction| {
             // A run that is still joining has lost nothing with its record, except its name.
             if id.call == Call(0) && transaction.get(&Key::run(id.run))?.is_none() {
-                let record = Run { job: format!("run-{}", id.run), fate: Fate::default() };
+                let record = Run::new(format!("run-{}", id.run));
                 transaction.put(&Key::run(id.run), &record);
             }
-            Self::settle_as(transaction, id, &outcome, || outcome.clone())
+            self.settle_as(transaction, id, &outcome, || outcome.clone())
         })
         .await
     }
@@ -254,7 +254,7 @@ impl Ledger {
         self.change(&Self::keys_of(id.run, None), |transaction| {
             let is_open = transaction.attempt(id)?.is_some();
             let given = || if is_open { outcome.clone() } else { interrupted(id) };
-            Self::settle_as(transaction, id, &outcome, given)
+            self.settle_as(transaction, id, &outcome, given)
         })
         .await
     }
@@ -289,6 +289,7 @@ impl Ledger {
     /// tried to commit. If that is a failure, no catalog can have had a success, so no quorum is
     /// needed. This is what lets a call be refused for want of servers.
     fn settle_as(
+        &self,
         transaction: &mut Transaction,
         id: AttemptId,
         proposed: &Outcome,
@@ -297,6 +298,10 @@ impl Ledger {
         let outcome = Self::settle(transaction, id, outcome)?;
         if proposed.is_err() && outcome.is_err() {
             transaction.needs = Some(Copies::Few);
+            let run = transaction.run(id.run)?;
+            if run.fate.lost.is_some() && !self.catalog.is_in_folder() {
+                transaction.put(&Key::run(id.run), &Run { ended_by_coordinator: true, ..run });
+            }
         }
         Ok(outcome)
     }
@@ -334,6 +339,26 @@ impl Ledger {
             Ok(record.fate)
         })
         .await
+    }
+
+    /// As [`Self::give_up`], for the run's own coordinator, which `knows` every outcome so far and
+    /// has proposed none since. No catalog can then have a later success, so no copies are needed.
+    pub async fn end_run(&self, run: RunId, knows: &Fate, reason: &str) -> Result<Fate, Unknown> {
+        self.try_change(&Self::keys_of(run, None), |transaction| {
+            let mut record = transaction.run(run)?;
+            (record.fate.decided, record.ended_by_coordinator) = (knows.decided.clone(), true);
+            record.fate.give_up(reason);
+            transaction.put(&Key::run(run), &record);
+            transaction.close_attempt(run)?;
+            Ok(record.fate)
+        })
+        .await
+    }
+
+    /// The fate of a run that its coordinator has ended. No server need vouch for that.
+    pub async fn fate_if_ended(&self, run: RunId) -> Result<Option<Fate>, Unknown> {
+        let record = self.look(&[Key::run(run).into()]).await?.get(&Key::run(run))?;
+        Ok(record.filter(|record| record.ended_by_coordinator).map(|record| record.fate))
     }
 
     /// Makes another run's attempt fail, if it is still open. That run may go on to its next call.

@@ -207,7 +207,7 @@ impl Transaction {
     pub fn run(&mut self, run: RunId) -> Result<Run, Unknown> {
         let record = self.get(&Key::run(run))?.unwrap_or_else(|| {
             let lost = "the catalog was restored or recovered, and has no record of the job";
-            Run { job: String::new(), fate: Fate { decided: None, lost: Some(lost.into()) } }
+            Run { fate: Fate { decided: None, lost: Some(lost.into()) }, ..Run::new("") }
         });
         // No job has an empty name, so this also holds if an earlier try has stored that record.
         self.misses_run |= record.job.is_empty();

@@ -69,8 +69,7 @@ mod tests {
 
     #[test]
     fn a_term_starts_again_whenever_a_run_changes_or_is_at_work() {
-        let (mut watch, mut run) =
-            (Watch::default(), Run { job: "j".into(), fate: <_>::default() });
+        let (mut watch, mut run) = (Watch::default(), Run::new("j"));
         let mut is_overdue = |run: Option<&Run>, terms: f64| {
             let resting = run.map(|run| (RunId(1), run.clone())).into_iter().collect();
             !watch.overdue(resting, TERM.mul_f64(terms)).is_empty()

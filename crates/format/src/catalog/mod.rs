@@ -44,6 +44,8 @@ pub struct RunSchema {
     decided: Option<DecisionSchema>,
     #[prost(string, optional, tag = 3)]
     lost_because: Option<String>,
+    #[prost(bool, tag = 4)]
+    ended_by_coordinator: bool,
 }
 
 impl Stored for Run {
@@ -56,12 +58,13 @@ impl Stored for Run {
             job: self.job.clone(),
             decided: self.fate.decided.as_ref().map(Into::into),
             lost_because: self.fate.lost.clone(),
+            ended_by_coordinator: self.ended_by_coordinator,
         }
     }
 
     fn from_schema(run: RunSchema) -> Result<Self, Malformed> {
         let fate = Fate { decided: optional(run.decided, "outcome")?, lost: run.lost_because };
-        Ok(Self { job: run.job, fate })
+        Ok(Self { job: run.job, fate, ended_by_coordinator: run.ended_by_coordinator })
     }
 }
 

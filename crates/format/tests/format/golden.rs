@@ -58,6 +58,8 @@ impl Golden {
     fn check_runs(&mut self) {
         use Status::*;
         self.check("run-new", samples::run(None, None));
+        let lost = samples::run(None, Some("rank 3 died"));
+        self.check("run-ended", sheaf_core::records::Run { ended_by_coordinator: true, ..lost });
         self.check("run-succeeded", samples::run(Some(Ok(samples::report())), Some("rank 3 died")));
         let report = Report { arrays: samples::described_arrays(), ..samples::report() };
         self.check("run-with-metadata", samples::run(Some(Ok(report)), None));

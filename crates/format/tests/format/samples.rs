@@ -173,7 +173,7 @@ pub fn open_attempt(purpose: Purpose) -> OpenAttempt {
 
 pub fn run(outcome: Option<Outcome>, lost: Option<&str>) -> Run {
     let decided = outcome.map(|outcome| (Call(7), outcome));
-    Run { job: "ocean".into(), fate: Fate { decided, lost: lost.map(str::to_owned) } }
+    Run { fate: Fate { decided, lost: lost.map(str::to_owned) }, ..Run::new("ocean") }
 }
 
 pub fn stamp() -> Stamp {

@@ -98,12 +98,15 @@ impl Leader {
     async fn take_part(self: &Arc<Self>, run: RunId, seat: Option<Seat>) -> Infallible {
         let is_lost = |state: &State| state.fate.lost.is_some();
         let until_lost = async {
+            let mut coordinator = None;
             let reason = tokio::select! {
                 biased;
-                reason = self.conduct_calls(run, seat.is_none()) => reason,
+                reason = self.conduct_calls(run, seat.is_none(), &mut coordinator) => reason,
                 reason = self.state.wait_for(|state| state.breach_in_a_call()) => reason,
             };
-            self.give_up(run, &reason).await;
+            let call = self.state.read(|state| state.call);
+            let is_undecided = coordinator.is_some_and(|own| !own.has_proposed(call));
+            self.give_up(AttemptId { run, call }, is_undecided, &reason).await;
         };
         let mourn = async {
             tokio::select! {
@@ -129,33 +132,42 @@ impl Leader {
         self.state.update(|state| _ = state.breach.get_or_insert(breach));
     }
 
-    /// Declares the run lost in the catalog, and takes on what that says of its calls.
-    async fn give_up(&self, run: RunId, reason: &str) {
+    /// Declares the run lost in the catalog, and takes on what that says of its calls. Only the root
+    /// can know that the call `is_undecided`.
+    async fn give_up(&self, id: AttemptId, is_undecided: bool, reason: &str) {
         // If this node cannot reach the catalog, others may: losing this one sends them to try.
         let pass_it_on = async {
             self.context.host.sleep(self.context.cluster.suspicion()).await;
             self.state.read(State::leaders).iter().for_each(|one| one.lose(reason.to_owned()));
             std::future::pending::<Infallible>().await
         };
-        let id = AttemptId { run, call: self.state.read(|state| state.call) };
+        let known = self.state.read(|state| state.fate.clone());
+        let ask = async {
+            match is_undecided {
+                true => self.context.end_run(id, &known, reason).await,
+                false => self.context.give_up(id, reason).await,
+            }
+        };
         tokio::select! {
             biased;
-            fate = self.context.give_up(id, reason) => {
-                self.state.update(|state| state.fate = fate);
-            }
+            fate = ask => self.state.update(|state| state.fate = fate),
             never = pass_it_on => match never {},
         }
     }
 
     /// Ends only with a reason to give up.
-    async fn conduct_calls(&self, run: RunId, is_root: bool) -> String {
-        let mut coordinator = None;
+    async fn conduct_calls(
+        &self,
+        run: RunId,
+        is_root: bool,
+        coordinator: &mut Option<Coordinator>,
+    ) -> String {
         for call in (0..).map(Call) {
             self.rest_until(call).await;
             let id = AttemptId { run, call };
             let outcome = tokio::select! {
                 biased;
-                outcome = self.conduct(id, is_root, &mut coordinator) => outcome,
+                outcome = self.conduct(id, is_root, coordinator) => outcome,
                 reason = self.keep_watch(call) => return reason,
             };
             self.context.host.step(Step::LeaderAnnouncing).await;
