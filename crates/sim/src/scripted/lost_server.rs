@@ -16,6 +16,7 @@ use crate::harm::Effect;
 use crate::pattern::File;
 use crate::world::{Condition, Site, World, plain_cluster};
 
+const AGGREGATORS: [u16; 2] = [8, 16];
 const STRIPES: u64 = 4 << 10;
 /// 375 MiB/s, and 5 MiB/s.
 const HEALTHY_STRIPE: Duration = Duration::from_micros(2667);
@@ -35,14 +36,19 @@ enum Fault {
 }
 
 pub fn cluster(dice: &Dice) -> Cluster {
-    plain_cluster(16, dice.pick(&[8, 16]), 1, 4096)
+    plain_cluster(16, dice.pick(&AGGREGATORS), 1, 4096)
 }
 
 pub async fn tell(world: &Arc<World>, host: &Host) {
     let dice = &world.dice;
     world.set_latency(Duration::from_micros(100));
     world.servers().into_iter().for_each(|site| world.throttle(site, HEALTHY_STRIPE));
-    let healthy = timed_save(world, "healthy").await;
+    // One node for each aggregator, whether that is listed or runs in the job.
+    let nodes = match world.cluster.aggregators.len() {
+        0 => dice.pick(&AGGREGATORS).into(),
+        listed => listed as u64,
+    };
+    let healthy = timed_save(world, "healthy", nodes).await;
 
     let fault = dice.pick(&[Fault::Restart, Fault::PowerLoss, Fault::Isolation, Fault::Crawl]);
     let (delay, allowed) = match fault {
@@ -55,7 +61,7 @@ pub async fn tell(world: &Arc<World>, host: &Host) {
     };
     let took = tokio::select! {
         biased;
-        took = timed_save(world, "struck") => took,
+        took = timed_save(world, "struck", nodes) => took,
         never = strike => match never {},
     };
     tracing::info!("TIMED: {fault:?} after {delay:.2?}: {took:.2?} against {healthy:.2?}");
@@ -66,9 +72,9 @@ pub async fn tell(world: &Arc<World>, host: &Host) {
     }
 }
 
-async fn timed_save(world: &Arc<World>, name: &str) -> Duration {
+async fn timed_save(world: &Arc<World>, name: &str, nodes: u64) -> Duration {
     let (file, began) = (File::dense(name, STRIPES * world.cluster.stripe), world.now());
-    run(world, in_blocks(world, &file, 2 * world.cluster.aggregators.len() as u64)).await;
+    run(world, in_blocks(world, &file, 2 * nodes)).await;
     world.now() - began
 }
 
