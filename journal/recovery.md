@@ -42,7 +42,7 @@ Now **a change is reported only once a quorum has it, and a catalog is believed 
 
 - A quorum is `(D + parity) / 2 + 1` of the `D` failure domains, but at most `D - parity`: 2 of 3, 6 of 10, 130 of 256. A domain counts if
   most of its servers do. Counting servers would let one large rack stop all commits.
-- An empty copy may be a holder that lost its disk, so up to parity of them are not counted. The tests try every set of servers in
+- A server that has just started may be a holder that lost its disk, so up to parity of them are [not counted](#old-disks-in-a-small-cluster). The tests try every set of servers in
   every layout of up to seven.
 - A healthy commit waits for no more than it did, and on three servers for two syncs in place of three.
 - A save needs its quorum when it opens, and looks at its links again before the swap. So too few servers give
@@ -61,7 +61,7 @@ asks the others, and records the result in the catalog's head (`ledger/verificat
 14 of 1,500 seeds it came back and stopped a catalog that was in order, and on three servers a recovery could not tell which history
 was the later. So a verification that does not hear every server begins a new generation, as a new leader does in Raft. And
 we wanted all three servers of a new cluster to be present once. The simulator then refused saves with one server
-down from the start, so a quorum of empty copies now counts as a new cluster.
+down from the start, so a quorum of empty copies came to count as a new cluster. That could lose a checkpoint, and we went back.
 
 **One server stopped the right catalog** (`moved_catalog`). It had followed the original into a new generation, and a verification then took
 its objection for a rollback. Witnesses with slack for an old disk now overrule it, and only a server's own copy marks a catalog as outdated.
@@ -117,20 +117,56 @@ so the count now starts again when the catalog gives another reason for being ou
   that is logged after the find. And a recovery goes on only if most servers see its mark in their own catalog.
 - **We took the recovering host's list of servers to be whole.** Servers now say which others they know, and those count as absent.
 
+## Old disks in a small cluster
+
+The third check lost checkpoints on three servers in two ways (findings 10 and 11). A new scenario, `old-disk`, failed 14 of its first 600 seeds.
+Both are one mistake: two quorums of three share one server, and we believed that server's disk unless it was empty and the cluster looked used.
+
+**Progress and safety conflict here.** Take servers A, B and C, with C silent, and the catalog, A and B all just started at position P.
+
+1. The power failed at P, and C is dead. Promise 7 wants calls to succeed.
+2. B was down, and A and C took a commit after P. Then the catalog and A's disk were put back to P, and C is cut off. Any answer breaks promise 3.
+
+No process can tell the two apart, however long it waits. With P as the empty state, they are a new cluster whose third server never came, and a
+used one that has lost its catalog and one disk. So one of the promises must give way, and we chose to refuse.
+
+| option | why not, or why |
+| --- | --- |
+| go on after a wait | C may be cut off for longer, and a promise about bytes would rest on a clock |
+| go on, and merge C's history when it returns | reads have been wrong by then, and space that the commit names has been reclaimed on A and B |
+| every commit on all three servers | no save while one is down |
+| record the members before the first save | the record is lost with the catalog, and does nothing about an old disk |
+| **a server counts as reliable once it has caught up since it started** | chosen. A disk goes back only under a server that starts anew |
+
+The rule for empty copies now covers every server that has not caught up, and both exceptions for new clusters are gone. Clusters with slack are
+not affected, which a test checks for every layout. Nor is a catalog that restarts alone. **The price** is the first case above: it takes the third server, an
+empty replacement, or `sheaf recover --without`. `sheaf up` now returns only when a small cluster's servers have caught up. Before the simulator
+was told of this wait, 17 of 3,000 seeds of `jobs` met it, nearly all in a cluster's first moments. It is excused only while the catalog is
+in fact unverified, and only for servers that have not had 5 s with a verified one.
+
+Three more holes belonged to the same class.
+
+- A server confirmed its own position without reading the catalog. So two old copies were a quorum for an old catalog that nobody had verified.
+- A server took a catalog to be the same incarnation if none of its reads had failed. But a client dials again silently, so a quick
+  restore was followed unverified, and 5 of 2,000 seeds ended in a fork. Every read now says which incarnation answered.
+- A recovery took the longer side of a fork if neither seemed durable. An old disk may have held the shorter one, so it now asks the operator.
+
+## A death without a quorum
+
+After a restart, a catalog that no quorum has verified may have lost a success, so a rank cannot take its word that a call failed (finding 12).
+But the coordinator knows whether it has proposed an outcome. If it has not, no catalog can have one. It then ends the run without any copies, and
+writes the previous call's outcome into the record with a mark. That record is true in whichever catalog it is found, so ranks that have lost
+their way to the coordinator believe it too. `no-quorum` failed 62 of 100 seeds before. If the coordinator is the one that died, nobody else knows, and the ranks wait.
+
 ## What is left
 
-- A commit waits if the quorum is lost just after its swap, as argued above. So does a rank that must ask for an outcome when the
-  catalog has restarted and no quorum has been up since. Seed 12295 of `jobs` reaches the first case, and the simulator rightly
-  reports it as a breach of promise 7.
+- A commit waits if the quorum is lost just after its swap, as argued above. So do the ranks if the catalog has restarted, no quorum
+  has been up since, and the coordinator has died or has proposed an outcome.
 - An outcome that saves nothing is given without copies if no quorum can take one, since promise 7 wants it given. If the catalog then
   loses it, a rank that asks later may get another status. A job whose joining is lost in that way gets `SHEAF_PEER_LOST`.
-- With at most three failure domains for each parity stripe, a quorum has no slack for a disk that is *old* and not empty, nor for a server
-  that has never had a copy, nor for a backup of the catalog from the cluster's first second, before it knew of any copies. It takes a
-  catalog that is put back, a server that missed the commit, and every other holder away, to lose a commit by that.
-- In such a cluster, a server that has never had a copy looks like one that lost its disk. If the catalog has files or knows of copies, restarts in that time, and another
-  server is down, calls are refused until that one returns. Four of 13,400 seeds failed in a cluster's first seconds, probably all by this. A
-  new server now tries for its first copy at once, to keep that time short, and stops
-  waiting for its peers once another has verified the catalog.
+- A small cluster waits for an absent server if the catalog and another server start together, as argued above.
+- A server that was named in `--without` and returns after all gives up what only it had, and logs that. So does one that was away while
+  more disks went back than parity covers, together with the catalog, in a cluster with slack. Nothing merges the two histories.
 - A caller counts its quorum in its own cluster file. With one that lacks most servers, its commit is on too few of them until the
   others have followed, which they do within a second.
 - If two histories of one generation may both have been reported, a recovery refuses and asks the operator.

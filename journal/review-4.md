@@ -186,12 +186,15 @@ the catalog that has no files is put back, and one disk is lost. The emptied ser
 and a recovery with all three present chose their history. The rule that allowed it now ends once the catalog knows of any durable copy.
 **A backup from the cluster's first second still loses it** (`unused_backup 3 join 0`). Without the rule that is closed too, but then
 seed 7481 of `jobs` has a save refused, after one server dies and the catalog restarts in a new cluster. The two cases look the same.
+*Since [fixed](recovery.md#old-disks-in-a-small-cluster), by refusing both.*
 
 **11. On three servers, an old disk and an old catalog lose checkpoints** (`rollbacks 3 4 old`), if they start with a server that missed the
-saves. Reads gave older checkpoints as the newest. The authors knew of it, and the guarantees now say so. Four and ten servers passed. Not fixed.
+saves. Reads gave older checkpoints as the newest. The authors knew of it, and the guarantees now say so. Four and ten servers passed.
+*Since [fixed](recovery.md#old-disks-in-a-small-cluster).*
 
 **12. A death has no outcome while a restarted catalog has no quorum** (`death 3 Written both`, `death 3 Decided both`). The catalog answers,
-so promise 7 wants one in 30 s. The right one came when the servers returned. The guarantees now say so. Not fixed.
+so promise 7 wants one in 30 s. The right one came when the servers returned. The guarantees now say so.
+*Since [fixed](recovery.md#a-death-without-a-quorum) if the coordinator lives. In these two scenarios it does not.*
 
 **13. A test hung** in 3 of 17 loaded runs: `a_draft_neither_believes_a_rolled_back_catalog...`. It waits for a line in its own thread's log.
 `tracing` had cached that line as disabled for the whole process, as a debugger showed in all three. The test now has its own process.

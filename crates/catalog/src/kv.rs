@@ -93,7 +93,8 @@ pub enum Unknown {
     Outdated(String),
     /// It answers, but the servers that must confirm the answer do not.
     #[error(
-        "too few servers confirm what the catalog says: a quorum must be up, with room to copy it"
+        "too few servers confirm what the catalog says: a quorum must be up, with room to copy it. \
+         A small cluster that has just started may need more, which `sheaf recover` names"
     )]
     NoQuorum,
     /// It belongs to another cluster than the cluster file says.
@@ -158,6 +159,15 @@ pub trait Catalog: Send + Sync {
     /// The default suits a catalog that lives within its caller's process, or has no replicas.
     async fn incarnation(&self) -> Result<u64, Unknown> {
         Ok(0)
+    }
+
+    /// As [`Self::read`], and gives the incarnation that answered. A caller cannot otherwise tell that
+    /// the catalog has restarted since its last read. The default suits one that has only one.
+    async fn read_with_incarnation(
+        &self,
+        selectors: &[Selector],
+    ) -> Result<(Vec<Item>, u64), Unknown> {
+        Ok((self.read(selectors).await?, self.incarnation().await?))
     }
 }
 

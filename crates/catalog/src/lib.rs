@@ -18,8 +18,8 @@ pub use etcd::decode_as_etcd;
 pub use folder::{FolderCatalog, JobFile, JobFiles};
 pub use kv::{Catalog, Item, Selector, Swap, Unknown, Version};
 pub use ledger::{
-    DraftStart, Ledger, Opened, Opening, Recovery, Replicas, Sighting, Snapshot, Update,
-    allows_reading,
+    CopyUpdate, DraftStart, Ledger, Opened, Opening, Recovery, Replicas, Sighting, Snapshot,
+    Update, allows_reading,
 };
 pub use member::{connect, format, probe_member, run_member};
 pub use memory::Memory;

@@ -9,6 +9,8 @@
 //! - A change is reported only once a [quorum](crate::quorum) of servers has it.
 //! - A catalog can go back only by starting anew. So each of its incarnations is *verified* once:
 //!   compared with the copies of a quorum. Until then no server follows it, and nobody believes it.
+//! - A server's disk can go back too, by starting anew. So a server confirms nothing until it has caught
+//!   up with a verified catalog, and until then its copy counts for less in a verification.
 //! - Recovery copies one server's records back into the catalog, in a new generation. A server gives
 //!   up its own history only for a later generation that is verified.
 

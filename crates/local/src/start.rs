@@ -13,11 +13,13 @@ use sheaf_net::os::Runtime;
 use sheaf_net::{Backoff, Host};
 
 use crate::cluster::lock;
-use crate::{Life, LocalCluster, Process, Role, State, sys};
+use crate::{Client, Life, LocalCluster, Process, Role, State, sys};
 
 const START_LIMIT: Duration = Duration::from_secs(60);
 /// How long a process that was already there may be silent before it is left as it is.
 const SILENCE_LIMIT: Duration = Duration::from_secs(2);
+/// How long servers get to copy the catalog. One whose disk is full or hangs may never do it.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 const LOG_LINES_SHOWN: usize = 5;
 
@@ -26,7 +28,13 @@ impl LocalCluster {
     /// Returns once they answer. If one cannot start, the others are still left running.
     pub fn up(&self) -> Result<Vec<Process>> {
         self.replace_lost_catalog()?;
-        self.revive(&self.processes())
+        let started = self.revive(&self.processes())?;
+        if !started.is_empty() {
+            let Client { keeper, runtime, .. } = &Client::new(self.site().clone(), 1)?;
+            let (host, caught_up) = (runtime.host(), keeper.until_servers_have_caught_up());
+            runtime.block_on(host.timeout(CATCH_UP_LIMIT, caught_up));
+        }
+        Ok(started)
     }
 
     /// As [`Self::up`], for some of the processes.

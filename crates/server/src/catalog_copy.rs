@@ -5,18 +5,19 @@
 //! - One update runs at a time, from its read of the catalog to its sync.
 //! - A recovery or a verification that asks about the copy never waits for an update's read of the
 //!   catalog. The update starts again instead, so no earlier read can change the copy later.
-//! - After a start, a failed update or a pause, the catalog may be another incarnation. The server
-//!   then follows it only if it is verified, and verifies it if need be.
+//! - The server follows only an incarnation of the catalog that was verified when it was read. It
+//!   verifies any other, and then reads again.
+//! - The disk that the server starts from may be old. So it confirms nothing until one update has
+//!   succeeded, and until then it says that it has not caught up.
 
 use std::convert::Infallible;
 use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
-use sheaf_catalog::{Ledger, Unknown};
+use sheaf_catalog::{CopyUpdate, Ledger, Unknown};
 use sheaf_core::Cluster;
 use sheaf_core::catalog_log::{Changes, History, LogPosition, Policy};
 use sheaf_core::message::server::{
@@ -45,8 +46,8 @@ pub struct CatalogCopy {
     updates_begun: AtomicU64,
     /// The bytes of objects that have been deleted since the server started.
     deleted: AtomicU64,
-    /// The time up to which the server has followed the catalog without a break, if it has.
-    contact: Mutex<Option<Duration>>,
+    /// Whether an update has succeeded since the server started. Read it before the position.
+    has_caught_up: AtomicBool,
 }
 
 struct Files {
@@ -69,12 +70,16 @@ impl CatalogCopy {
             last_update: Arc::new((0, Ok(())).into()),
             updates_begun: AtomicU64::new(0),
             deleted: AtomicU64::new(0),
-            contact: Mutex::new(None),
+            has_caught_up: AtomicBool::new(false),
         })
     }
 
     pub fn note_deleted(&self, bytes: u64) {
         self.deleted.fetch_add(bytes, SeqCst);
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(SeqCst)
     }
 
     pub fn position(&self) -> LogPosition {
@@ -92,10 +97,10 @@ impl Server {
                 tracing::debug!(server = %self.id, "cannot copy the catalog: {refusal}");
             }
             self.tend_reserve().await;
-            // Until it has a copy, a new server cannot be told from one that has lost its disk.
-            match self.copy.position().index {
-                0 => backoff.wait(&self.host).await,
-                _ => self.host.sleep(tick).await,
+            // Until it has caught up, a small cluster may be unable to do without another server.
+            match self.copy.has_caught_up() {
+                false => backoff.wait(&self.host).await,
+                true => self.host.sleep(tick).await,
             }
         }
     }
@@ -105,7 +110,7 @@ impl Server {
         request: Replicate,
     ) -> Result<LogPosition, Refusal> {
         let Replicate { position, keys } = request;
-        if self.copy.position() == position && position != LogPosition::default() {
+        if self.copy.has_caught_up() && self.copy.position() == position {
             return Ok(position);
         }
         // Also for a position that is older than the copy: the catalog may have gone back to it.
@@ -135,9 +140,7 @@ impl Server {
         let update = async move {
             let number = server.copy.updates_begun.fetch_add(1, SeqCst) + 1;
             let result = server.fetch_and_store(keys).await;
-            if result.is_err() {
-                *server.copy.contact.lock() = None;
-            }
+            server.copy.has_caught_up.fetch_or(result.is_ok(), SeqCst);
             *last_update = (number, result.clone());
             sender.send(result)
         };
@@ -148,17 +151,23 @@ impl Server {
     async fn fetch_and_store(self: &Arc<Self>, keys: Vec<String>) -> Result<(), Refusal> {
         loop {
             let Files { is_damaged, reads, .. } = *self.copy.files.lock().await;
-            let changes = self.fetch_changes(is_damaged, keys.clone()).await?;
+            let Some(changes) = self.fetch_changes(is_damaged, keys.clone()).await? else {
+                continue;
+            };
             let files = self.copy.files.clone().lock_owned().await;
             if files.reads == reads {
-                *self.copy.contact.lock() = Some(self.host.now());
                 return self.store_changes(files, changes).await;
             }
         }
     }
 
-    /// What the copy lacks or, if it `is_damaged`, the whole catalog.
-    async fn fetch_changes(&self, is_damaged: bool, keys: Vec<String>) -> Result<Changes, Refusal> {
+    /// What the copy lacks or, if it `is_damaged`, the whole catalog. Gives nothing if the catalog
+    /// had to be verified first.
+    async fn fetch_changes(
+        &self,
+        is_damaged: bool,
+        keys: Vec<String>,
+    ) -> Result<Option<Changes>, Refusal> {
         let (ledger, position) = (&self.copy.ledger, self.copy.position());
         let read = async || {
             let found = match is_damaged {
@@ -170,25 +179,29 @@ impl Server {
                 found => found.map_err(|_| Refusal::OutOfTouch),
             }
         };
-        let (mut changes, mut ended) = read().await?;
-        if changes.policy.is_none() {
+        let mut update = read().await?;
+        if update.changes.policy.is_none() {
             let ours = Policy::of(&self.cluster);
             ledger.change_policy(|policy| policy.or(Some(ours.clone()))).await.ok();
-            (changes, ended) = read().await?;
+            update = read().await?;
         }
+        let CopyUpdate { changes, ended, is_verified } = update;
         if let Some(policy) = changes.policy.as_ref().filter(|p| p.cluster != self.cluster.id) {
             return Err(Refusal::Failed(format!("the catalog is cluster {}'s", policy.cluster)));
         }
-        if !self.has_kept_contact() || changes.history.generation != position.generation {
-            self.verify_catalog().await?;
+        if !is_verified {
+            return self.verify_catalog().await.map(|()| None);
+        }
+        if !changes.history.may_include((position.index, position.nonce)) {
+            tracing::warn!(
+                server = self.id.0,
+                "giving up changes up to {}, since the cluster has gone on without them. No job was \
+                 told of them, unless this server was named in `sheaf recover --without`",
+                position.index
+            );
         }
         ended.into_iter().for_each(|attempt| self.fences.close(attempt));
-        Ok(changes)
-    }
-
-    fn has_kept_contact(&self) -> bool {
-        let is_recent = |time| self.host.now() < time + self.cluster.suspicion();
-        self.copy.contact.lock().is_some_and(is_recent)
+        Ok(Some(changes))
     }
 
     async fn verify_catalog(&self) -> Result<(), Refusal> {
@@ -205,7 +218,8 @@ impl Server {
     pub(crate) async fn locate_copy(&self) -> CopyPosition {
         let in_service = self.latest_cluster().await.in_service().map(|one| one.id).collect();
         self.copy.files.lock().await.reads += 1;
-        CopyPosition { position: self.copy.position(), in_service }
+        let has_caught_up = self.copy.has_caught_up();
+        CopyPosition { position: self.copy.position(), has_caught_up, in_service }
     }
 
     async fn latest_cluster(&self) -> Arc<Cluster> {
@@ -276,8 +290,11 @@ impl Server {
         let outdated = outdated.await.and_then(Result::ok).flatten();
         let cluster = self.latest_cluster().await;
         let in_service = cluster.in_service().map(|one| one.id);
+        let has_caught_up = self.copy.has_caught_up();
         let history = self.read_copy().await?.history;
-        Ok(CopyDescription { history, outdated, in_service: in_service.collect() })
+        // Damage can leave the disk with less than the server has confirmed.
+        let has_caught_up = has_caught_up && history.position() == self.copy.position();
+        Ok(CopyDescription { history, has_caught_up, outdated, in_service: in_service.collect() })
     }
 
     pub(crate) async fn fetch_copy(

@@ -186,6 +186,7 @@ impl Server {
         Health {
             boot: self.boot,
             position: self.copy.position(),
+            has_caught_up: self.copy.has_caught_up(),
             damage_found: self.damage_found.load(SeqCst),
             disk_stall: self.stall_timer.stall(),
             degraded_bytes: *self.degraded_bytes.lock(),

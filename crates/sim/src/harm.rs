@@ -4,6 +4,7 @@
 
 mod excuses;
 mod folder;
+mod restarts;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -70,6 +71,7 @@ pub struct Harms {
     all: Mutex<Vec<Harm>>,
     /// How long a call may have to wait for other jobs' work. Most stories have next to none.
     queue: Mutex<Duration>,
+    starts: Mutex<restarts::Starts>,
 }
 
 /// The time of one call of one job.
@@ -84,7 +86,7 @@ pub struct Span {
 
 impl Harms {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, all: Mutex::default(), queue: Mutex::default() }
+        Self { cluster, all: Mutex::default(), queue: Mutex::default(), starts: Mutex::default() }
     }
 
     pub fn add_queue(&self, work: Duration) {

@@ -19,7 +19,7 @@ use crate::world::{Cue, Process, Site, World};
 
 /// The contract's.
 pub const SILENCE: Duration = Duration::from_secs(20);
-const VERDICT_ON_DEATH: Duration = Duration::from_secs(30);
+pub const VERDICT_ON_DEATH: Duration = Duration::from_secs(30);
 /// Shorter than the contract's, which would only make more virtual time pass.
 const LATENESS: Duration = Duration::from_secs(60);
 
@@ -48,6 +48,8 @@ pub struct Job {
 struct Roll {
     joined: usize,
     refused: usize,
+    /// Those that have returned from their last call, or died.
+    returned: usize,
     ended: usize,
     first_death: Option<Duration>,
 }
@@ -62,6 +64,7 @@ impl Presence {
     async fn run(mut self, host: Host, rank: usize) {
         let member = self.job.run(host, rank).await;
         self.has_calls_left = false;
+        self.job.roll.update(|roll| roll.returned += 1);
         OptionFuture::from(member.map(Member::leave)).await;
     }
 }
@@ -71,6 +74,7 @@ impl Drop for Presence {
         let death = self.has_calls_left.then(|| self.job.world.now());
         self.job.roll.update(|roll| {
             roll.ended += 1;
+            roll.returned += usize::from(death.is_some());
             roll.first_death = roll.first_death.or(death);
         });
     }
@@ -120,6 +124,11 @@ impl Job {
 
     pub async fn ended(&self) {
         self.roll.wait_until(|roll| roll.ended == self.nodes.len()).await;
+    }
+
+    /// Waits until no rank is in a call or will make one, although some may yet have to leave.
+    pub async fn has_returned(&self) {
+        self.roll.wait_until(|roll| roll.returned == self.nodes.len()).await;
     }
 
     /// Waits until its name may be used again, although some of its ranks may be lingering.
@@ -240,12 +249,14 @@ impl Job {
 
     /// Judges how long a rank that `entered` a call has had to wait. If the call `has_saved`,
     /// promise 8 forbids saying so without a quorum of servers, and no other answer would be true.
+    /// That holds only until the commit is on record as durable.
     fn check_time(&self, call: &Call, entered: Duration, has_saved: bool) {
         let (world, now, span) = (&self.world, self.world.now(), call.span);
         let death = self.roll.read(|roll| roll.first_death);
         if let Some(death) = death.filter(|_| world.harms.has_only_deaths(span)) {
             world.count("deaths timed");
-            let quorum = world.harms.last_without_quorum(now).filter(|_| has_saved);
+            let in_doubt_until = world.history.known_durable_at(call.attempt).unwrap_or(now);
+            let quorum = world.harms.last_without_quorum(in_doubt_until).filter(|_| has_saved);
             if now > death.max(entered).max(quorum.unwrap_or_default()) + VERDICT_ON_DEATH {
                 world.violate(
                     Promise::Progress,

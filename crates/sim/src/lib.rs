@@ -63,6 +63,10 @@ pub enum Scenario {
     Recovery,
     /// The same, while first some servers are cut off, and then all the others.
     Partition,
+    /// The same in a small cluster, in which one of those others gets an old or an empty disk instead.
+    OldDisk,
+    /// A rank dies while most servers are down, and perhaps the catalog has restarted.
+    NoQuorum,
     /// Jobs and drafts under faults, on a cluster with groups of 16+2.
     Wide,
     /// A server is lost or crawls in the middle of a large save, which must not take much longer.
@@ -153,12 +157,11 @@ pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<L
         Scenario::Flat => cluster = folder::draw_cluster(&dice, Format::Flat),
         Scenario::Wide => world::widen(&mut cluster, &dice),
         Scenario::LostServer => cluster = scripted::lost_server::cluster(&dice),
+        Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&dice, &cluster),
         Scenario::SilentNode => cluster = scripted::silent_node::cluster(&dice),
         _ => {}
     }
-    if seed % 3 == 2
-        && !matches!(scenario, Scenario::Stampede | Scenario::Bystander | Scenario::LostServer)
-    {
+    if seed % 3 == 2 && !matches!(scenario, Scenario::Stampede | Scenario::Bystander) {
         cluster.aggregators.clear();
     }
     let world = World::new(dice, Arc::new(cluster), flaw);

@@ -14,14 +14,16 @@ use crate::job::{Job, Script};
 use crate::owner::{Ending, Owner};
 use crate::pattern::File;
 use crate::scripted::{
-    bystander, lost_server, no_catalog, outages, recovery, relapse, relay, silent_node, stampede,
-    straggler,
+    bystander, lost_server, no_catalog, no_quorum, outages, recovery, relapse, relay, silent_node,
+    stampede, straggler,
 };
 use crate::world::{Cue, Site, World};
 use crate::{Promise, Scenario};
 
 /// Far longer than all the faults of a simulation, and all that is waited for after them, can last.
 pub const FOR_EVER: Duration = Duration::from_secs(4000);
+/// How long after the cluster's programs the first job starts.
+pub const START_UP: Duration = Duration::from_millis(50);
 /// The most lanes that an act has. Each may have a second beside it, for a draft's second writer.
 pub const LANES: usize = 3;
 
@@ -33,7 +35,10 @@ pub async fn direct(world: Arc<World>, host: Host, scenario: Scenario) {
     let (servers, aggregators, width) = (servers.len(), aggregators.len(), world.cluster.width());
     tracing::info!(servers, aggregators, width, parity, stripe, keep, "the cluster");
     world.start_cluster(&host);
-    host.sleep(Duration::from_millis(50)).await;
+    // That scenario also strikes while the cluster starts.
+    if scenario != Scenario::OldDisk {
+        host.sleep(START_UP).await;
+    }
     if host.timeout(FOR_EVER, tell(&world, &host, scenario)).await.is_none() {
         let waiting = world.executor.living(|site| matches!(site, Site::Node { .. }));
         let names: Vec<_> = waiting.iter().map(|process| &process.name).collect();
@@ -53,12 +58,13 @@ async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
         Scenario::Bystander => return bystander::tell(world, host, &files[0]).await,
         Scenario::Stampede => return stampede::tell(world, host).await,
         Scenario::Straggler => return straggler::tell(world, host).await,
-        Scenario::Recovery | Scenario::Partition => {
+        Scenario::Recovery | Scenario::Partition | Scenario::OldDisk => {
             return recovery::tell(world, host, scenario).await;
         }
         Scenario::LostServer => return lost_server::tell(world, host).await,
         Scenario::SilentNode => return silent_node::tell(world, host).await,
         Scenario::Outages => return outages::tell(world).await,
+        Scenario::NoQuorum => return no_quorum::tell(world).await,
         Scenario::NoCatalog => return no_catalog::tell(world).await,
         _ => act(world, host, &files, scenario).await,
     }

@@ -2,8 +2,8 @@
 
 use sheaf_net::{Flaw, Step};
 use sheaf_sim::Scenario::{
-    self, Bystander, Drafts, Jobs, LostServer, NoCatalog, Outages, Partition, Recovery, Relapse,
-    Relay, Retiring, SilentNode, Stampede, Straggler, Wide,
+    self, Bystander, Drafts, Jobs, LostServer, NoCatalog, NoQuorum, OldDisk, Outages, Partition,
+    Recovery, Relapse, Relay, Retiring, SilentNode, Stampede, Straggler, Wide,
 };
 use sheaf_sim::{Promise, simulate, sweep};
 
@@ -62,7 +62,9 @@ fn every_promise_holds_with_the_widest_groups() {
 
 #[test]
 fn a_lost_or_crawling_server_adds_little_to_a_save() {
-    holds(LostServer, 32, "timed Restart, timed PowerLoss, timed Isolation, timed Crawl");
+    let listed =
+        "timed Restart, timed PowerLoss, timed Isolation, timed Crawl, aggregated in the job";
+    holds(LostServer, 48, listed);
 }
 
 #[test]
@@ -123,6 +125,17 @@ fn every_promise_holds_while_the_catalog_is_lost_and_recovered() {
 fn servers_that_missed_a_commit_do_not_vouch_for_a_catalog_that_has_lost_it() {
     let listed = "lost catalogs, restored catalogs, recoveries, status Ok, status Unavailable";
     holds(Partition, SEEDS / 8, listed);
+}
+
+#[test]
+fn old_and_empty_disks_do_not_vouch_for_a_catalog_in_a_small_cluster() {
+    let listed = "old disks, lost catalogs, restored catalogs, recoveries, status Ok";
+    holds(OldDisk, SEEDS / 8, listed);
+}
+
+#[test]
+fn a_death_has_an_outcome_without_a_quorum_whenever_one_can_be_known() {
+    holds(NoQuorum, 500, "case Uncommitted, case Durable, status Ok, status PeerLost");
 }
 
 #[test]

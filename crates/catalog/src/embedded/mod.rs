@@ -55,9 +55,9 @@ struct Ticket(u64);
 #[derive(Serialize, Deserialize)]
 struct Incarnation;
 
-/// The answer to a read, before it is cut into pages.
+/// The answer to a read, and the incarnation that gives it, before it is cut into pages.
 #[derive(Serialize, Deserialize)]
-pub struct Items(#[serde(deserialize_with = "at_most::<MAX_ITEMS, _, _>")] Vec<Item>);
+pub struct Items(#[serde(deserialize_with = "at_most::<MAX_ITEMS, _, _>")] Vec<Item>, u64);
 
 /// Says where the next page is, unless this was the last.
 type Paged = Result<Option<Ticket>, Unknown>;
@@ -105,7 +105,10 @@ impl Server {
         }
         self.usage.lock().reads += 1;
         match self.catalog.read(&incoming.request.0).await {
-            Ok(items) => self.first_page(encode(&Items(items)).into()),
+            Ok(items) => {
+                let answer = encode(&Items(items, self.incarnation));
+                self.first_page(answer.into())
+            }
             Err(unknown) => Err(unknown).into(),
         }
     }
@@ -169,7 +172,7 @@ impl Client {
         Self { host: host.clone(), peer: Peer::new(host, address, SILENCE) }
     }
 
-    async fn read_pages(&self, read: Read) -> Result<Vec<Item>, Unknown> {
+    async fn read_pages(&self, read: Read) -> Result<(Vec<Item>, u64), Unknown> {
         let (mut next, page) = self.peer.exchange(&read, Vec::new()).await?;
         let mut answer = page.to_vec();
         while let Some(ticket) = next? {
@@ -180,13 +183,21 @@ impl Client {
             answer.extend_from_slice(&page);
             next = after;
         }
-        Ok(decode::<Items>(&answer).map_err(LinkError::from)?.0)
+        let Items(items, incarnation) = decode(&answer).map_err(LinkError::from)?;
+        Ok((items, incarnation))
     }
 }
 
 #[async_trait]
 impl Catalog for Client {
     async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+        Ok(self.read_with_incarnation(selectors).await?.0)
+    }
+
+    async fn read_with_incarnation(
+        &self,
+        selectors: &[Selector],
+    ) -> Result<(Vec<Item>, u64), Unknown> {
         in_time(&self.host, self.read_pages(Read(selectors.to_vec()))).await
     }
 

@@ -117,13 +117,15 @@ impl Client {
 }
 
 impl Call<'_> {
-    async fn read(mut self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+    async fn read(mut self, selectors: &[Selector]) -> Result<(Vec<Item>, u64), Unknown> {
         let reads = selectors.iter().map(|selector| match selector {
             Selector::Key(key) => Operation::read(Selector::Key(stored(key))),
             Selector::Prefix(prefix) => Operation::read(Selector::Prefix(stored(prefix))),
         });
         let transaction = Transaction::through_the_log(reads.chain([read_era()]).collect());
-        Ok(self.client.learn(self.insist(&transaction).await?).0)
+        let outcome = self.insist(&transaction).await?;
+        let term = outcome.term();
+        Ok((self.client.learn(outcome).0, term))
     }
 
     async fn swap(mut self, swap: &Swap) -> Result<bool, Unknown> {
@@ -188,6 +190,13 @@ impl Call<'_> {
 #[async_trait]
 impl Catalog for Client {
     async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+        Ok(self.read_with_incarnation(selectors).await?.0)
+    }
+
+    async fn read_with_incarnation(
+        &self,
+        selectors: &[Selector],
+    ) -> Result<(Vec<Item>, u64), Unknown> {
         self.limit(self.call().read(selectors)).await
     }
 

@@ -38,6 +38,17 @@ pub struct Update {
     pub ended: Vec<AttemptId>,
 }
 
+/// What one read of the catalog has for a server's copy.
+#[derive(Debug)]
+pub struct CopyUpdate {
+    /// What the copy lacks.
+    pub changes: Changes,
+    /// The attempts that have ended meanwhile.
+    pub ended: Vec<AttemptId>,
+    /// Whether the incarnation that was read had been verified. If not, it must not be followed.
+    pub is_verified: bool,
+}
+
 /// One read of the catalog that has every record which changed after some position.
 struct Reading {
     found: Transaction,
@@ -56,7 +67,7 @@ impl Reading {
         self.entries.iter().filter_map(|entry| entry.ended).collect()
     }
 
-    fn into_changes(self, since: LogPosition) -> (Changes, Vec<AttemptId>) {
+    fn into_changes(self, since: LogPosition) -> CopyUpdate {
         let (mut keys, ended) = (self.keys(), self.ended());
         let Self { mut found, head, entries, is_whole } = self;
         if is_whole {
@@ -68,7 +79,8 @@ impl Reading {
         let nonces = entries.iter().map(|entry| entry.nonce).collect();
         let (since, history) =
             ((!is_whole).then_some(since), History { generation, index, nonces });
-        (Changes { since, history, policy: head.policy, records }, ended)
+        let changes = Changes { since, history, policy: head.policy, records };
+        CopyUpdate { changes, ended, is_verified: head.verified == Some(found.incarnation) }
     }
 }
 
@@ -79,8 +91,7 @@ fn entries(found: &Transaction, after: u64, last: u64) -> Result<Vec<LogEntry>, 
 }
 
 impl Ledger {
-    /// What a server's copy at `since` lacks, and the attempts that have ended meanwhile.
-    /// `keys` are records that have probably changed.
+    /// What a server's copy at `since` lacks. `keys` are records that have probably changed.
     ///
     /// # Errors
     /// [`Unknown::Outdated`] if the catalog has lost changes that the copy has.
@@ -88,17 +99,14 @@ impl Ledger {
         &self,
         since: LogPosition,
         keys: Vec<String>,
-    ) -> Result<(Changes, Vec<AttemptId>), Unknown> {
+    ) -> Result<CopyUpdate, Unknown> {
         let whole = [Key::all_files(), Key::all_runs()];
         let reading = self.read_since(since, keys, (&[], &whole), is_replicated).await?;
         Ok(reading.into_changes(since))
     }
 
     /// As [`Self::changes_since`], for a copy that has lost its records.
-    pub async fn whole_copy(
-        &self,
-        since: LogPosition,
-    ) -> Result<(Changes, Vec<AttemptId>), Unknown> {
+    pub async fn whole_copy(&self, since: LogPosition) -> Result<CopyUpdate, Unknown> {
         Ok(self.read_whole(since, &[Key::all_files(), Key::all_runs()]).await?.into_changes(since))
     }
 

@@ -36,7 +36,7 @@ use sheaf_net::Host;
 
 pub use self::dead_runs::Sighting;
 pub use self::draft::{DraftStart, Opening};
-pub use self::feed::{Snapshot, Update};
+pub use self::feed::{CopyUpdate, Snapshot, Update};
 pub use self::read_only::allows_reading;
 pub use self::recovery::Recovery;
 pub use self::replication::Replicas;

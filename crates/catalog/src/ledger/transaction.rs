@@ -118,6 +118,8 @@ impl<T> From<Key<T>> for Selector {
 
 /// Records as they were read, and as a rule would have them be.
 pub(super) struct Transaction {
+    /// The incarnation of the catalog that they were read from.
+    pub incarnation: u64,
     versions: BTreeMap<String, Version>,
     pub values: BTreeMap<String, Vec<u8>>,
     pub changed: BTreeMap<String, Option<Vec<u8>>>,
@@ -285,8 +287,10 @@ impl Transaction {
 impl Ledger {
     /// Reads the head and the selected records, even from a catalog that is outdated.
     pub(super) async fn read(&self, selectors: &[Selector]) -> Result<Transaction, Unknown> {
-        let items = self.catalog.read(&[&[Key::head().into()], selectors].concat()).await?;
+        let selectors = [&[Key::head().into()], selectors].concat();
+        let (items, incarnation) = self.catalog.read_with_incarnation(&selectors).await?;
         Ok(Transaction {
+            incarnation,
             versions: items.iter().map(|item| (item.key.clone(), item.version)).collect(),
             values: items.into_iter().map(|item| (item.key, item.value)).collect(),
             changed: BTreeMap::new(),

@@ -4,12 +4,11 @@
 //! durable and now never can. So the log then goes on in a new generation. That server gives its
 //! change up when it returns, and a recovery can tell which of the two histories is the later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::message::server::CopyPosition;
-use sheaf_core::quorum::{Copies, Quorums};
+use sheaf_core::quorum::Quorums;
 use sheaf_core::{Cluster, ServerId};
 use sheaf_net::Backoff;
 
@@ -29,9 +28,9 @@ impl Ledger {
         cluster: &Cluster,
         ask_servers: impl FnOnce() -> F,
     ) -> Result<(), Unknown> {
-        let head = self.look(&[]).await?.head()?;
+        let found = self.look(&[]).await?;
+        let (head, incarnation) = (found.head()?, found.incarnation);
         head.require_cluster(&cluster.id).map_err(Unknown::Foreign)?;
-        let incarnation = self.incarnation().await?;
         if head.verified == Some(incarnation) {
             return Ok(());
         }
@@ -44,17 +43,10 @@ impl Ledger {
         let named = answers.values().flat_map(|answer| answer.in_service.iter().copied());
         let unlisted = named.filter(|id| cluster.server(*id).is_none()).collect();
         let quorums = Quorums::new(cluster, parity).with_unlisted(&unlisted);
-        let positions: BTreeMap<_, _> = answers.iter().map(|(id, at)| (*id, at.position)).collect();
-        let keys = Key::log_at(&Vec::from_iter(positions.values().copied()));
-        let mut keys = [keys, vec![Key::head().into()]].concat();
-        // A backup can be without files too, so this must end as soon as anything has been durable.
-        let is_young = head.copied == 0 && head.position.generation == 0;
-        keys.extend(is_young.then(Key::all_files));
-        self.try_change(&keys, |transaction| {
-            let is_unused = is_young && transaction.files()?.is_empty();
-            judge(transaction, incarnation, &quorums, &positions, is_unused)
-        })
-        .await
+        let positions = Vec::from_iter(answers.values().map(|answer| answer.position));
+        let keys = [Key::log_at(&positions), vec![Key::head().into()]].concat();
+        self.try_change(&keys, |transaction| judge(transaction, incarnation, &quorums, &answers))
+            .await
     }
 
     /// Another server may get its answers sooner, and then a silent one need not be waited for.
@@ -78,34 +70,36 @@ impl Ledger {
     }
 }
 
-/// Marks the catalog as verified, if the `positions` show that. If it `is_unused`, which means
-/// young and without files, an empty copy is taken for a new server's and not for a lost disk.
+/// Marks the catalog as verified, if the servers' `answers` show that.
 fn judge(
     transaction: &mut Transaction,
     incarnation: u64,
     quorums: &Quorums,
-    positions: &BTreeMap<ServerId, LogPosition>,
-    is_unused: bool,
+    answers: &BTreeMap<ServerId, CopyPosition>,
 ) -> Result<(), Unknown> {
-    let (mut witnesses, mut has_objection) = (BTreeMap::new(), false);
-    for (&server, &position) in positions {
+    // The answers say nothing of a later incarnation, whose own mark must not be overwritten.
+    if transaction.incarnation != incarnation {
+        return Err(Unknown::Unreachable("it restarted while it was being verified".into()));
+    }
+    let (mut witnesses, mut caught_up) = (BTreeMap::new(), BTreeSet::new());
+    let mut has_objection = false;
+    for (&server, &CopyPosition { position, has_caught_up, .. }) in answers {
         witnesses.extend(transaction.includes(position)?.then_some((server, position)));
+        caught_up.extend(has_caught_up.then_some(server));
         has_objection |= !transaction.continues(position)?;
     }
-    let has_heard_enough = quorums.have_heard_enough(&witnesses);
-    let is_quorum = quorums.copies(&witnesses.keys().copied().collect()) == Copies::Durable;
-    let is_new =
-        quorums.is_new_cluster(&witnesses) || (is_unused && is_quorum && !has_heard_enough);
     let is_enough = match has_objection {
         true => quorums.overrule(&witnesses),
-        false => is_new || has_heard_enough,
+        false => quorums.have_heard_enough(&witnesses.keys().copied().collect(), &caught_up),
     };
     if !is_enough {
         return Err(Unknown::NoQuorum);
     }
     let is_unanimous = quorums.servers().all(|server| witnesses.contains_key(&server));
-    let newest = positions.values().map(|at| at.generation).max();
-    mark(transaction, incarnation, newest.filter(|_| !is_unanimous && !is_new))
+    // If empty servers turn out not to be a new cluster, the others must still be able to object.
+    let must_outrank = !is_unanimous && !quorums.is_new_cluster(&witnesses);
+    let newest = answers.values().map(|answer| answer.position.generation).max();
+    mark(transaction, incarnation, newest.filter(|_| must_outrank))
 }
 
 /// If it must `outrank` a generation, the log goes on in a later one than that and its own.

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use sheaf_catalog::Ledger;
 use sheaf_core::Status;
-use sheaf_local::{Process, Role, Shape, Signal};
+use sheaf_local::{Process, Role, Shape, Signal, State};
 use sheaf_net::os::Runtime;
 
 use crate::image::whole;
@@ -111,5 +111,79 @@ fn an_emptied_server_does_not_vouch_for_a_backup_that_has_no_files() {
     refused(rig.load("f", None, &whole(MIB, 2), &image), Status::Unavailable);
     rig.up().unwrap();
     succeeds(&mut rig.sheaf("recover"));
+    rig.expect("f", &image);
+}
+
+/// Copies the folder of a process, which is paused meanwhile.
+fn copy_folder(rig: &Rig, process: Process) -> PathBuf {
+    let copy = rig.dir().join(format!("copy of {process}"));
+    rig.life(process).unwrap().signal(Signal::SIGSTOP).unwrap();
+    eventually("it is paused", || rig.life(process).unwrap().state() == State::Paused);
+    succeeds(Command::new("cp").arg("-a").args([&rig.folder(process), &copy]));
+    rig.life(process).unwrap().signal(Signal::SIGCONT).unwrap();
+    copy
+}
+
+#[test]
+fn a_server_with_an_old_disk_does_not_vouch_for_an_old_catalog() {
+    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let [old, faithful, lagging] = [0, 1, 2].map(|id| Role::Server.number(id));
+    rig.save_whole("f", 1, MIB);
+    rig.kill(lagging).unwrap();
+    let (disk, backup) = (copy_folder(&rig, old), copy_folder(&rig, Role::Catalog.number(0)));
+    let image = rig.save_whole("f", 2, MIB);
+    rig.kill(faithful).unwrap();
+    rig.destroy(old);
+    fs::rename(disk, rig.folder(old)).unwrap();
+    put_back(&rig, backup);
+    rig.revive(&[old, lagging]).unwrap();
+
+    mentions(&fails(&mut rig.sheaf("recover")), &["server 1", "--without"]);
+    mentions(&fails(&mut rig.sheaf("ls")), &["quorum", "sheaf recover"]);
+    rig.up().unwrap();
+    succeeds(&mut rig.sheaf("recover"));
+    rig.expect("f", &image);
+}
+
+#[test]
+fn two_empty_servers_of_three_are_not_taken_for_a_new_cluster() {
+    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let [emptied, faithful, unused] = [0, 1, 2].map(|id| Role::Server.number(id));
+    // To the others, this is a server that has never run.
+    rig.destroy(unused);
+    let image = rig.save_whole("f", 1, MIB);
+    kill_all(&rig, &[faithful]);
+    [emptied, Role::Catalog.number(0)].into_iter().for_each(|lost| rig.destroy(lost));
+    sheaf_catalog::format(rig.site(), 0).unwrap();
+    rig.revive(&[Role::Catalog.number(0), emptied, unused]).unwrap();
+
+    mentions(&fails(&mut rig.sheaf("ls")), &["quorum"]);
+    rig.up().unwrap();
+    succeeds(&mut rig.sheaf("recover"));
+    rig.expect("f", &image);
+}
+
+#[test]
+fn three_servers_go_on_without_one_when_the_catalog_restarts_and_can_when_all_do() {
+    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let [first, second, gone] = [0, 1, 2].map(|id| Role::Server.number(id));
+    let restart = |processes: &[Process]| {
+        kill_all(&rig, processes);
+        rig.revive(processes).unwrap();
+    };
+    let catalog = Role::Catalog.number(0);
+    rig.destroy(gone);
+    restart(&[catalog]);
+    let image = rig.save_whole("f", 1, MIB);
+
+    restart(&[catalog, first, second]);
+    mentions(&fails(&mut rig.sheaf("recover")), &["server 2", "--without"]);
+    succeeds(&mut rig.sheaf("recover --without 2"));
+    rig.expect("f", &image);
+    let image = rig.save_whole("f", 2, MIB);
+
+    // An empty replacement does as well, and needs no command.
+    kill_all(&rig, &[catalog, first, second]);
+    rig.up().unwrap();
     rig.expect("f", &image);
 }

@@ -130,7 +130,7 @@ impl Keeper {
         let Context { host, cluster, ledger, servers, .. } = &self.context;
         loop {
             host.sleep(self.tick()).await;
-            // No server need notice an election in etcd, which also makes a new incarnation.
+            // The servers do this too, but each may be cut off from some of the others.
             ledger.verify(cluster, || servers.copy_positions(self.tick())).await.ok();
             ledger.tend_log().await.ok();
         }

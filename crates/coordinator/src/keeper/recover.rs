@@ -1,13 +1,15 @@
 //! Rebuilding a lost or outdated catalog from the servers' copies of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::future::join_all;
 use sheaf_catalog::Recovery;
-use sheaf_core::catalog_log::{History, LogPosition, Policy};
+use sheaf_core::catalog_log::{History, Policy};
 use sheaf_core::message::server::{DescribeCopy, FetchCopy};
 use sheaf_core::quorum::{Fork, Quorums};
 use sheaf_core::{Failure, ServerId, Status};
+use sheaf_net::Backoff;
 
 use super::Keeper;
 use crate::Context;
@@ -26,6 +28,8 @@ struct Survey {
     quorums: Quorums,
     /// Those of the servers that answer, but for the ones that the operator has given up.
     histories: BTreeMap<ServerId, History>,
+    /// Those of them whose copies cannot be old.
+    caught_up: BTreeSet<ServerId>,
     /// The servers in service that do not answer, and have not been given up.
     absent: BTreeSet<ServerId>,
     /// The latest generation that any server is in.
@@ -33,20 +37,16 @@ struct Survey {
 }
 
 impl Survey {
-    fn positions(&self) -> BTreeMap<ServerId, LogPosition> {
-        self.histories.iter().map(|(id, history)| (*id, history.position())).collect()
-    }
-
     /// Whether some copy is sure to have every reported commit, leaving aside servers `given_up`.
     fn is_complete(&self, given_up: &BTreeSet<ServerId>) -> bool {
-        let mut positions = self.positions();
-        let behind = LogPosition { index: 1, ..LogPosition::default() };
-        positions.extend(given_up.iter().map(|id| (*id, behind)));
-        !self.histories.is_empty() && self.quorums.have_heard_enough(&positions)
+        let answered = self.histories.keys().chain(given_up).copied().collect();
+        !self.histories.is_empty()
+            && self.quorums.have_heard_enough(&answered, &(&self.caught_up | given_up))
     }
 
     fn best_copy(&self) -> Result<ServerId, Failure> {
-        self.quorums.best_copy(&self.histories, &self.absent).map_err(|Fork(one, other)| {
+        let best = self.quorums.best_copy(&self.histories, &self.absent, &self.caught_up);
+        best.map_err(|Fork(one, other)| {
             Status::Unavailable.because(format!(
                 "servers {one} and {other} have different histories, and either may have been \
                  reported. Start the servers that are away, or give one of the two up with \
@@ -67,7 +67,7 @@ impl Keeper {
         let Context { cluster, ledger, .. } = &self.context;
         let incarnation = self.persistently(|| ledger.incarnation()).await?;
         let survey = self.survey(given_up, None).await?;
-        let positions = Vec::from_iter(survey.positions().into_values());
+        let positions = Vec::from_iter(survey.histories.values().map(History::position));
         if self.persistently(|| ledger.is_current(&cluster.id, incarnation, &positions)).await? {
             if !survey.absent.is_empty() || !given_up.is_empty() {
                 self.persistently(|| ledger.mark_verified(incarnation)).await?;
@@ -86,6 +86,24 @@ impl Keeper {
         tracing::warn!(event = "recovery", server = source.0, "rebuilt the catalog from a copy");
         // Reading it has the servers take in the new generation.
         self.snapshot().await.map(|_| Recovered { source: Some(source), missing: survey.absent })
+    }
+
+    /// Waits until the cluster could lose a server and see its catalog restart, and still go on. Only
+    /// in a cluster without slack does that take until the servers have caught up. Does not wait if
+    /// they cannot, because one does not answer or the catalog is outdated.
+    pub async fn until_servers_have_caught_up(&self) {
+        let Context { host, cluster, ledger, servers, .. } = &self.context;
+        let quorums = Quorums::new(cluster, cluster.parity);
+        let mut backoff = Backoff::up_to(Duration::from_millis(50));
+        while !quorums.has_slack() && ledger.why_outdated().await == Ok(None) {
+            let healths = servers.health().await;
+            let is_behind = |id| Some(!healths.get(&id)?.has_caught_up);
+            let behind: Option<Vec<_>> = quorums.servers().map(is_behind).collect();
+            if behind.is_none_or(|behind| !behind.contains(&true)) {
+                return;
+            }
+            backoff.wait(host).await;
+        }
     }
 
     /// Asks every server for its copy's history, and fails unless enough answer. Most of those must
@@ -107,8 +125,10 @@ impl Keeper {
         let quorums = Quorums::new(cluster, cluster.parity).with_unlisted(&unlisted);
         let is_absent = |id: &ServerId| !answers.contains_key(id) && !given_up.contains(id);
         let absent = quorums.servers().filter(is_absent).collect();
+        let caught_up = answers.iter().filter(|(_, one)| one.has_caught_up).map(|(id, _)| *id);
+        let caught_up = caught_up.collect();
         let histories = answers.into_iter().map(|(id, answer)| (id, answer.history)).collect();
-        let survey = Survey { quorums, histories, absent, generation };
+        let survey = Survey { quorums, histories, caught_up, absent, generation };
         if !survey.is_complete(given_up) {
             return Err(servers.explain(too_few(&survey, unlisted.first())));
         }

@@ -11,7 +11,7 @@ pub mod server;
 pub mod watch;
 
 /// Raised whenever a message changes. Processes that differ in it refuse each other.
-pub const PROTOCOL_VERSION: u32 = 12;
+pub const PROTOCOL_VERSION: u32 = 13;
 
 /// A question, and the type of its answer.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {

@@ -111,6 +111,8 @@ pub struct LocateCopy;
 pub struct CopyPosition {
     /// How far its copy has come.
     pub position: LogPosition,
+    /// Whether it has copied a verified catalog since it started, so that its copy cannot be old.
+    pub has_caught_up: bool,
     /// The servers in service, by its own cluster file.
     pub in_service: BTreeSet<ServerId>,
 }
@@ -124,6 +126,8 @@ pub struct DescribeCopy;
 pub struct CopyDescription {
     /// The history of its copy.
     pub history: History,
+    /// See [`CopyPosition::has_caught_up`].
+    pub has_caught_up: bool,
     /// Why the catalog that it follows must not be used, if it could read that there.
     pub outdated: Option<String>,
     /// The servers in service, by its own cluster file.
@@ -180,6 +184,8 @@ pub struct Health {
     pub boot: Boot,
     /// How far its copy of the catalog has come.
     pub position: LogPosition,
+    /// See [`CopyPosition::has_caught_up`].
+    pub has_caught_up: bool,
     /// How many times it has found an object damaged or gone since it started.
     pub damage_found: u64,
     /// How long its disk has failed to finish the oldest job in progress.

@@ -9,7 +9,10 @@
 //!   share a server if that many come back with an old or an empty disk.
 //! - But a quorum is never more than all but those domains, since work must go on without them. In
 //!   such a small cluster two quorums share less, and [`Quorums::have_heard_enough`] makes up for
-//!   it by not counting empty copies.
+//!   it by not counting servers that have yet to catch up.
+//!
+//! A server cannot tell whether the disk that it starts from is old, or was emptied. It has *caught
+//! up* once it has copied a verified catalog since it started.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -92,13 +95,21 @@ impl Quorums {
         }
     }
 
-    /// Whether every durable change is in one of the copies at these `positions`. An empty copy may
-    /// be that of a holder which has lost its disk, in as many domains as parity covers.
-    pub fn have_heard_enough(&self, positions: &BTreeMap<ServerId, LogPosition>) -> bool {
-        let answered = self.count(|server| positions.contains_key(&server));
-        let with_copies =
-            self.count(|server| positions.get(&server).is_some_and(|at| at.index > 0));
-        let reliable = with_copies.max(answered.saturating_sub(self.losses()));
+    /// Whether any quorum includes a holder of every durable change, even if some disks are old.
+    pub fn has_slack(&self) -> bool {
+        self.quorum() + self.durable() > self.domains.len() + self.losses()
+    }
+
+    /// Whether every durable change is on one of the servers that have `answered`. Those that have not
+    /// `caught_up` may have lost changes that they once held, in as many domains as parity covers.
+    pub fn have_heard_enough(
+        &self,
+        answered: &BTreeSet<ServerId>,
+        caught_up: &BTreeSet<ServerId>,
+    ) -> bool {
+        let current = self.count(|id| answered.contains(&id) && caught_up.contains(&id));
+        let answered = self.count(|id| answered.contains(&id));
+        let reliable = current.max(answered.saturating_sub(self.losses()));
         answered >= self.quorum() && reliable + self.durable() > self.domains.len()
     }
 
@@ -110,15 +121,42 @@ impl Quorums {
         with_copies + self.durable() > self.domains.len() + self.losses()
     }
 
-    /// Whether a quorum answers and has never had a copy. More disks than parity covers are not lost
-    /// at once, so the cluster is new, and may start without its last servers.
+    /// Whether a quorum answers and has no copy. That is so in a new cluster, but proves nothing.
     pub fn is_new_cluster(&self, positions: &BTreeMap<ServerId, LogPosition>) -> bool {
         self.count(|server| positions.get(&server).is_some_and(|at| at.index == 0))
             >= self.durable()
     }
 
+    /// A server that has forked from `best` within one generation, with a change that was durable
+    /// if some of the servers that have not `caught_up` have lost it with an old disk.
+    fn rival_of(
+        &self,
+        best: &History,
+        histories: &BTreeMap<ServerId, History>,
+        absent: &BTreeSet<ServerId>,
+        caught_up: &BTreeSet<ServerId>,
+    ) -> Option<ServerId> {
+        let is_rival = |rival: &History| {
+            let Some(change) = rival.changes().find(|change| !best.may_include(*change)) else {
+                return false;
+            };
+            let is_behind = |other: &History| {
+                other.generation < rival.generation || rival.includes(other.position())
+            };
+            let has_change = |other: &History| other.may_include(change);
+            let may_hold = |id| histories.get(&id).map_or(absent.contains(&id), has_change);
+            let may_have_lost =
+                |id| !caught_up.contains(&id) && histories.get(&id).is_some_and(is_behind);
+            let with_old_disks = self.count(|id| may_hold(id) || may_have_lost(id));
+            with_old_disks.min(self.count(may_hold) + self.losses()) >= self.durable()
+        };
+        let mut same_generation = histories.iter().filter(|(_, h)| h.generation == best.generation);
+        same_generation.find(|(_, history)| is_rival(history)).map(|(id, _)| *id)
+    }
+
     /// The server whose copy a recovery should use, of those that have these `histories`. It has
-    /// every change that may be durable, given that the `absent` may hold anything.
+    /// every change that may be durable, given that the `absent` may hold anything, and that those
+    /// which have not `caught_up` may have old disks.
     ///
     /// # Errors
     /// If no copy has them all. Histories fork when a restored catalog is followed while a server
@@ -130,6 +168,7 @@ impl Quorums {
         &self,
         histories: &BTreeMap<ServerId, History>,
         absent: &BTreeSet<ServerId>,
+        caught_up: &BTreeSet<ServerId>,
     ) -> Result<ServerId, Fork> {
         let may_be_durable = |holds: &dyn Fn(&History) -> bool| {
             let may_hold = |server| match histories.get(&server) {
@@ -160,7 +199,13 @@ impl Quorums {
             (other.is_none(), history.generation, history.index, *server, other)
         };
         let (.., best, other) = histories.iter().map(verdict).max().expect("a server has answered");
-        other.map_or(Ok(best), |other| Err(Fork(best, other)))
+        let rival = |history| self.rival_of(history, histories, absent, caught_up);
+        let Some(other) = other.or_else(|| rival(&histories[&best])) else { return Ok(best) };
+        // A shorter side of the fork will do if only that one can have been durable.
+        let will_do = |history| holder_of_more(history).is_none() && rival(history).is_none();
+        let sides = histories.iter().filter(|(_, h)| h.generation == histories[&best].generation);
+        let side = sides.filter(|(_, history)| will_do(history)).max_by_key(|(_, h)| h.index);
+        side.map(|(server, _)| *server).ok_or(Fork(best, other))
     }
 }
 

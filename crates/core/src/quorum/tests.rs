@@ -47,6 +47,7 @@ fn positions(answering: &Set, emptied: &Set) -> BTreeMap<ServerId, LogPosition> 
 fn every_quorum_includes_a_holder_of_every_durable_change() {
     for quorums in small_clusters() {
         let has_slack = quorums.domains.len() > 3 * quorums.losses();
+        assert_eq!(quorums.has_slack(), has_slack);
         let old_disks = if has_slack { tolerable_losses(&quorums) } else { vec![Set::new()] };
         let vouchers = with_copies(&quorums, Copies::Quorum);
         for holders in with_copies(&quorums, Copies::Durable) {
@@ -57,23 +58,31 @@ fn every_quorum_includes_a_holder_of_every_durable_change() {
     }
 }
 
+/// The others have caught up, which is when the fewest answers are enough.
 #[test]
-fn enough_answers_include_a_holder_that_has_not_lost_its_disk() {
+fn enough_answers_include_a_holder_whose_disk_is_neither_old_nor_empty() {
     for quorums in small_clusters() {
         let durable = with_copies(&quorums, Copies::Durable);
-        for emptied in tolerable_losses(&quorums) {
+        for harmed in tolerable_losses(&quorums) {
             let is_enough = |set: &Set| {
-                let as_if_old = positions(set, &Set::new());
-                let positions = positions(set, &emptied);
-                quorums.overrule(&as_if_old)
-                    || quorums.have_heard_enough(&positions)
-                    || quorums.is_new_cluster(&positions)
+                quorums.overrule(&positions(set, &Set::new()))
+                    || quorums.have_heard_enough(set, &(set - &harmed))
             };
-            for witnesses in subsets(&quorums).into_iter().filter(is_enough).map(|s| &s - &emptied)
-            {
+            for witnesses in subsets(&quorums).into_iter().filter(is_enough).map(|s| &s - &harmed) {
                 assert!(durable.iter().all(|set| !set.is_disjoint(&witnesses)), "{witnesses:?}");
             }
         }
+    }
+}
+
+#[test]
+fn only_a_cluster_without_slack_needs_more_than_a_quorum_after_all_servers_have_restarted() {
+    for quorums in small_clusters() {
+        let is_enough = |set: &Set| quorums.have_heard_enough(set, &Set::new());
+        assert_eq!(
+            with_copies(&quorums, Copies::Quorum).iter().all(is_enough),
+            quorums.has_slack()
+        );
     }
 }
 
@@ -82,13 +91,13 @@ fn work_goes_on_after_any_loss_that_parity_covers() {
     for quorums in small_clusters() {
         let all: Set = quorums.servers().collect();
         let has_spare = quorums.domains.len() > 2 * quorums.losses();
-        assert!(quorums.have_heard_enough(&positions(&all, &all)), "a new cluster");
+        assert!(quorums.have_heard_enough(&all, &Set::new()), "all have just started");
         for lost in tolerable_losses(&quorums) {
             let rest = &all - &lost;
             let least = if has_spare { Copies::Durable } else { Copies::Quorum };
             assert!(quorums.copies(&rest) >= least, "{lost:?} of {:?}", quorums.domains);
-            assert!(quorums.have_heard_enough(&positions(&rest, &Set::new())));
-            assert!(quorums.have_heard_enough(&positions(&all, &lost)));
+            assert!(quorums.have_heard_enough(&rest, &rest));
+            assert!(quorums.have_heard_enough(&all, &rest));
         }
     }
 }
@@ -108,7 +117,8 @@ fn best(servers: u16, histories: &[&History]) -> Result<History, Fork> {
     let numbered: BTreeMap<_, _> =
         (0..).map(ServerId).zip(histories.iter().copied().cloned()).collect();
     let absent = (histories.len() as u16..servers).map(ServerId).collect();
-    let best = Quorums::new(&cluster(servers, 0), 1).best_copy(&numbered, &absent)?;
+    let (quorums, caught_up) = (Quorums::new(&cluster(servers, 0), 1), Set::new());
+    let best = quorums.best_copy(&numbered, &absent, &caught_up)?;
     Ok(numbered[&best].clone())
 }
 
@@ -154,9 +164,34 @@ fn recovery_never_drops_a_durable_change() {
                 };
                 let histories: BTreeMap<_, _> = answering.iter().map(copy).collect();
                 let absent = &quorums.servers().collect() - &answering;
-                match quorums.best_copy(&histories, &absent) {
+                match quorums.best_copy(&histories, &absent, &(&answering - &emptied)) {
                     Ok(best) => assert_eq!(histories[&best], durable),
                     Err(_) => assert!(count == 3 || absent.len() + emptied.len() > 1),
+                }
+            }
+        }
+    }
+}
+
+/// The same with disks that go back to before the fork, whose servers cannot tell.
+#[test]
+fn recovery_never_drops_a_durable_change_that_an_old_disk_has_lost() {
+    let (durable, old) = (history(0, &[7, 8]), history(0, &[7]));
+    let others = [old.clone(), history(0, &[7, 1, 2])];
+    for count in 3..=6_u16 {
+        let quorums = Quorums::new(&cluster(count, 0), 1);
+        for holders in with_copies(&quorums, Copies::Durable) {
+            for (answering, restored, other) in situations(&quorums, &others) {
+                let copy = |id: &ServerId| match (restored.contains(id), holders.contains(id)) {
+                    (true, _) => (*id, old.clone()),
+                    (false, true) => (*id, durable.clone()),
+                    (false, false) => (*id, other.clone()),
+                };
+                let histories: BTreeMap<_, _> = answering.iter().map(copy).collect();
+                let absent = &quorums.servers().collect() - &answering;
+                match quorums.best_copy(&histories, &absent, &(&answering - &restored)) {
+                    Ok(best) => assert_eq!(histories[&best], durable),
+                    Err(_) => assert!(count == 3 || absent.len() + restored.len() > 1),
                 }
             }
         }
@@ -168,7 +203,7 @@ fn situations<'a>(quorums: &Quorums, others: &'a [History]) -> Vec<(Set, Set, &'
     let mut all = Vec::new();
     for emptied in tolerable_losses(quorums) {
         for answering in subsets(quorums) {
-            if quorums.have_heard_enough(&positions(&answering, &emptied)) {
+            if quorums.have_heard_enough(&answering, &(&answering - &emptied)) {
                 all.extend(others.iter().map(|other| (answering.clone(), emptied.clone(), other)));
             }
         }

@@ -4,8 +4,9 @@
 //! | --- | --- |
 //! | `PEER_LOST` | a rank that died, came too late, or whose own node was silent for 20 s without a break |
 //! | `UNAVAILABLE` | too few servers or aggregators at one moment; in a join, 20 s without a catalog |
+//! | `UNAVAILABLE`, in a cluster without slack | a server that is out while the catalog and another have [just started](super::restarts) |
 //! | `UNAVAILABLE`, for an attempt that the catalog lost | a catalog that was outdated during the call |
-//! | `PEER_LOST`, for a job that the catalog lost | the same during the job, and too few servers |
+//! | `PEER_LOST`, for a job that the catalog lost | the same during the job, and no quorum between its join and that rollback |
 //! | `NO_SPACE` | too few servers, of which one is full |
 //! | `CORRUPT` | more lost than parity covers |
 //!
@@ -45,7 +46,11 @@ impl Harms {
         match status {
             // A rank that gives up on the catalog never arrives.
             Status::PeerLost => self.may_lose_run(span) || self.finds_no_catalog(span),
-            Status::Unavailable => self.has_too_few(span) || self.finds_no_catalog(span),
+            Status::Unavailable => {
+                self.has_too_few(span)
+                    || self.finds_no_catalog(span)
+                    || self.awaits_absent_server(span.call_began)
+            }
             Status::NoSpace => self.has_too_few(span) && self.any(is_full),
             Status::Corrupt => self.is_ruinous(),
             _ => false,
@@ -53,19 +58,33 @@ impl Harms {
     }
 
     /// Whether `failure` says that a rollback lost its attempt, and there was one during the call.
-    /// It can lose a whole job only if too few servers were there to copy that job's record.
+    /// It can lose a whole job only if no quorum was there to copy that job's record.
     pub fn excuse_by_rollback(&self, failure: &Failure, span: Span) -> bool {
         let is_rolled_back =
             |since| self.any(|harm| harm.effect == Effect::Outdated && harm.until >= since);
-        let whole_job = Span { call_began: span.job_began, ..span };
         failure.message.contains("restored or recovered")
             && match failure.status {
                 Status::Unavailable => is_rolled_back(span.call_began),
-                Status::PeerLost => {
-                    is_rolled_back(span.job_began) && self.is_ever_short(whole_job, false)
-                }
+                Status::PeerLost => self.may_forget_job(span.job_began),
                 _ => false,
             }
+    }
+
+    /// Whether a quorum was lacking between a join at `began` and some rollback. If the catalog was
+    /// outdated already, that is until its recovery.
+    fn may_forget_job(&self, began: Duration) -> bool {
+        let quorums = Quorums::new(&self.cluster, self.cluster.parity);
+        let lacks_quorum = |moment| {
+            let up = quorums.servers().filter(|id| !self.is_out(Site::Server(*id), moment));
+            quorums.copies(&up.collect()) < Copies::Durable
+                || self.awaits_absent_server_at(&quorums, moment)
+        };
+        let mut rollbacks = self.all.lock().clone();
+        rollbacks.retain(|harm| harm.effect == Effect::Outdated && harm.until >= began);
+        rollbacks.iter().any(|rollback| {
+            let end = if rollback.from >= began { rollback.from } else { rollback.until };
+            self.onsets(began).filter(|moment| *moment <= end).any(lacks_quorum)
+        })
     }
 
     /// How long a call in `span` may take, unless it may fail. It may wait for its own nodes and
@@ -157,7 +176,7 @@ impl Harms {
     }
 
     /// The moments, from `since` on, at which things may have been at their worst.
-    fn onsets(&self, since: Duration) -> impl Iterator<Item = Duration> {
+    pub(super) fn onsets(&self, since: Duration) -> impl Iterator<Item = Duration> {
         self.all.lock().iter().map(|harm| harm.from.max(since)).collect::<Vec<_>>().into_iter()
     }
 
@@ -208,7 +227,7 @@ impl Harms {
 impl Harm {
     /// Whether it keeps its site from being used at `moment`. Of the cuts from compute nodes, only
     /// those from the nodes of `lane` count.
-    fn is_out_at(&self, moment: Duration, lane: Option<usize>) -> bool {
+    pub(super) fn is_out_at(&self, moment: Duration, lane: Option<usize>) -> bool {
         let is_usable = matches!(self.effect, Effect::Slowed(delay) if delay <= CRAWL);
         let is_noticed = self.lane.is_none() || self.lane == lane;
         self.from <= moment && self.is_felt(moment) && is_noticed && !is_usable

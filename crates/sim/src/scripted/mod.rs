@@ -4,6 +4,7 @@
 pub mod bystander;
 pub mod lost_server;
 pub mod no_catalog;
+pub mod no_quorum;
 pub mod outages;
 pub mod recovery;
 pub mod relapse;

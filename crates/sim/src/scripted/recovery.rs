@@ -12,20 +12,29 @@ use futures::FutureExt;
 use futures::future::join_all;
 use sheaf_catalog::Swap;
 use sheaf_coordinator::Keeper;
-use sheaf_core::Status;
+use sheaf_core::{Cluster, Status};
 use sheaf_net::{Host, Step, Watched};
 
 use crate::check::check_aftermath;
+use crate::dice::Dice;
 use crate::faults::{Nemesis, Phase};
 use crate::harm::Effect;
 use crate::job::{Job, Script};
 use crate::pattern::File;
-use crate::world::{Condition, Cue, Process, Site, World};
+use crate::story::START_UP;
+use crate::world::{Condition, Cue, Process, Site, World, plain_cluster};
 use crate::{Promise, Scenario};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// How long an operator keeps trying to recover the catalog.
 const PATIENCE: Duration = Duration::from_secs(1000);
+
+/// `drawn`, with so few servers that two quorums may share no more of them than parity covers.
+pub fn small_cluster(dice: &Dice, drawn: &Cluster) -> Cluster {
+    let (servers, parity) = dice.pick(&[(3, 1), (3, 1), (3, 1), (4, 1), (5, 2), (6, 2)]);
+    let servers = plain_cluster(servers, 0, parity, drawn.stripe).servers;
+    Cluster { servers, parity, ..drawn.clone() }
+}
 
 pub async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
     let names = &["climate", "ocean", "ice"][..=world.dice.below(3)];
@@ -34,6 +43,9 @@ pub async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
     let (nemesis, jobs_are_over) = (Nemesis::gentle(world), Watched::new(false));
     world.history.blind(true);
     let jobs = async {
+        if scenario == Scenario::OldDisk {
+            host.sleep(START_UP).await;
+        }
         join_all(files.iter().enumerate().map(|(lane, file)| run_lane(world, host, lane, file)))
             .await;
         jobs_are_over.update(|over| *over = true);
@@ -43,6 +55,7 @@ pub async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
         for _ in 0..world.dice.within(1..=3) {
             match scenario {
                 Scenario::Partition => rollback_in_partition(world, host, &jobs_are_over).await,
+                Scenario::OldDisk => rollback_with_old_disks(world, host, &jobs_are_over).await,
                 _ => disaster(world, host, &jobs_are_over).await,
             }
         }
@@ -100,6 +113,42 @@ async fn rollback_in_partition(world: &Arc<World>, host: &Host, jobs_are_over: &
     some_moment(world, jobs_are_over).await;
     let backup = if dice.one_in(4) { Vec::new() } else { world.records.back_up() };
     isolate(world, lagging, some_time()).await;
+    tokio::join!(biased; isolate(world, current, some_time()), roll_back(world, host, &backup));
+}
+
+/// As [`rollback_in_partition`], perhaps from the cluster's very start. But some of the servers that
+/// have the changes lose them together with the catalog, and are not cut off.
+async fn rollback_with_old_disks(world: &Arc<World>, host: &Host, jobs_are_over: &Watched<bool>) {
+    let (dice, mut servers) = (&world.dice, world.servers());
+    let parity = usize::from(world.cluster.parity);
+    dice.shuffle(&mut servers);
+    let (lagging, rest) = servers.split_at(parity);
+    let (harmed, current) = rest.split_at(parity);
+    let some_time = || dice.time(dice.pick(&[SECOND, 15 * SECOND, 60 * SECOND]));
+    match dice.below(4) {
+        0 => {}
+        1 => host.sleep(dice.time(SECOND)).await,
+        _ => _ = some_moment(world, jobs_are_over).await,
+    }
+    let backup = if dice.one_in(4) { Vec::new() } else { world.records.back_up() };
+    let back_up = |site: &Site| match *site {
+        Site::Server(id) if dice.one_in(3) => (id, Default::default()),
+        Site::Server(id) => (id, world.disk(id).snapshot()),
+        _ => unreachable!("they are servers"),
+    };
+    let disks: Vec<_> = harmed.iter().map(back_up).collect();
+    isolate(world, lagging, some_time()).await;
+    for (id, old) in disks {
+        let (site, mut losses) = (Site::Server(id), world.harms.losses(Duration::ZERO));
+        losses.extend(world.harms.domain(site));
+        if losses.len() <= parity {
+            tracing::info!("FAULT: the disk of {site} goes back");
+            world.count("old disks");
+            world.harms.add(site, Effect::Lost, world.now(), Duration::ZERO);
+            world.disk(id).restore(&old);
+            world.switch_off(site);
+        }
+    }
     tokio::join!(biased; isolate(world, current, some_time()), roll_back(world, host, &backup));
 }
 

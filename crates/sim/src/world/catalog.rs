@@ -89,6 +89,7 @@ impl Served {
         // The keepers' duty changes often, and concerns no check.
         if is_applied && swap.expect.iter().any(|(key, _)| key != "duty") {
             let snapshot = world.snapshot(&host);
+            world.harms.note_verified(snapshot.head.verified, world.now());
             world.fences.observe(&world, &snapshot);
             world.history.observe(&world, &snapshot);
         }

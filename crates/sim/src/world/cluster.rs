@@ -117,6 +117,7 @@ impl World {
     async fn supervise(self: Arc<Self>, site: Site) -> Infallible {
         loop {
             self.conditions.until_lifted(Condition::Down(site)).await;
+            self.harms.note_start(site, self.now());
             let (world, (sender, ended)) = (self.clone(), oneshot::channel());
             self.launch(site.to_string(), site, |host| async move {
                 let Err(failure) = world.serve(&host, site).await;

@@ -126,6 +126,10 @@ struct Model {
     calls: BTreeMap<AttemptId, Arc<Call>>,
     drafts: BTreeMap<RunId, Draft>,
     committed: BTreeSet<AttemptId>,
+    /// The index in the catalog's log of each commit.
+    log_indexes: BTreeMap<AttemptId, u64>,
+    /// When the catalog first said of a commit that it was durable.
+    known_durable: BTreeMap<AttemptId, Duration>,
     is_blind: bool,
 }
 
@@ -189,6 +193,12 @@ impl History {
             }
         }
         snapshot.open.iter().for_each(|open| model.notice_draft(open));
+        model.notice_copies(snapshot, world.now());
+    }
+
+    /// Since when the catalog alone can tell a rank that `attempt` has saved its checkpoint.
+    pub fn known_durable_at(&self, attempt: AttemptId) -> Option<Duration> {
+        self.0.lock().known_durable.get(&attempt).copied()
     }
 
     /// Judges what one rank got from a call.
@@ -250,6 +260,15 @@ impl Model {
     /// The number of the state that a file is in.
     fn present(&mut self, name: &str) -> usize {
         self.files.entry(name.to_owned()).or_insert_with(|| vec![State::default()]).len() - 1
+    }
+
+    fn notice_copies(&mut self, snapshot: &Snapshot, now: Duration) {
+        for &attempt in &self.committed {
+            let index = *self.log_indexes.entry(attempt).or_insert(snapshot.head.position.index);
+            if index <= snapshot.head.copied {
+                self.known_durable.entry(attempt).or_insert(now);
+            }
+        }
     }
 
     fn follow(&mut self, world: &World, name: &str, kept: &[Kept]) -> Verdict {

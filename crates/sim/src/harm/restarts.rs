@@ -1,0 +1,87 @@
+//! When a cluster without slack may wait for a server that it could otherwise do without.
+//!
+//! A catalog that has just started may be a backup, and so may the disk of a server that has. If too
+//! few servers have caught up, that cannot be told from a power cut, and the catalog must be refused
+//! until more servers answer. Nothing here excuses a cluster that has slack.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use sheaf_core::ServerId;
+use sheaf_core::quorum::Quorums;
+
+use super::{AFTERMATH, Harm, Harms};
+use crate::world::Site;
+
+/// When programs have started, and when the catalog was verified.
+#[derive(Default)]
+pub struct Starts {
+    starts: Vec<(Site, Duration)>,
+    verifications: Vec<Duration>,
+    verified: BTreeSet<u64>,
+}
+
+impl Starts {
+    fn last_start(&self, site: Site, moment: Duration) -> Duration {
+        let earlier = self.starts.iter().rfind(|(other, at)| *other == site && *at <= moment);
+        earlier.map_or(Duration::ZERO, |(_, at)| *at)
+    }
+
+    fn is_verified(&self, moment: Duration) -> bool {
+        let since = self.last_start(Site::Catalog, moment);
+        self.verifications.iter().any(|at| (since..=moment).contains(at))
+    }
+}
+
+impl Harms {
+    pub fn note_start(&self, site: Site, now: Duration) {
+        self.starts.lock().starts.push((site, now));
+    }
+
+    /// Notes which incarnation the catalog's head says is verified.
+    pub fn note_verified(&self, verified: Option<u64>, now: Duration) {
+        let mut starts = self.starts.lock();
+        if verified.is_some_and(|incarnation| starts.verified.insert(incarnation)) {
+            starts.verifications.push(now);
+        }
+    }
+
+    /// Whether, at some moment `since` then, the catalog was not verified and could not safely be.
+    pub(super) fn awaits_absent_server(&self, since: Duration) -> bool {
+        let quorums = Quorums::new(&self.cluster, self.cluster.parity);
+        let starts = Vec::from_iter(self.starts.lock().starts.iter().map(|(_, at)| since.max(*at)));
+        self.onsets(since).chain(starts).any(|at| self.awaits_absent_server_at(&quorums, at))
+    }
+
+    pub(super) fn awaits_absent_server_at(&self, quorums: &Quorums, moment: Duration) -> bool {
+        if quorums.has_slack() || self.starts.lock().is_verified(moment) {
+            return false;
+        }
+        let is_up = |id: &ServerId| !self.is_out(Site::Server(*id), moment);
+        let up: BTreeSet<_> = quorums.servers().filter(is_up).collect();
+        let caught_up = up.iter().copied().filter(|id| self.has_had_time(*id, moment)).collect();
+        !quorums.have_heard_enough(&up, &caught_up)
+    }
+
+    /// Whether a server must have caught up by `moment`: since it started, it has been in order for a
+    /// while together with a verified catalog.
+    fn has_had_time(&self, id: ServerId, moment: Duration) -> bool {
+        let (site, starts) = (Site::Server(id), self.starts.lock());
+        let started = starts.last_start(site, moment);
+        let ends: Vec<_> = self.all.lock().iter().map(|harm| harm.until).collect();
+        let is_enough = |from: Duration| {
+            let until = from + AFTERMATH + Duration::from_millis(1);
+            until <= moment
+                && starts.is_verified(from)
+                && starts.last_start(Site::Catalog, until) <= from
+                && ![site, Site::Catalog].iter().any(|site| self.is_out(*site, until))
+        };
+        let moments = ends.into_iter().chain(starts.verifications.iter().copied());
+        moments.map(|at| at.max(started)).any(is_enough)
+    }
+
+    /// Cuts from compute nodes do not count.
+    pub(super) fn is_out(&self, site: Site, moment: Duration) -> bool {
+        self.any(|harm: &Harm| harm.site == site && harm.is_out_at(moment, None))
+    }
+}
