@@ -151,6 +151,10 @@ Three more holes belonged to the same class.
   restore was followed unverified, and 5 of 2,000 seeds ended in a fork. Every read now says which incarnation answered.
 - A recovery took the longer side of a fork if neither seemed durable. An old disk may have held the shorter one, so it now asks the operator.
 
+**A reader saw a save that then failed.** With those closed, `rollbacks 3 4 old` found one more, which any cluster had. A commit was swapped
+just as the quorum was lost, a reader took the verified catalog's word and read it, and a rollback then lost it. A verified catalog has lost
+nothing, but may still. Without a quorum, a checkpoint is now read only if the catalog says that its commit is durable, or its job has gone on.
+
 ## A death without a quorum
 
 After a restart, a catalog that no quorum has verified may have lost a success, so a rank cannot take its word that a call failed (finding 12).
@@ -167,6 +171,8 @@ their way to the coordinator believe it too. `no-quorum` failed 62 of 100 seeds 
 - A small cluster waits for an absent server if the catalog and another server start together, as argued above.
 - A server that was named in `--without` and returns after all gives up what only it had, and logs that. So does one that was away while
   more disks went back than parity covers, together with the catalog, in a cluster with slack. Nothing merges the two histories.
+- Without a quorum, `sheaf ls` and the status of a refused call can still rest on a change that is not durable. So can a read, in a
+  cluster that has a quorum but too few failure domains up to commit, such as one server of two.
 - A caller counts its quorum in its own cluster file. With one that lacks most servers, its commit is on too few of them until the
   others have followed, which they do within a second.
 - If two histories of one generation may both have been reported, a recovery refuses and asks the operator.

@@ -167,10 +167,12 @@ impl Ledger {
             let (policy, file_policy) = (transaction.head()?.policy, record.policy);
             if let Some(open) = transaction.attempt(id)? {
                 transaction.needs = Some(needs);
+                transaction.shows.extend(open.holds.iter().map(|kept| kept.attempt));
                 return Ok(Ok(Opened { holds: open.holds, policy, file_policy }));
             }
             let holds = record.begin(file, purpose);
             if let Ok(holds) = holds.clone() {
+                transaction.shows.extend(holds.iter().map(|kept| kept.attempt));
                 let (file, fenced) = (file.clone(), BTreeSet::new());
                 let open = OpenAttempt { id, purpose, file, holds, fenced, lease, renewals: 0 };
                 transaction.put(&Key::open(id.run), &open);

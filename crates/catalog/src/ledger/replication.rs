@@ -131,6 +131,35 @@ impl Ledger {
         later.iter().try_fold(true, |so_far, key| Ok::<_, Unknown>(so_far && is_other(key)?))
     }
 
+    /// Fails unless the catalog shows that these `commits`, which it had at `ours`, are durable. A
+    /// verified catalog has lost nothing, but it can still lose a commit that too few servers have.
+    /// That attempt then fails, so nobody may have read its checkpoint.
+    pub(super) async fn require_durable_commits(
+        &self,
+        ours: LogPosition,
+        commits: &[AttemptId],
+    ) -> Result<(), Unknown> {
+        if commits.is_empty() {
+            return Ok(());
+        }
+        let runs = commits.iter().map(|id| Key::run(id.run).into());
+        let found = self.look(&Vec::from_iter(runs.chain([Key::all_log()]))).await?;
+        if !found.includes(ours)? {
+            return Err(Unknown::Unreachable("it was restored or recovered just now".into()));
+        }
+        let head = found.head()?;
+        for index in head.copied.max(head.trimmed) + 1..=ours.index {
+            let ended = found.get(&Key::log(index))?.and_then(|entry| entry.ended);
+            let Some(id) = ended.filter(|id| commits.contains(id)) else { continue };
+            // A run goes on to another call, or leaves, only once it has seen its commit durable.
+            let decided = found.get(&Key::run(id.run))?.and_then(|run| run.fate.decided);
+            if decided.is_some_and(|(call, _)| call == id.call) {
+                return Err(Unknown::NoQuorum);
+            }
+        }
+        Ok(())
+    }
+
     /// Succeeds if all that the catalog has now is durable.
     pub async fn require_durable(&self) -> Result<(), Unknown> {
         self.replicate(&self.look(&[]).await?.head()?, Vec::new(), Copies::Durable).await.map(drop)

@@ -127,6 +127,8 @@ pub(super) struct Transaction {
     pub entry: Option<LogEntry>,
     /// What the servers must have of the resulting state before the rule's result may be used.
     pub needs: Option<Copies>,
+    /// The attempts whose checkpoints the result lets a caller read. Their commits must be durable.
+    pub shows: Vec<AttemptId>,
     /// Whether no later change could alter the rule's result, so that a stale read will do.
     pub is_final: bool,
     /// Whether the result rests on the absence of a run's record, which needs a quorum.
@@ -296,6 +298,7 @@ impl Ledger {
             changed: BTreeMap::new(),
             entry: None,
             needs: None,
+            shows: Vec::new(),
             is_final: false,
             misses_run: false,
         })
@@ -332,10 +335,13 @@ impl Ledger {
                 self.append(&mut transaction, &mut head, entry);
                 guarded.push(Key::head().into());
             }
+            let shown = std::mem::take(&mut transaction.shows);
             let swap = transaction.into_swap(&guarded);
             if swap.write.is_empty() || self.catalog.swap(&swap).await? {
-                if let Some(needs) = needs {
-                    self.replicate(&head, written, needs).await?;
+                if let Some(needs) = needs
+                    && self.replicate(&head, written, needs).await? < Copies::Quorum
+                {
+                    self.require_durable_commits(head.position, &shown).await?;
                 }
                 return Ok(result);
             }

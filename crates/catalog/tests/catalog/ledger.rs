@@ -9,7 +9,7 @@ use sheaf_catalog::{Catalog, Item, Ledger, Memory, Replicas, Selector, Swap, Unk
 use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
-use sheaf_core::records::{Kept, Purpose};
+use sheaf_core::records::{File, Kept, Purpose};
 use sheaf_core::{AttemptId, Call, Checkpoint, Failure, FileName, Report, RunId, Status};
 use sheaf_net::Watched;
 
@@ -120,6 +120,32 @@ pub async fn a_rank_that_reaches_no_server_learns_of_the_copies_from_the_catalog
     cut_off.give_up(id, "a rank died").await.unwrap_err();
     ledger.tend_log().await.unwrap();
     assert_eq!(cut_off.give_up(id, "a rank died").await.unwrap().outcome(id.call), Some(saved));
+}
+
+pub async fn a_commit_that_may_not_be_durable_is_not_read_without_a_quorum(rig: &Rig) {
+    let (ledger, id) = (with_the_first_call_open(rig).await, AttemptId { run: RUN, call: Call(1) });
+    let (name, kept) = (FileName::new("f").unwrap(), first_checkpoint(id));
+    let add = |file: &mut File, _| {
+        file.commit(&name, None, kept.clone(), 1, |_| 0).map(|()| kept.report.clone())
+    };
+    ledger.commit(id, &name, add).await.unwrap();
+
+    let reader = AttemptId { run: RunId(2), call: Call(1) };
+    ledger.start_run("reader", reader.run, None).await.unwrap();
+    let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
+    let read = || cut_off.open(reader, &name, Purpose::Load(None), Duration::from_secs(30));
+    // The second try finds the attempt that the first has opened.
+    for _ in 0..2 {
+        assert_eq!(read().await.unwrap_err(), Unknown::NoQuorum.into());
+    }
+    ledger.tend_log().await.unwrap();
+    assert_eq!(read().await.unwrap().holds, [kept]);
+}
+
+fn first_checkpoint(attempt: AttemptId) -> Kept {
+    let (size, declared, time, root, arrays) = Default::default();
+    let report = Report { saved_by: Some(attempt), ..Report::default() };
+    Kept { number: Checkpoint(1), attempt, size, declared, time, report, root, arrays }
 }
 
 /// A catalog that remembers its swaps, so that they can be applied again.

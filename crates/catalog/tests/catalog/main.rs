@@ -37,6 +37,7 @@ fn main() {
         ledger::an_open_call_does_not_hide_a_rollback,
         ledger::a_catalog_that_is_marked_as_outdated_decides_nothing,
         ledger::a_rank_that_reaches_no_server_learns_of_the_copies_from_the_catalog,
+        ledger::a_commit_that_may_not_be_durable_is_not_read_without_a_quorum,
         ledger::a_missing_run_is_lost_only_once_the_servers_vouch_for_the_catalog,
         ledger::a_call_never_takes_over_what_an_earlier_one_holds,
         ledger::a_late_copy_of_a_recovery_step_removes_nothing_that_was_restored,
