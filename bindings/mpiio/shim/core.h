@@ -88,6 +88,7 @@ bool core_is_being_written(const char *path);
 int core_open(struct comm comm, const char *path, struct mode mode, struct core_file **file);
 int core_close(struct core_file *file);
 int core_finalize(struct core_file *file);
+void core_finish(void);
 uint64_t core_draft(struct core_file *file);
 int core_delete(const char *path);
 int core_transfer(struct core_file *file, const struct call *call, uint64_t *moved);

@@ -183,6 +183,7 @@ void finalize_files(void) {
         file->core = NULL;
         free_handles(file);
     }
+    core_finish();
 }
 
 EXPORT(File_delete, (const char *path, MPI_Info info)) {

@@ -226,15 +226,22 @@ impl DraftContents {
         }
     }
 
-    /// Ends the open. Gives rank zero its membership, unless the open has changed nothing.
-    fn end(&mut self, comm: Comm) -> Option<Draft> {
+    /// Ends the open. If it has changed the file, rank zero has `end` take it out of the draft.
+    fn end(&mut self, comm: Comm, end: impl FnOnce(&mut Draft) -> Result<()>) -> Result<()> {
         let (session, has_changed) = (self.stored.session, comm.max(self.has_changed.into()) > 0);
         self.has_ended = true;
         session.release_memory();
-        if let Some(untouched) = self.owned.take_if(|_| !has_changed) {
-            session.wait(untouched.leave());
+        let Some(mut draft) = self.owned.take() else { return comm.agree(Ok(())) };
+        let ended = if has_changed { end(&mut draft) } else { Ok(()) };
+        // The job's next open must not find a writer here, whose draft it might have to pass by.
+        if self.mode.writes && !has_changed {
+            session.wait(draft.leave(false));
         }
-        self.owned.take()
+        let is_member = !self.mode.writes;
+        session.after_close(async move {
+            if is_member { draft.discard().await } else { draft.clear_up().await }
+        });
+        comm.agree(ended)
     }
 }
 
@@ -296,16 +303,17 @@ impl Contents for DraftContents {
     }
 
     fn commit(&mut self, comm: Comm, declared: u64) -> Result<()> {
-        let (session, owned) = (self.stored.session, self.end(comm));
-        comm.agree(owned.map_or(Ok(()), |draft| Ok(session.wait(draft.commit(declared))?)))
+        let session = self.stored.session;
+        self.end(comm, |draft| Ok(session.wait(draft.commit_and_leave(declared))?))
     }
 
     fn abandon(&mut self, comm: Comm) {
-        self.has_changed &= !self.mode.delete_on_close;
-        if let Some(draft) = self.end(comm) {
-            self.stored.session.wait(draft.discard());
-        }
-        comm.max(0);
+        let (session, spoils) = (self.stored.session, !self.mode.delete_on_close);
+        let leave = |draft: &mut Draft| {
+            session.wait(draft.leave(spoils));
+            Ok(())
+        };
+        self.end(comm, leave).ok();
     }
 
     fn release(&mut self, comm: Comm) {

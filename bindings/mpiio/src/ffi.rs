@@ -107,6 +107,11 @@ extern "C" fn core_finalize(file: Box<Handle>) -> c_int {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn core_finish() {
+    catch_unwind(crate::finish).ok();
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn core_draft(file: &Handle) -> u64 {
     file.lock().file.draft().0
 }

@@ -31,12 +31,20 @@ mod paths;
 mod share;
 mod view;
 
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
 use sheaf::drafts::Session;
 
+static SESSION: OnceLock<Result<Session, sheaf::Failure>> = OnceLock::new();
+
 /// The process's connection, made when it first meets a path of Sheaf's.
 fn session() -> error::Result<&'static Session> {
-    static SESSION: LazyLock<Result<Session, sheaf::Failure>> = LazyLock::new(Session::from_env);
-    SESSION.as_ref().map_err(|failure| failure.clone().into())
+    SESSION.get_or_init(Session::from_env).as_ref().map_err(|failure| failure.clone().into())
+}
+
+/// Waits for what closes have left to be done behind the caller, since the process is about to end.
+fn finish() {
+    if let Some(Ok(session)) = SESSION.get() {
+        session.wait_for_closes(0);
+    }
 }

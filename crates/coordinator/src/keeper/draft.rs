@@ -140,10 +140,17 @@ impl Draft {
     /// Commits the draft as the file's next checkpoint, unless the file has its bytes already. The
     /// caller vouches that all its writes are in the draft, and that they `declared` so many bytes.
     pub async fn commit(mut self, declared: u64) -> Result<(), Failure> {
+        let outcome = self.commit_and_leave(declared).await;
+        self.clear_up().await;
+        outcome
+    }
+
+    /// As [`Self::commit`], and leaves it to the caller to [clear up](Self::clear_up).
+    pub async fn commit_and_leave(&mut self, declared: u64) -> Result<(), Failure> {
         // The saves may have used servers that were added after the draft began.
         self.keeper = self.keeper.up_to_date().await;
         let outcome = self.secure_and_commit(self.attempt(), declared).await;
-        self.end(outcome.is_err()).await;
+        self.leave(outcome.is_err()).await;
         outcome
     }
 
@@ -196,23 +203,23 @@ impl Draft {
         record.commit(file, base, new, keep, File::stored_size).map(|()| report)
     }
 
-    /// Ends the draft, also for its other members: it may have only some of this one's writes.
+    /// Ends the draft, also for its other members.
     pub async fn discard(self) {
-        self.end(true).await
+        self.leave(true).await;
+        self.clear_up().await
     }
 
-    /// Leaves the draft to its other members, if it has any.
-    pub async fn leave(self) {
-        self.end(false).await
+    /// Stops being a member of the draft. One that may have left only some of its writes there
+    /// `spoils` it for the others.
+    pub async fn leave(&self, spoils: bool) {
+        let leave = || self.keeper.context.ledger.leave_draft(self.id.run, self.draft, spoils);
+        self.keeper.persistently(leave).await.ok();
     }
 
-    /// Whatever the catalog does not take now, the keeper clears up later.
-    async fn end(self, spoils: bool) {
-        let Self { keeper, id, draft, .. } = &self;
-        keeper
-            .persistently(|| keeper.context.ledger.leave_draft(id.run, *draft, spoils))
-            .await
-            .ok();
+    /// Ends the attempt of an open that has left, and frees what it no longer needs. Whatever the
+    /// catalog does not take now, the keeper clears up later.
+    pub async fn clear_up(self) {
+        let Self { keeper, id, .. } = &self;
         keeper.end(*id, Ok(())).await.ok();
         if let Some(folder) = &keeper.context.folder {
             keeper.reclaim_folder(folder, &[self.file.clone()].into()).await.ok();

@@ -16,6 +16,7 @@ mod launch;
 pub(crate) mod places;
 mod stream;
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +51,9 @@ use crate::{Checkpoint, Failure, Member, Memory, Outcome, Piece, Rank, Request, 
 /// A piece, and its position in a [`Memory`].
 pub type Span = (Piece, u64);
 
+/// The most closes that a process clears up after at once.
+const MAX_CLOSING: usize = 2;
+
 /// A process's connection to a cluster, which any number of jobs and drafts share.
 pub struct Session {
     keeper: Keeper,
@@ -58,6 +62,8 @@ pub struct Session {
     allowance: Allowance,
     cache: Arc<Cache>,
     stream: Mutex<Option<Stream>>,
+    /// What is still being done for files that have been closed, the oldest first.
+    closing: Mutex<VecDeque<Task<()>>>,
     launch: Option<Launch>,
     site: Site,
     settings: Settings,
@@ -88,6 +94,7 @@ impl Session {
             allowance,
             cache,
             stream: Mutex::default(),
+            closing: Mutex::default(),
             launch,
             site,
             settings,
@@ -105,6 +112,19 @@ impl Session {
         future: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
         on_a_live_thread(|| self.context.host.task(future))
+    }
+
+    /// Has what is left of a close done behind the caller. Only space depends on it.
+    pub fn after_close(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.wait_for_closes(MAX_CLOSING - 1);
+        self.closing.lock().push_back(self.spawn(work));
+    }
+
+    /// Waits until the work of only `most` closes is left.
+    pub fn wait_for_closes(&self, most: usize) {
+        let mut closing = self.closing.lock();
+        let excess = closing.len().saturating_sub(most);
+        closing.drain(..excess).for_each(|work| self.wait(work));
     }
 
     /// How an open of `file` finds the job's other opens, unless the launcher gives the job no name.
