@@ -49,14 +49,26 @@ struct Common {
     name: Name,
     draft: RunId,
     state: Arc<State>,
+    handles: Mutex<Handles>,
+}
+
+#[derive(Default)]
+struct Handles {
+    /// How many there have been.
+    count: u64,
+    /// The one whose close commits the draft.
+    first: u64,
+    /// The others that are open and have the same ranks, the oldest first.
+    successors: Vec<u64>,
+    ranks: u32,
 }
 
 pub struct File {
     mode: Mode,
     comm: Comm,
     common: Arc<Common>,
-    /// Whether this handle began the draft, and so ends it.
-    is_first: bool,
+    /// Tells this handle from the others that have the same `common`.
+    number: u64,
 }
 
 impl File {
@@ -75,7 +87,7 @@ impl File {
             Some(common) => common,
             None => Common::new(contents::open(comm, &name, mode)?, name, mode),
         };
-        let mut file = Self { mode, comm, common, is_first };
+        let mut file = Self { mode, comm, number: common.add_handle(comm), common };
         if !is_first {
             file.with(true, Share::publish)?;
         }
@@ -87,7 +99,7 @@ impl File {
 
     /// Commits what was written, unless any rank has lost a write.
     pub fn close(mut self) -> Result<()> {
-        let (is_kept, is_first) = (!self.mode.delete_on_close, self.is_first);
+        let (is_kept, is_first) = (!self.mode.delete_on_close, self.is_first());
         let synced = self.with(true, if is_first { Share::sync_for_close } else { Share::sync });
         self.withdraw();
         let mut ended = self.with(true, |share, comm| {
@@ -106,14 +118,43 @@ impl File {
                 result => result,
             });
         }
-        synced.and(ended)
+        synced.and(ended).inspect(|()| {
+            if is_first && is_kept {
+                self.hand_over();
+            }
+        })
+    }
+
+    fn is_first(&self) -> bool {
+        self.common.handles.lock().first == self.number
+    }
+
+    /// Opens the file afresh for the next handle of the same ranks, if there is one. If that fails,
+    /// calls on the handle do.
+    fn hand_over(&self) {
+        let (common, comm) = (&self.common, self.comm_for(true));
+        let successor = common.handles.lock().successors.first().copied();
+        if !self.mode.writes || comm.max(successor.is_none().into()) > 0 {
+            return;
+        }
+        let mode = Mode { create: false, exclusive: false, truncate: false, ..self.mode };
+        if let (Some(next), Ok(contents)) = (successor, contents::open(comm, &common.name, mode)) {
+            budget::open(contents.id(), Arc::downgrade(&common.state));
+            let old = std::mem::replace(&mut *common.state.lock(), Share::new(contents, mode));
+            budget::close(old.contents.id());
+            let mut handles = common.handles.lock();
+            handles.first = next;
+            handles.successors.remove(0);
+            drop(handles);
+            WRITING.lock().push(common.clone());
+        }
     }
 
     /// Closes a file that is still open at `MPI_Finalize`. Only a sync shows that the program meant
     /// the file to be complete, so the file is committed only if every rank's changes were synced.
     pub fn finalize(mut self) -> Result<()> {
         let name = self.common.name.clone();
-        if !self.is_first {
+        if !self.is_first() {
             // The first handle has ended the draft already, so any later write is lost.
             let is_lost = self.with(false, |share, _| std::mem::take(&mut share.is_unsynced));
             let why = format!("writes to {name} after its first handle was closed are lost");
@@ -143,7 +184,8 @@ impl File {
 
     /// Lets no further handle share a draft that this one began.
     fn withdraw(&self) {
-        WRITING.lock().retain(|common| !(self.is_first && Arc::ptr_eq(common, &self.common)));
+        let is_first = self.is_first();
+        WRITING.lock().retain(|common| !(is_first && Arc::ptr_eq(common, &self.common)));
     }
 
     pub fn comm(&self) -> Comm {
@@ -225,6 +267,7 @@ impl File {
 impl Drop for File {
     fn drop(&mut self) {
         self.withdraw();
+        self.common.handles.lock().successors.retain(|number| *number != self.number);
         self.with(true, |share, comm| share.contents.release(comm));
     }
 }
@@ -236,15 +279,28 @@ impl Common {
         let draft = contents.id();
         let state = Arc::new(Mutex::new(Share::new(contents, mode)));
         budget::open(draft, Arc::downgrade(&state));
-        let common = Arc::new(Self { name, draft, state });
+        let common = Arc::new(Self { name, draft, state, handles: Mutex::default() });
         WRITING.lock().extend(may_be_shared.then(|| common.clone()));
         common
+    }
+
+    /// Gives the number of a new handle.
+    fn add_handle(&self, comm: Comm) -> u64 {
+        let handles = &mut *self.handles.lock();
+        match handles.count {
+            0 => handles.ranks = comm.size,
+            number if comm.size == handles.ranks => handles.successors.push(number),
+            _ => {}
+        }
+        handles.count += 1;
+        handles.count - 1
     }
 }
 
 impl Drop for Common {
     fn drop(&mut self) {
-        if budget::close(self.draft) {
+        let id = self.state.lock().contents.id();
+        if budget::close(id) {
             leave_idle_jobs();
         }
     }

@@ -21,7 +21,7 @@ class SmallCalls(Rig):
 
     def test_separate_opens_in_one_job_share_their_writes(self):
         expected = {"selves": b"dabc", "halves": b"dabc", "raced": b"abcdefghijkl"}
-        expected.update(followed=b"abcd", twice=b"0123")
+        expected.update(followed=b"abcd", twice=b"01234567")
         for mpi in MPIS:
             with self.subTest(mpi):
                 self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "apart.c"))

@@ -70,6 +70,8 @@ static void a_second_handle_outlasts_the_first(void) {
     MPI_File second = open_file(MPI_COMM_WORLD, "sheaf:twice", NEW);
     put(second, rank, '0' + rank);
     OK(MPI_File_close(&first));
+    CHECK(holds(second, "0123"));
+    put(second, RANKS + rank, '4' + rank);
     OK(MPI_File_close(&second));
 }
 
