@@ -1,5 +1,6 @@
 //! A rank's reads from one revision of a draft, which go straight to the servers or the folder.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,6 +28,11 @@ pub(super) const WINDOW: u64 = 1 << 20;
 const PIECES_A_WINDOW: usize = 1 << 12;
 /// To rebuild a range takes as much of every other stripe of its group.
 const DEGRADED_WINDOW: u64 = WINDOW / 8;
+/// Finding bytes among the layers takes longer than copying this many. So a tiny read fetches a
+/// block of the file, and the last few blocks are kept.
+const TINY: u64 = 256;
+const BLOCK: u64 = 2 << 10;
+const BLOCKS: usize = 16;
 
 /// One revision, open for reading.
 pub struct DirectReader {
@@ -36,6 +42,8 @@ pub struct DirectReader {
     image: Image,
     uncached: Arc<Image>,
     pattern: Mutex<Pattern>,
+    /// By their offsets, the newest first.
+    blocks: Mutex<VecDeque<(u64, Vec<u8>)>>,
     size: u64,
 }
 
@@ -72,7 +80,15 @@ impl DirectReader {
             let reader = CachingReader { inner: access.reader(), cache: session.cache.clone() };
             let uncached = Arc::new(Image::new(access.reader(), manifest.clone()));
             let (image, pattern) = (Image::new(Arc::new(reader), manifest), Mutex::default());
-            Self { session, access: access.clone(), image, uncached, pattern, size: kept.size }
+            Self {
+                session,
+                access: access.clone(),
+                image,
+                uncached,
+                pattern,
+                blocks: Mutex::default(),
+                size: kept.size,
+            }
         }))
     }
 
@@ -91,6 +107,12 @@ impl DirectReader {
         };
         let mut ranges = spans.map_while(cut).fuse();
         let (first, second) = (ranges.next(), ranges.next());
+        if let (Some((range, position)), None) = (first, second)
+            && range.len() <= TINY
+            && range.end <= (range.start + 1).next_multiple_of(BLOCK)
+        {
+            return self.read_from_block(range, position, memory).map(|()| range.len());
+        }
         let is_degraded = self.access.is_degraded();
         if let (Some((range, position)), None, false) = (first, second, is_degraded)
             && self.read_from_stream(range, position, memory)
@@ -104,6 +126,24 @@ impl DirectReader {
         let read = |window| self.read_window(window, memory);
         self.session.wait(windows.try_for_each_concurrent(at_once, read))?;
         Ok(moved)
+    }
+
+    fn read_from_block(
+        &self,
+        range: ByteRange,
+        position: u64,
+        memory: &dyn Memory,
+    ) -> Result<(), Failure> {
+        let (start, mut blocks) = (range.start / BLOCK * BLOCK, self.blocks.lock());
+        let kept = blocks.iter().position(|(offset, _)| *offset == start);
+        if kept.is_none() {
+            let wanted = Extents::from_iter([ByteRange::new(start, self.size.min(start + BLOCK))]);
+            let chunks = self.session.wait(self.access.retrying(|| fetch(&self.image, &wanted)))?;
+            blocks.truncate(BLOCKS - 1);
+            blocks.push_front((start, chunks.concat()));
+        }
+        memory.write(position, &blocks[kept.unwrap_or(0)].1[range.relative_to(start).indices()]);
+        Ok(())
     }
 
     /// Says whether the read was expected, and has been made. If it fails, it is made again as any other.
