@@ -46,3 +46,39 @@ layers on the winner's checkpoint would have mended that, but not sync, barrier,
 ones. So all opens of a job share one draft, named after the launcher's run and the file. Its record lists its members and its
 base, and a commit moves the base on in the same swap. `SHEAF_JOB` is not used for the name, since it recurs after a crash. Nor is
 a draft joined that is older than the process.
+
+## Results
+
+Medians of three runs on an idle machine, with 8 ranks, in turn with ROMIO. Writes include the open, a sync and the close,
+and reads are from a cold cache. `bench/small_calls/run` makes them, and all runs are in
+[results/mpiio-small-calls.txt](results/mpiio-small-calls.txt). Misses are in bold.
+
+| MB/s | ROMIO | segments | cluster |
+| --- | --- | --- | --- |
+| write, 47,008-byte records, collective | 941 | 1,921 | 952 |
+| the same, independent | 904 | 2,039 | 1,050 |
+| write, 4 MiB transfers, collective | 1,444 | 2,206 | **1,038** |
+| the same, independent | 1,578 | 2,098 | **1,071** |
+| read, records, collective | 2,131 | **1,518** | **1,195** |
+| the same, independent | 2,285 | **1,679** | **1,313** |
+| read, 4 MiB transfers, collective | 3,420 | **2,728** | **1,448** |
+| the same, independent | 3,883 | **2,965** | **1,603** |
+| a view of 8-byte pieces | | **171** | 197 |
+| the same pieces through `sheaf_write_all` | | 270 | 239 |
+
+## What is still slow
+
+The figures in this section are from a loaded machine, so only their proportions mean anything.
+
+- **Writes to a cluster are as fast as its servers.** I expected a rank's small groups to be the limit. But with 1, 4 or
+  8 MiB in flight a rank, IOR wrote 650 to 780 MB/s, and with transfers large enough to be saves, 520 to 640.
+- **Cold reads are below ROMIO's.** More reading ahead did not help beyond 4 MiB a rank. On a cluster a rank's stripes are 128 or 256 KiB,
+  and loads by the aggregators of what they had saved were a third faster. In a folder the windows that are read ahead do not
+  line up with those that were stored, and each stored one ends in a read through the page cache. Neither was mended.
+- **A view in a folder** is saved by an aggregator of a quarter the usual size, which may be why it misses. That was not tested.
+- **An open and a close cost a commit**: 25 to 30 ms and 65 to 70 ms, where ROMIO takes under 1 ms and syncs nothing. Clearing up now
+  runs behind the caller, but the rest is the protocol. So programs that open hundreds of small files miss by far. PnetCDF's
+  tests took 465 s in a folder, of which 246 were three that fail early with ROMIO, whose whole run takes 76 s.
+
+Not measured: more than 66 ranks, or more than 20 servers. Every rank that stores or reads by itself has a link to each server.
+With 20 servers a node of 32 ranks took 150 MB of its 256, and one of 96 ranks 372 of 512.
