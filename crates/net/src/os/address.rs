@@ -167,10 +167,10 @@ mod tests {
     #[test]
     fn the_host_name_counts_only_if_it_leads_to_a_real_interface() {
         let ip = |text: &str| text.parse::<IpAddr>().unwrap();
-        let own = ["127.0.0.1", "192.0.2.2", "fd00::2", "10.77.0.2"]
+        let own = ["127.0.0.1", "172.16.0.2", "fd00::9", "10.1.0.2"]
             .map(|text| InterfaceAddress { name: "eth".into(), ip: ip(text) });
         let chosen = |named: &[&str]| own_among(named.iter().copied().map(ip).collect(), &own);
-        assert_eq!(chosen(&["127.0.0.1", "fd00::2", "10.77.0.2"]), Some(ip("10.77.0.2")));
+        assert_eq!(chosen(&["127.0.0.1", "fd00::9", "10.1.0.2"]), Some(ip("10.1.0.2")));
         assert_eq!(chosen(&["127.0.0.1", "198.51.100.7"]), None);
     }
 }
