@@ -46,6 +46,28 @@ Real processes on one busy machine agree. With 16 servers and a debug build, a s
 paused about half way (`sheaf bench --fault pause-server`), it took 5.2 to 5.4 s before, and 1.4 to 1.5 s after.
 Each is three saves.
 
+## A disk that turns slow in mid-save
+
+All those figures were for a disk that was slow from the start. On real machines, one that turned slow 3 to 4 s into a save added 4.5 and 5.4 s.
+The hedge worked, but by then the server had most of its share, so the rebuild was as large as for a dead one. Yet all of that share was on the
+disk already. The seal was only waiting behind 32 writes that had since been sent elsewhere.
+
+| option | |
+| --- | --- |
+| a fixed depth of 4 | A distant disk, with 50 ms to answer, would do 80 MB/s. By reasoning |
+| give no write while the oldest is overdue | Alone it oscillates: when the queue has drained, all that waited are let in at once. By reasoning |
+| **that, and a depth that grows only while it is used up and writes are quick** | Built, in `server/write_queue.rs` |
+
+With 16 GB to 16 servers, where a healthy save takes 5.3 s ([every call](results/machines/slow-disk.txt)):
+
+| seconds added | before | after |
+| --- | --- | --- |
+| the disk turns slow in a save's first second | 0.6, 1.2, 1.5 | 0.2, 0.2 |
+| 2 to 3.7 s into it | 4.5 | 0.7 to 1.0, in seven saves |
+| healthy saves, in three alternating runs | 5.2 to 5.5 in all | 5.1 to 5.4 in all |
+
+No save had to rebuild any more. A disk that turns slow in the very last second was not tried. It should cost up to 2 s.
+
 ## Options that were not built
 
 | option | why not |

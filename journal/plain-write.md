@@ -33,10 +33,10 @@ A run is two saves and a restart, with every byte checked. The rows ran in turn,
 | restart on another grid, 1.25 times 0.2.0's | 1.04 to 1.08; on every second node 1.1 to 1.2 | met |
 | `sheaf export`, 1.25 times 0.2.0's | 1.01 to 1.02, of 8 GB | met |
 | a lost server adds 6 s | 1.8 and 4.9 s for a loss of power, 3.4 s for a cut | met |
-| a disk of 5 MiB/s adds 1 s | 0.8 s if it is slow from the start; 5.4 s if it turns slow in mid-save | **missed** in the second case |
+| a disk of 5 MiB/s adds 1 s | 0.8 s if it is slow from the start; if it turns slow in mid-save, 5.4 s then, and 0.2 to 1.0 s now | met |
 
-The last two are one series of 16 GB saves to 16 servers, where a healthy save took 6.3 to 6.6 s. A disk that turns slow has by then taken
-most of its share, and its sync waits behind the writes in flight. So its whole share is rebuilt from parity, as if it had died.
+The last two are one series of 16 GB saves to 16 servers, where a healthy save took 6.3 to 6.6 s. The disk that turned slow led to
+[one more change](lost-and-slow-servers.md#a-disk-that-turns-slow-in-mid-save).
 
 **The servers were the limit, for `plain` too.** In the median they were 96 to 100% busy, and the nodes 45 to 50%. So these ratios say that
 Sheaf keeps 48 servers full, and not that it would keep 100 full. With 0.2.0 the nodes were the limit, at 80 to 88%.

@@ -31,6 +31,7 @@ mod space;
 mod stall;
 mod trailers;
 mod write;
+mod write_queue;
 
 use std::convert::Infallible;
 use std::sync::Arc;

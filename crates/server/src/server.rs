@@ -32,6 +32,7 @@ use crate::objects::{Object, Objects};
 use crate::recent::Recent;
 use crate::space::Reserve;
 use crate::stall::StallTimer;
+use crate::write_queue::WriteQueue;
 
 /// Memory, in stripes, for writes that have arrived, reads not yet sent, and the server's own use.
 const INCOMING_STRIPES: usize = 128;
@@ -66,6 +67,7 @@ pub struct Server {
     pub(crate) counters: Mutex<Counters>,
     pub(crate) damage_found: AtomicU64,
     pub(crate) stall_timer: Arc<StallTimer>,
+    pub(crate) write_queue: Arc<WriteQueue>,
     degraded_bytes: Mutex<Option<u64>>,
     disk_turns: Budget,
     waiting: Semaphore,
@@ -111,6 +113,7 @@ impl Server {
             counters: Mutex::default(),
             damage_found: AtomicU64::new(0),
             stall_timer: StallTimer::new(host, &cluster),
+            write_queue: WriteQueue::new(host, geometry.stripe),
             degraded_bytes: Mutex::default(),
             disk_turns: Budget::new(DISK_DEPTH),
             waiting: Semaphore::new(MAX_WAITING),

@@ -66,6 +66,7 @@ impl Server {
         write: Write,
         bulk: Bytes,
     ) -> Result<(), Refusal> {
+        let bytes = bulk.len() as u64;
         let cuts = split(self.geometry, write.offset, bulk)
             .ok_or_else(|| Refusal::Failed("the write is too long, or too far out".into()))?;
         self.fences.admit(write.object).await?;
@@ -74,11 +75,13 @@ impl Server {
         self.host.step(Step::ServerWriting).await;
         loop {
             // While the write queued, its epoch may have been fenced, or the lease have lapsed.
-            let ready = ready.clone();
+            let (ready, mut admitted) = (ready.clone(), self.write_queue.admit(bytes).await);
             let outcome = self.on_disk(move |server| {
                 let room = server.reserve.admit(&*server.disk, server.geometry.stripe);
                 let verdict = server.fences.verdict(ready.object.id)?;
-                Some(verdict.and(room).and_then(|_room| server.apply(&ready)))
+                let outcome = verdict.and(room).and_then(|_room| server.apply(&ready));
+                admitted.note_outcome(outcome.is_ok());
+                Some(outcome)
             });
             match outcome.await {
                 Some(outcome) => return outcome,

@@ -37,3 +37,4 @@ The last two come from samples five seconds apart, which lack one server.
 `par` is 16+2, `sep` has an aggregator on every second node, `exch` the exchange, `sock` no shared windows, and those that end in `16` 16 servers.
 
 `plain-write-2.txt` is the final series in that shape, and `folder-power-loss.txt` the power cuts of [folder.md](../../folder.md#a-real-loss-of-power).
+`slow-disk.txt` belongs to [lost-and-slow-servers.md](../../lost-and-slow-servers.md).
