@@ -14,6 +14,32 @@ use crate::codec::encode;
 /// What one checkpoint's metadata may take of the catalog.
 const MAX_METADATA_BYTES: usize = 128 << 10;
 
+/// Metadata travels as a string of bytes, so that its size is checked before it is decoded. Its
+/// nested lists take many times more room in memory.
+pub(super) mod as_bytes {
+    use std::sync::Arc;
+
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{MAX_METADATA_BYTES, Metadata};
+    use crate::codec::{decode, encode};
+
+    type Field = Option<Arc<Metadata>>;
+
+    pub fn serialize<S: Serializer>(field: &Field, serializer: S) -> Result<S::Ok, S::Error> {
+        field.as_deref().map(encode).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Field, D::Error> {
+        let Some(bytes) = Option::<Vec<u8>>::deserialize(deserializer)? else { return Ok(None) };
+        if bytes.len() > MAX_METADATA_BYTES {
+            return Err(Error::custom("too much metadata"));
+        }
+        decode(&bytes).map(|metadata| Some(Arc::new(metadata))).map_err(Error::custom)
+    }
+}
+
 /// The value of an attribute. A list of one number stands for that number.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs)]

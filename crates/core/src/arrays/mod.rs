@@ -132,6 +132,7 @@ pub struct Contents {
     #[serde(deserialize_with = "shared")]
     arrays: Arc<[Array]>,
     /// Absent if it would be empty, so that a checkpoint without any takes no memory for it.
+    #[serde(with = "metadata::as_bytes")]
     metadata: Option<Arc<Metadata>>,
 }
 

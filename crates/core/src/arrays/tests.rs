@@ -102,7 +102,7 @@ fn lists_beyond_the_limits_are_neither_made_nor_decoded() {
 fn metadata_is_decoded_only_with_the_arrays_that_it_describes() {
     let mut metadata = Metadata::default();
     metadata.array_mut("t").dimensions(["x"]);
-    let decoded = |array| decode::<Contents>(&encode(&(vec![array], Some(&metadata))));
+    let decoded = |array| decode::<Contents>(&encode(&(vec![array], Some(encode(&metadata)))));
     assert_eq!(decoded(array("t", &[3])).unwrap().metadata(), &metadata);
     assert!(decoded(array("t", &[3, 3])).is_err() && decoded(array("s", &[3])).is_err());
 }
