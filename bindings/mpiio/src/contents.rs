@@ -137,9 +137,14 @@ pub fn open(comm: Comm, name: &Name, mode: Mode) -> Result<Box<dyn Contents>> {
     Ok(match name {
         Name::Stored(name) => {
             comm.lead(|| check_no_local_namesake(name, mode))?;
-            match paths::flat_location(comm, name, mode)? {
-                Some(location) => Box::new(PathFile::open(comm, &location, mode)?),
-                None => Box::new(draft::DraftContents::open(comm, name, mode)?),
+            let location = paths::flat_location(comm, name, mode)?;
+            match location.map(|location| PathFile::open(comm, &location, mode)) {
+                Some(Ok(file)) => Box::new(file),
+                Some(Err(error)) if mode.writes || error.class != Class::NO_SUCH_FILE => {
+                    return Err(error);
+                }
+                // The draft that a reader has found may have just been committed.
+                _ => Box::new(draft::DraftContents::open(comm, name, mode)?),
             }
         }
         Name::Path(location) => Box::new(PathFile::open(comm, location, mode)?),

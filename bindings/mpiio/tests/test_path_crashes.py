@@ -1,12 +1,14 @@
 """A job under SHEAF_PATHS is killed, paused or refused at each of its changes to the file system."""
 
+import itertools
 import os
+import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from rig import CLIENTS, PATIENCE, library
+from rig import BUILD, CLIENTS, PATIENCE, Rig, library
 from test_paths import MIB, PathRig
 
 OLD = b"old" * MIB
@@ -24,7 +26,7 @@ class Trial:
         self.file, self.log = self.dir / "file", self.dir.with_suffix(".log")
         self.file.write_bytes(OLD)
         settings = [f"LD_PRELOAD={library(mpi)}:{rig.dir}/trap.so", f"TRAP={trap}"]
-        settings += [f"TRAP_LOG={self.log}", f"SHEAF_PATHS={self.dir}"]
+        settings += [f"TRAP_LOG={self.log}", f"TRAP_FOLDER={self.dir}"]
         self.job = rig.launch(mpi, 2, "env", *settings, "./client", self.file, *arguments)
 
     def calls(self):
@@ -149,3 +151,37 @@ class Crashes(PathRig):
         self.compile("mpicc.mpich", "path_writer.c")
         for rank in [0, 1]:
             self.assertIn("other", self.at_each_step("mpich", rank, "fail", UPDATE, check))
+
+
+class FlatCrashes(Rig):
+    folder_format = "flat"
+
+    def trial(self, step):
+        """Kills rank 0 of an update in a store of its own. Says what is left, or that it ended first."""
+        store, log = self.dir / f"store-{step}", self.dir / f"{step}.log"
+        store.mkdir()
+        within = ["env", f"SHEAF_STORE={store}"]
+        self.succeeds(*within, BUILD / "sheaf", "import", "old", "file")
+        trap = [f"LD_PRELOAD={library('mpich')}:{self.dir}/trap.so", f"TRAP=0 {step} kill"]
+        trap += [f"TRAP_LOG={log}", f"TRAP_FOLDER={store}"]
+        job = self.launch("mpich", 2, *within, *trap, "./client", "sheaf:file", *UPDATE)
+        job.communicate(timeout=PATIENCE)
+        self.assertIn((store / "file").read_bytes(), [OLD, UPDATED])
+        printed = self.job("mpich", 1, *within, "./client", "sheaf:file", "b", 0, 2)
+        self.assertEqual(printed.split(), ["success"])
+        self.succeeds(*within, BUILD / "sheaf", "verify", "file")
+        self.assertEqual(os.listdir(store / ".sheaf/open"), [])
+        found = {OLD[2:]: "o", UPDATED[2:]: "n"}.get((store / "file").read_bytes()[2:], "?")
+        shutil.rmtree(store)
+        return found if job.returncode else found.upper()
+
+    def test_an_update_is_killed_and_the_next_job_carries_on(self):
+        self.succeeds("cc", "-shared", "-fPIC", CLIENTS / "trap.c", "-o", "trap.so")
+        self.compile("mpicc.mpich", "path_writer.c")
+        (self.dir / "old").write_bytes(OLD)
+        found, steps = "", itertools.count()
+        with ThreadPoolExecutor(6) as pool:
+            while found == found.lower():
+                found += "".join(pool.map(self.trial, itertools.islice(steps, 12)))
+        # The catalog's threads make the number of steps vary a little.
+        self.assertRegex(found, "^o{20}[on]+n[nN]*$")

@@ -1,4 +1,4 @@
-/* Preloaded after the layer, this counts one rank's calls that change what is under SHEAF_PATHS.
+/* Preloaded after the layer, this counts one rank's calls that change what is under TRAP_FOLDER.
  *
  * TRAP="RANK STEP ACTION": just before that call the rank is killed or stopped, or the call fails.
  * The calls are listed in the file TRAP_LOG, each with its path and the process. */
@@ -14,13 +14,13 @@
 
 /* Says whether the call is to fail. */
 static int reach(const char *call, int descriptor, const char *path) {
-    static int steps;
+    static _Atomic int steps;
     char link[32], target[4096] = {0}, action[8];
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
     if (!path && readlink(link, target, sizeof target - 1) < 0) return 0;
     if (!path) path = target;
     const char *own = getenv(getenv("PMI_RANK") ? "PMI_RANK" : "OMPI_COMM_WORLD_RANK");
-    const char *folder = getenv("SHEAF_PATHS");
+    const char *folder = getenv("TRAP_FOLDER");
     int rank, step;
     if (sscanf(getenv("TRAP"), "%d %d %7s", &rank, &step, action) != 3 || rank != atoi(own) ||
         strncmp(path, folder, strlen(folder)) != 0)
@@ -50,6 +50,7 @@ TRAP(int, rmdir, (Path path), (path), -1, path)
 TRAP(int, unlink, (Path path), (path), -1, path)
 TRAP(int, unlinkat, (int dir, Path name, int flags), (dir, name, flags), dir, dir < 0 ? name : NULL)
 TRAP(int, symlink, (Path text, Path path), (text, path), -1, path)
+TRAP(int, linkat, (int a, Path from, int b, Path to, int flags), (a, from, b, to, flags), -1, to)
 TRAP(int, rename, (Path from, Path to), (from, to), -1, to)
 TRAP(int, truncate, (Path path, long size), (path, size), -1, path)
 TRAP(int, truncate64, (Path path, long size), (path, size), -1, path)
