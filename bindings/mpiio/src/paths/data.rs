@@ -11,9 +11,9 @@ use std::path::Path;
 use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, FcntlArg, OFlag, copy_file_range, fallocate, fcntl};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
-use nix::sys::statfs::{self, FsType, fstatfs};
 use nix::unistd::{Whence, lseek};
 
+use super::file_system::Kind;
 use super::sys;
 
 /// After this many bytes have gone into the page cache, they start for the disk.
@@ -21,13 +21,10 @@ const WRITEBACK_AFTER: u64 = 4 << 20;
 /// Pieces that are this close on average cost less through a mapping than with a call each.
 const MAPPED_SPACING: u64 = 1 << 10;
 const LEAST_MAPPED_PIECES: u64 = 32;
-const DISKS: [FsType; 2] = [statfs::EXT4_SUPER_MAGIC, statfs::XFS_SUPER_MAGIC];
-const OTHER_LOCAL: [FsType; 3] =
-    [statfs::TMPFS_MAGIC, statfs::BTRFS_SUPER_MAGIC, statfs::OVERLAYFS_SUPER_MAGIC];
 
 pub struct DataFile {
     pub file: File,
-    kind: FsType,
+    kind: Kind,
     /// What has been written since writeback was last started, and how many bytes that has.
     dirty: (Range<u64>, u64),
 }
@@ -35,26 +32,24 @@ pub struct DataFile {
 impl DataFile {
     pub fn open(path: &Path, writes: bool) -> io::Result<Self> {
         let file = File::options().read(true).write(writes).open(path)?;
-        let kind = fstatfs(&file)?.filesystem_type();
+        let kind = Kind::of(&file)?;
         if !writes {
             posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_SEQUENTIAL).ok();
         }
         Ok(Self { file, kind, dirty: (0..0, 0) })
     }
 
-    /// Opens a file that other nodes are writing. The page cache of NFS or of FUSE may go on
-    /// showing what they have overwritten, so it is not used. Neither needs any alignment for that.
+    /// Opens a file that other nodes are writing.
     pub fn open_shared(path: &Path, writes: bool) -> io::Result<Self> {
         let opened = Self::open(path, writes)?;
-        if [statfs::NFS_SUPER_MAGIC, statfs::FUSE_SUPER_MAGIC].contains(&opened.kind) {
+        if opened.kind.has_stale_pages() {
             fcntl(&opened.file, FcntlArg::F_SETFL(OFlag::O_DIRECT))?;
         }
         Ok(opened)
     }
 
-    /// Whether all the processes that have the file open share one page cache.
     pub fn is_local(&self) -> bool {
-        DISKS.contains(&self.kind) || OTHER_LOCAL.contains(&self.kind)
+        self.kind.is_local()
     }
 
     pub fn size(&self) -> io::Result<u64> {
@@ -84,10 +79,8 @@ impl DataFile {
     ) -> io::Result<()> {
         let length = hull.end - hull.start;
         let are_close = count >= LEAST_MAPPED_PIECES.max(length / MAPPED_SPACING);
-        // Elsewhere a mapping may not be coherent between nodes, or may find no space in a store.
-        let may_map = DISKS.contains(&self.kind) || self.kind == statfs::TMPFS_MAGIC;
         if are_close
-            && may_map
+            && self.kind.may_be_mapped()
             && fallocate(&self.file, FallocateFlags::empty(), hull.start as i64, length as i64)
                 .is_ok()
             && sys::store_mapped(&self.file, hull, &mut pieces).is_ok()
@@ -139,9 +132,7 @@ impl DataFile {
     /// Copies `range` of `source` to the same place here, and gives what the kernel would not copy.
     /// A real error shows when that is tried in another way.
     pub fn copy_in_kernel(&mut self, source: &Self, mut range: Range<u64>) -> Range<u64> {
-        // Other file systems take a lock on the whole file for it, or copy a few pages at a time.
-        let is_worth_it = self.is_local() || self.kind == statfs::NFS_SUPER_MAGIC;
-        while is_worth_it && !range.is_empty() {
+        while self.kind.copies_well() && !range.is_empty() {
             let (mut from, mut to) = (range.start as i64, range.start as i64);
             let length = (range.end - range.start).min(4 * WRITEBACK_AFTER) as usize;
             match copy_file_range(&source.file, Some(&mut from), &self.file, Some(&mut to), length)

@@ -20,6 +20,7 @@ use sheaf_core::{AttemptId, ByteRange, Call, Failure, RunId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::data::DataFile;
+use super::file_system::is_coherent;
 use super::location::Location;
 use super::{is_being_written, share_of};
 use crate::error::{Class, Result};
@@ -64,7 +65,8 @@ pub fn flat_location(comm: Comm, name: &FileName, mode: Mode) -> Result<Option<L
     let is_hidden = comm.lead(|| {
         let Some(newest) = session.wait(session.keeper().flat_newest(name))? else { return Ok(0) };
         newest.inspect(|newest| Flat(name.clone()).warn_if_changed(newest));
-        Ok(u8::from(mode.writes || is_being_written(&location)))
+        // Where caches may be stale, writes are collected as segments, and copied at the close.
+        Ok(u8::from(is_coherent(store) && (mode.writes || is_being_written(&location))))
     })?;
     Ok((is_hidden > 0).then_some(location))
 }

@@ -16,6 +16,7 @@ mod data;
 mod direct;
 mod draft;
 mod exchange;
+mod file_system;
 mod flat;
 mod hidden;
 mod inherited;
@@ -29,7 +30,7 @@ mod window;
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 use std::{fmt, fs};
 
@@ -65,6 +66,9 @@ pub struct PathFile {
 impl PathFile {
     pub fn open(comm: Comm, location: &Location, mode: Mode) -> Result<Self> {
         let opened = Opened::new(comm, location, mode)?;
+        if comm.rank == 0 && comm.size > 1 && mode.writes {
+            warn_unless_coherent(location);
+        }
         let [id, stripe] = comm.lead(|| Ok([job::random(), opened.stripe()]))?;
         let location = location.clone();
         let mut file =
@@ -219,6 +223,19 @@ impl Contents for PathFile {
         self.opened.abandon();
         comm.max(0);
     }
+}
+
+fn warn_unless_coherent(location: &Location) {
+    static CHECKED: Once = Once::new();
+    CHECKED.call_once(|| {
+        if !file_system::is_coherent(location.dir()) {
+            let why = format!(
+                "{location} is on a file system whose caches may hide one node's changes from \
+                 another. SHEAF_PATHS is safe there only while a file is used from one node"
+            );
+            Class::IO.because(why).print();
+        }
+    });
 }
 
 /// Removes a file, and this job's draft of it.
