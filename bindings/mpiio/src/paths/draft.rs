@@ -17,6 +17,7 @@ use super::hidden::{HiddenDir, KeepAlive, ids_in, is_missing, make_dir_like};
 use super::inherited::CHUNK;
 use super::job::{self, JOB, STARTED};
 use super::location::Location;
+use super::names;
 use super::state::State;
 use super::{Pause, if_present, is_absence, sys};
 use crate::error::Class;
@@ -105,7 +106,7 @@ impl Slot {
     /// Joins the draft that is in the slot. Fails with `NotFound` if that is being committed.
     pub fn join(self, label: Label) -> io::Result<Membership> {
         let open = job::random();
-        File::create_new(handle_path(&self.dir, label.id, open))?;
+        names::create_file(&handle_path(&self.dir, label.id, open))?;
         Ok(Membership::new(self, label, open))
     }
 
@@ -115,7 +116,7 @@ impl Slot {
         let (label, open) =
             (Label { id: job::random(), made: job::now(), inherited }, job::random());
         let built = self.build(&fs::metadata(parent)?, old, label, open);
-        match built.and_then(|()| symlink(label.text(), &self.link)) {
+        match built.and_then(|()| names::change(&self.link, |link| symlink(label.text(), link))) {
             // A request that was sent twice reports failure although it has succeeded.
             Err(error) if Label::read(&self.link).ok() != Some(Some(label)) => {
                 self.dir.clear(&[label.id]);
@@ -132,16 +133,19 @@ impl Slot {
             make_dir_like(&dir.draft(id).join(subdirectory), parent)?;
         }
         State::create(&dir.state(id), inherited.div_ceil(CHUNK))?;
-        File::create_new(handle_path(dir, id, open))?;
+        names::create_file(&handle_path(dir, id, open))?;
         match old {
             Base::File(old) => {
                 // A draft of an existing file is private until it is given that file's permissions.
                 let mode = if old.is_some() { 0o600 } else { 0o666 };
-                File::options().write(true).create_new(true).mode(mode).open(dir.data(id))?;
+                let create = |path: &Path| {
+                    File::options().write(true).create_new(true).mode(mode).open(path)
+                };
+                names::change(&dir.data(id), create)?;
             }
             Base::Checkpoint(attempt) => {
                 fs::write(dir.base(id), attempt.encoded_base())?;
-                sheaf_net::os::create_shared(&dir.data(id))?;
+                names::change(&dir.data(id), sheaf_net::os::create_shared)?;
             }
         }
         if inherited > 0 {
@@ -173,8 +177,8 @@ impl Membership {
     /// Says whether this was the last open. If so, no other can join, and the caller must [end](Self::end)
     /// the draft.
     pub fn leave(&self) -> io::Result<bool> {
-        if_present(fs::remove_file(handle_path(&self.dir, self.label.id, self.open)))?;
-        match fs::remove_dir(self.dir.draft(self.label.id).join("handles")) {
+        if_present(names::remove_file(&handle_path(&self.dir, self.label.id, self.open)))?;
+        match names::remove_dir(&self.dir.draft(self.label.id).join("handles")) {
             Ok(()) => Ok(true),
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(false),
             // Another open left at the same time, or the draft has been removed.
@@ -193,7 +197,7 @@ impl Membership {
     /// Removes what is left of the draft, and the `losers` with it.
     pub fn end(&self, mut losers: Vec<u64>) {
         if Label::read(&self.link).ok() == Some(Some(self.label)) {
-            fs::remove_file(&self.link).ok();
+            names::remove_file(&self.link).ok();
         }
         losers.retain(|id| *id != self.label.id);
         losers.push(self.label.id);
@@ -215,7 +219,7 @@ impl Membership {
         self.become_the_one_closing(|| check_unreplaced(target, old))?;
         check_unreplaced(target, old)?;
         let losers = dir.drafts();
-        if let Err(error) = fs::rename(dir.closing_data(self.label.id), target)
+        if let Err(error) = names::rename(&dir.closing_data(self.label.id), target)
             && inode_at(target)? != new.metadata()?.ino()
         {
             return Err(error);
@@ -229,7 +233,7 @@ impl Membership {
     fn become_the_one_closing(&self, may_win: impl Fn() -> io::Result<()>) -> io::Result<()> {
         let (dir, id, mut pause) = (&self.dir, self.label.id, Pause::default());
         loop {
-            let Err(error) = fs::rename(dir.draft(id).join("new"), dir.closing()) else {
+            let Err(error) = names::rename(&dir.draft(id).join("new"), &dir.closing()) else {
                 return Ok(());
             };
             if !matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists) {

@@ -31,6 +31,10 @@ impl Kind {
         [statfs::EXT4_SUPER_MAGIC, statfs::XFS_SUPER_MAGIC, statfs::TMPFS_MAGIC].contains(&self.0)
     }
 
+    pub fn is_fuse(self) -> bool {
+        self.0 == statfs::FUSE_SUPER_MAGIC
+    }
+
     /// Others take a lock on the whole file for `copy_file_range`, or copy a few pages at a time.
     pub fn copies_well(self) -> bool {
         self.is_local() || self.0 == statfs::NFS_SUPER_MAGIC

@@ -28,6 +28,7 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::location::Location;
+use super::names;
 
 const PREFIX: &str = ".sheaf-open.";
 /// How often a job dates the drafts that it has open.
@@ -106,27 +107,27 @@ impl HiddenDir {
     /// Makes sure that a draft never becomes the file, unless it has already.
     pub fn revoke(&self, id: u64) {
         // In the order in which the draft has these names.
-        fs::remove_file(self.data(id)).ok();
-        fs::remove_file(self.closing_data(id)).ok();
+        names::remove_file(&self.data(id)).ok();
+        names::remove_file(&self.closing_data(id)).ok();
     }
 
     /// Removes `drafts` and then whatever is no longer needed, which may be the directory itself.
     pub fn clear(&self, drafts: &[u64]) {
         for &id in drafts {
             self.revoke(id);
-            fs::remove_dir_all(self.draft(id)).ok();
+            names::remove_tree(&self.draft(id)).ok();
         }
-        fs::remove_dir(self.closing()).ok();
-        if fs::remove_dir(&self.0).is_ok() {
+        names::remove_dir(&self.closing()).ok();
+        if names::remove_dir(&self.0).is_ok() {
             return;
         }
         for entry in entries(&self.0) {
             let named = fs::read_link(entry.path()).ok().and_then(|text| parse_id(&text));
             if named.is_some_and(|id| drafts.contains(&id) || is_missing(&self.draft(id))) {
-                fs::remove_file(entry.path()).ok();
+                names::remove_file(&entry.path()).ok();
             }
         }
-        fs::remove_dir(&self.0).ok();
+        names::remove_dir(&self.0).ok();
     }
 
     /// Removes the drafts of all files in the same directory that have been silent for so long.
@@ -167,7 +168,7 @@ pub fn is_missing(path: &Path) -> bool {
 
 /// Makes a directory that whoever may replace files in `parent` may also clear.
 pub fn make_dir_like(dir: &Path, parent: &fs::Metadata) -> io::Result<()> {
-    fs::create_dir(dir)?;
+    names::create_dir(dir)?;
     if parent.mode() & 0o022 != 0 && !is_sticky(parent) {
         std::os::unix::fs::lchown(dir, None, Some(parent.gid())).ok();
         fs::set_permissions(dir, Permissions::from_mode(parent.mode() | 0o700)).ok();

@@ -8,12 +8,12 @@
 //! Nobody takes a lock away: its holder is in the same job, and holds it only for one copy.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
 
 use super::data::DataFile;
+use super::names;
 use super::old::Old;
 use super::state::State;
 use super::{Pause, share_of};
@@ -100,12 +100,12 @@ impl Inherited {
             let mut pause = Pause::default();
             while self.group(number)?.meeting(hull.clone()).next().is_some() {
                 let lock = self.dir.join(format!("lock.{number}"));
-                match File::create_new(&lock) {
+                match names::create_file(&lock) {
                     Err(error) if error.kind() == ErrorKind::AlreadyExists => pause.wait(),
                     locked => {
-                        drop(locked?);
+                        locked?;
                         let copied = self.copy_chunks(new, number, &hull, &overwritten);
-                        fs::remove_file(lock).and(copied)?;
+                        names::remove_file(&lock).and(copied)?;
                         break;
                     }
                 }

@@ -22,17 +22,18 @@ mod hidden;
 mod inherited;
 mod job;
 mod location;
+mod names;
 mod old;
 mod opening;
 mod state;
 mod sys;
 mod window;
 
+use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::{Arc, Once};
 use std::time::Duration;
-use std::{fmt, fs};
 
 use sheaf::Memory;
 use sheaf::drafts::RunId;
@@ -242,7 +243,7 @@ fn warn_unless_coherent(location: &Location) {
 pub fn delete(location: &Location) -> Result<()> {
     let delete = || {
         let Slot { dir, label, .. } = Slot::find(location, inode_at(&location.target)?)?;
-        let removed = fs::remove_file(&location.given);
+        let removed = names::remove_file(&location.given);
         let is_gone = removed.as_ref().err().is_none_or(is_absence);
         let Some(label) = label.filter(|_| is_gone) else { return removed };
         if_present(State::open(&dir.state(label.id), true).and_then(|it| it.raise(Flag::Deleted)))?;
