@@ -37,11 +37,12 @@ include bindings/bindings.mk
 include bindings/mpiio/mpiio.mk
 
 # Runs each fuzz target for FUZZ_SECONDS, with overflow checks. Needs nightly Rust and cargo-fuzz.
+FUZZ_DIR = testing/fuzz/libfuzzer
 FUZZ_SECONDS ?= 60
-FUZZ_TARGETS ?= $(shell sed -n '/^\[\[bin/{n;s/name = "\(.*\)"/\1/p}' fuzz/Cargo.toml)
+FUZZ_TARGETS ?= $(shell sed -n '/^\[\[bin/{n;s/name = "\(.*\)"/\1/p}' $(FUZZ_DIR)/Cargo.toml)
 FUZZ_SANITIZER ?= none
 fuzz: $(FUZZ_TARGETS:%=fuzz-%)
 
 fuzz-%:
-	$(CARGO) +nightly fuzz run --sanitizer $(FUZZ_SANITIZER) --debug-assertions $* -- \
+	$(CARGO) +nightly fuzz run --fuzz-dir $(FUZZ_DIR) --sanitizer $(FUZZ_SANITIZER) --debug-assertions $* -- \
 		-max_total_time=$(FUZZ_SECONDS) -max_len=1024 -len_control=0 -timeout=20

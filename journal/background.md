@@ -1,7 +1,7 @@
 # Saving in the background
 
 A model should stall for at most 1.5 times a copy of its arrays into memory that is reused, and
-success must still mean durable. The figures come from `bench/stall.rs` on a 32-core machine that
+success must still mean durable. The figures come from `bench/scripts/stall.rs` on a 32-core machine that
 other work kept at a load of 80 to 120, so they are noisy. All are in
 [results/background.txt](results/background.txt).
 

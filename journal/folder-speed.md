@@ -10,7 +10,7 @@ XFS, and Ceph's kernel client.
 ## Results
 
 MB/s, the median of three jobs' first saves, with every byte checked. [The raw figures](results/folder-speed.txt) have the worse runs,
-the sizes and the peers' settings. `bench/compare_folder.py` takes them.
+the sizes and the peers' settings. `bench/scripts/compare_folder.py` takes them.
 
 | CephFS | a file each | `segments` | `flat` | better peer | restart: `segments` | `flat` | better peer |
 | --- | --- | --- | --- | --- | --- | --- | --- |

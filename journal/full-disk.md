@@ -6,7 +6,7 @@ In a `sheaf up` cluster every role is on one file system. Servers wrote until th
 next commit then failed, the catalog exited, and the save waited for an outcome that nobody could record.
 The tests had only `fault.full`, which fills a server's disk and never the catalog's.
 
-The tests in `crates/cli/tests/e2e/full_disk.rs` put a whole cluster on a small tmpfs. Before the change, saves
+The tests in `testing/e2e/full_disk.rs` put a whole cluster on a small tmpfs. Before the change, saves
 took the free space to 0 bytes, with either catalog. With the disk filled by another program, the embedded
 catalog exited, and jobs could not even join to read.
 

@@ -8,7 +8,7 @@ what a paused server does, and a slow disk fails no call that could have succeed
 
 Seconds for a whole `sheaf import` or `export` of 40 MiB on ten servers, the median of three. This is a debug
 build on a machine at a load average of 150, so only whole seconds mean much
-([every run](results/hung-disks.txt), from `bench/hung_disks.py`).
+([every run](results/hung-disks.txt), from `bench/scripts/hung_disks.py`).
 
 | one server | restart | save | save, with another server dead |
 | --- | --- | --- | --- |

@@ -21,7 +21,7 @@ All three were built, behind `SHEAF_INSIDE`. Commit 8360a90 has them, and 27eb26
 Saves, on a quiet 32-core virtual machine, with the servers on tmpfs so that no disk hides anything.
 Each figure is the median of three runs, each the median of three saves after a first. Processor
 time is that of the ranks with their leaders. A save is 1 GB, or 0.3 to 0.4 GB on two cores; of tiny
-pieces, 16 MB or 8. [Raw results](results/inside-a-node.txt), from `bench/processor.py`.
+pieces, 16 MB or 8. [Raw results](results/inside-a-node.txt), from `bench/scripts/processor.py`.
 
 | pattern | ranks / nodes | cores | socket, ms | shared | readv | socket, CPU s/GB | shared | readv |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

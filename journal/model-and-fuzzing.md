@@ -6,7 +6,7 @@ a message that makes no sense end a process?
 
 ## The model
 
-`crates/model` is checked with stateright. A file has checkpoint 1; a job saves over it and
+`testing/model` is checked with stateright. A file has checkpoint 1; a job saves over it and
 inherits from it; a second job may race. There are two servers, and each save is one mirrored object.
 
 **How much of it is the real code.** A model that copies the rules proves things about the copy.
@@ -53,7 +53,7 @@ between them; the bytes then land in an object that no manifest names.
 
 ## The fuzzers
 
-The targets are in `crates/fuzz`, which `cargo test` runs on 38,500 seeded inputs in about 10 s.
+The targets are in `testing/fuzz`, which `cargo test` runs on 38,500 seeded inputs in about 10 s.
 `make fuzz` has libFuzzer steer the same functions. A target fails on any panic, also one that a
 link catches, on any overflow, and on allocating past its limit.
 

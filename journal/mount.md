@@ -24,7 +24,7 @@ blocks nor take more memory. A block that fails is read again in the kernel's pi
 
 ## Speed
 
-`bench/mount.py` runs the export and the mount in turn, three times each, from a cold cache into memory, and compares the copies. These are the mount's speed over the
+`bench/scripts/mount.py` runs the export and the mount in turn, three times each, from a cold cache into memory, and compares the copies. These are the mount's speed over the
 export's, by medians, for 1 GB. That was a release build on an idle virtual machine of 32 cores, where `cp` ran at about 1.1 GB/s.
 
 | | cluster | `segments` | `flat` |

@@ -50,7 +50,7 @@ a draft joined that is older than the process.
 ## Results
 
 Medians of three runs on an idle machine, with 8 ranks, in turn with ROMIO. Writes include the open, a sync and the close,
-and reads are from a cold cache. `bench/small_calls/run` makes them, and all runs are in
+and reads are from a cold cache. `bench/scripts/small_calls/run` makes them, and all runs are in
 [results/mpiio-small-calls.txt](results/mpiio-small-calls.txt). Misses are in bold.
 
 | MB/s | ROMIO | segments | cluster |

@@ -67,7 +67,7 @@ That is 1% in the median. The first save was 59% slower. The server was wiped at
 began, and repair, if it found the cluster idle, had six tasks on every aggregator. Repair now has one for
 each even then.
 
-We measured that on one 32-core machine only, at `e5af9d7`. `bench/repair.py` replaces a server under a file of
+We measured that on one 32-core machine only, at `e5af9d7`. `bench/scripts/repair.py` replaces a server under a file of
 5 GiB, and starts a job of three 1 GiB saves as soon as the repair has begun. [Six trials](results/repair.txt):
 
 | saves | how many | median, s | range | slower by |

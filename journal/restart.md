@@ -3,7 +3,7 @@
 The aim: a restart is at least as fast as the save, and at most 1.5 times slower with a server gone.
 
 `sheaf bench --fault kill-server` cannot show the second half. The save that it strikes writes the
-lost stripes elsewhere, so the restart after it rebuilds nothing. `bench/restart.py` kills a server
+lost stripes elsewhere, so the restart after it rebuilds nothing. `bench/scripts/restart.py` kills a server
 and removes its disk *after* the commit, and restarts before any repair begins.
 
 Seconds, twice each, for 2 GiB (128 MiB of tiny pieces) and 32 ranks on a quiet 32-core machine, at

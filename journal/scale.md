@@ -2,7 +2,7 @@
 
 ## One machine, measured
 
-`bench/crowd.py` on a quiet 32-core machine: 256 aggregators, 32 servers and 8 GB of Cirrus-9, with
+`bench/scripts/crowd.py` on a quiet 32-core machine: 256 aggregators, 32 servers and 8 GB of Cirrus-9, with
 default settings ([raw](results/scale-one-machine.txt)). Each case was run once.
 
 | | 1,024 ranks, 64 nodes | 8,192 ranks, 512 nodes | target |

@@ -1,7 +1,7 @@
 # The simulator
 
 Real processes show a few hundred interleavings an hour, and cannot show a missing sync at all. The
-promises are about the rare ones. `crates/sim` runs the shipped ranks, leaders, coordinator,
+promises are about the rare ones. `testing/sim` runs the shipped ranks, leaders, coordinator,
 aggregators, servers, keepers and ledger on a made-up `Machine`, with virtual time and one seed.
 
 ```

@@ -10,11 +10,11 @@ A round is one save by fresh processes, or two of tiny pieces. The peers were [t
 beforehand, but from one trial of each setting at a quarter of the size, and some rows borrow another's setting.
 
 ```sh
-bench/compare.py DIR --also v0.1.0=OLD --settings journal/results/compare-settings.jsonl \
+bench/scripts/compare.py DIR --also v0.1.0=OLD --settings journal/results/compare-settings.jsonl \
     --patterns cirrus,records,skewed,holes,mixed --saves 1      # and --patterns tiny,tiny8 --saves 2
 ```
 
-MB/s, the median (and the worst), from `bench/chart.py --table` on [every save](results/compare.jsonl):
+MB/s, the median (and the worst), from `bench/scripts/chart.py --table` on [every save](results/compare.jsonl):
 
 | pattern | ranks | Sheaf | v0.1.0 | ROMIO | OMPIO | disk | ROMIO-overwrite | plain |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -45,7 +45,7 @@ twice as fast, which is the 0.42 below. Three rounds cannot show a difference of
 ## Against the targets
 
 Each figure is Sheaf's rate over the other's in the same round: the median of the three, and their range. The
-better peer is whichever of ROMIO and OMPIO was faster in that round. `bench/chart.py --ratios` lists them apart.
+better peer is whichever of ROMIO and OMPIO was faster in that round. `bench/scripts/chart.py --ratios` lists them apart.
 
 **1.5 times the better peer, or 80% of the disk; on cirrus and records, the 80%.**
 
@@ -107,7 +107,7 @@ ranks 5 to 6% of a first one, which mostly misses the 5%.
 
 ## Where the time goes
 
-Cirrus at 32 ranks, 2 GiB, under `bench/timeline.py` and `perf`. [Every run](results/speed-profile.txt) is saved.
+Cirrus at 32 ranks, 2 GiB, under `bench/scripts/timeline.py` and `perf`. [Every run](results/speed-profile.txt) is saved.
 The profiles are from a busy machine, and two of the timed series from one whose host kept it waiting.
 
 **A save waits for the disk.** From its first write to its last, the disk was idle for 2% of the time at most.
