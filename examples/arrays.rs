@@ -5,9 +5,9 @@
 //! sheaf run -n 4 -- target/release/examples/arrays
 //! ```
 
-use sheaf::{Block, Checkpoint, Element, Failure, Job, Order, Status, View, ViewMut};
+use sheaf::{Block, Checkpoint, Element, Job, Order, SheafError, Status, View, ViewMut};
 
-fn main() -> Result<(), Failure> {
+fn main() -> Result<(), SheafError> {
     let mut job = Job::join()?;
     let (rank, ranks) = (u64::from(job.rank().0), u64::from(job.size()));
     let (first, end) = (60 * rank / ranks, 60 * (rank + 1) / ranks);

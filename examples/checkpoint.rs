@@ -5,9 +5,9 @@
 //! sheaf run -n 4 -- target/release/examples/checkpoint
 //! ```
 
-use sheaf::{Checkpoint, Failure, Job, Piece, Status};
+use sheaf::{Checkpoint, Job, Piece, SheafError, Status};
 
-fn main() -> Result<(), Failure> {
+fn main() -> Result<(), SheafError> {
     let mut job = Job::join()?;
     let (rank, ranks) = (u64::from(job.rank().0), u64::from(job.size()));
     let file = format!("counts-of-{ranks}");

@@ -8,11 +8,11 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use sheaf::{Block, Checkpoint, Element, Failure, Job, Order, View};
+use sheaf::{Block, Checkpoint, Element, Job, Order, SheafError, View};
 
 const ROUNDS: u64 = 9;
 
-fn main() -> Result<(), Failure> {
+fn main() -> Result<(), SheafError> {
     let argument = |index| std::env::args().nth(index).and_then(|word| word.parse::<u64>().ok());
     let (arrays, edge) = (argument(1).unwrap_or(16), argument(2).unwrap_or(126));
     let mut job = Job::join()?;

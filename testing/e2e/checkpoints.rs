@@ -5,7 +5,7 @@ use std::sync::Barrier;
 
 use sheaf::Job;
 use sheaf_core::{Checkpoint, Status};
-use sheaf_local::{CLUSTER_FILE, Role, Shape, Share};
+use sheaf_local::{CLUSTER_FILE, NodeRanks, Role, Shape};
 use sheaf_net::os::Keys;
 
 use crate::image::{Image, piece, whole};
@@ -97,7 +97,7 @@ pub fn a_job_name_serves_again_with_any_number_of_ranks() {
     let rig = Rig::new();
     for (number, ranks) in (1..).zip([4, 4, 7, 1, 3]) {
         let (share, layout) =
-            (Share { job: "ocean".into(), ..rig.share(ranks) }, whole(MIB, ranks));
+            (NodeRanks { job: "ocean".into(), ..rig.share(ranks) }, whole(MIB, ranks));
         agreed(play(&share, |job, rank| write(job, "f", number, MIB, &layout[rank]))).unwrap();
         rig.expect("f", &Image::default().updated(number, MIB, &layout));
     }
@@ -117,7 +117,8 @@ fn odd_file_names_are_just_names() {
 fn only_the_cluster_file_and_its_own_key_let_a_client_in() {
     let (rig, elsewhere) = (Rig::new(), tempfile::tempdir_in(SCRATCH).unwrap());
     let (file, secret) = (elsewhere.path().join(CLUSTER_FILE), elsewhere.path().join("secret"));
-    let join = || Share::whole(&file, 2, 2).in_threads(|it| Job::join_with(&it).map(Job::leave));
+    let join =
+        || NodeRanks::whole(&file, 2, 2).in_threads(|it| Job::join_with(&it).map(Job::leave));
     let all_refused = |status| join().into_iter().for_each(|joined| _ = refused(joined, status));
     all_refused(Status::Invalid);
 

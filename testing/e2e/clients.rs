@@ -13,7 +13,7 @@ use std::{env, fs, thread};
 use nix::unistd::Pid;
 use sheaf::{Job, Location, Settings};
 use sheaf_core::Outcome;
-use sheaf_local::{Share, Signal};
+use sheaf_local::{NodeRanks, Signal};
 
 use crate::folder::FORMATS;
 use crate::image::{Image, piece, whole};
@@ -78,7 +78,8 @@ struct Saver {
 impl Saver {
     /// Gives the outcomes of checkpoints 1, 2 and so on. Two calls begin after `is_over` is set.
     fn save_until(&self, is_over: &AtomicBool) -> Vec<Outcome> {
-        let (share, layout) = (Share::whole(self.rig.location(), 8, COUNT as u32), whole(SIZE, 8));
+        let (share, layout) =
+            (NodeRanks::whole(self.rig.location(), 8, COUNT as u32), whole(SIZE, 8));
         let (together, last) = (Barrier::new(layout.len()), AtomicU64::new(u64::MAX));
         agreed(share.in_threads(|settings| {
             let pieces = &layout[settings.rank.0 as usize];

@@ -221,7 +221,7 @@ fn roles_run_in_the_foreground_in_any_order() {
         "catalog --id 0 --format",
     ];
     // Started as ranks, only so that they end with the test.
-    let share = sheaf_local::Share::whole(&folder.cluster().site().path, 5, 1);
+    let share = sheaf_local::NodeRanks::whole(&folder.cluster().site().path, 5, 1);
     let _roles = share.start(|rank| {
         let mut role = sheaf(folder.0.path(), roles[rank.0 as usize]);
         role.env("SHEAF_LOG_FORMAT", "json").stdout(Stdio::null());

@@ -9,7 +9,7 @@ use nix::unistd::Pid;
 use serde_json::{Value, json};
 use sheaf::{FolderOptions, Format, Job, Location};
 use sheaf_core::Status;
-use sheaf_local::{Share, Signal};
+use sheaf_local::{NodeRanks, Signal};
 
 use crate::c_program::link;
 use crate::image::{Image, piece, same_bytes, whole};
@@ -54,7 +54,7 @@ fn a_file_remembers_its_format_and_how_many_to_keep() {
     let defaults = Location::Folder(rig.store(), FolderOptions::default());
     for number in 2..=6 {
         let save = |job: &mut Job, _| write(job, "f", number, MIB, &[piece(0, MIB)]);
-        agreed(play(&Share::whole(defaults.clone(), 1, 1), save)).unwrap();
+        agreed(play(&NodeRanks::whole(defaults.clone(), 1, 1), save)).unwrap();
     }
     rig.expect("f", &Image::default().updated(6, MIB, &whole(MIB, 1)));
     assert_eq!(rig.json("ls")["files"][0]["checkpoints"].as_array().unwrap().len(), 4);
@@ -148,7 +148,7 @@ fn bad_settings_are_refused() {
 
     fs::write(rig.dir().join("file"), "").unwrap();
     for (name, word) in [("absent", "does not exist"), ("file", "Not a directory")] {
-        let share = Share::whole(Location::Folder(rig.dir().join(name), <_>::default()), 4, 2);
+        let share = NodeRanks::whole(Location::Folder(rig.dir().join(name), <_>::default()), 4, 2);
         let joined = agreed(share.in_threads(|settings| Job::join_with(&settings).map(Job::leave)));
         mentions(&refused(joined, Status::Invalid), &[word]);
     }

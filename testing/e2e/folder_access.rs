@@ -11,7 +11,7 @@ use std::process::{Command, Stdio};
 use nix::sys::socket::{AddressFamily, SockFlag, SockType, socket};
 use sheaf::Format;
 use sheaf_catalog::JobFiles;
-use sheaf_local::{Ranks, Share};
+use sheaf_local::{NodeRanks, Ranks};
 use sheaf_net::Secret;
 use sheaf_net::os::{Keys, Runtime, Site};
 
@@ -36,8 +36,8 @@ fn only_leaders_touch_the_folder() {
 }
 
 /// Starts one rank of `job`, on a node of its own.
-fn start(setup: &Setup, job: &Share, rank: u32) -> Ranks {
-    let share = Share { ranks: rank..rank + 1, nodes: vec![format!("n{rank}")], ..job.clone() };
+fn start(setup: &Setup, job: &NodeRanks, rank: u32) -> Ranks {
+    let share = NodeRanks { ranks: rank..rank + 1, nodes: vec![format!("n{rank}")], ..job.clone() };
     let program = |_| {
         let mut program = Command::new(setup.rig.dir().join("program"));
         program.env("SHEAF_INTERFACE", "lo").stdout(Stdio::null());
@@ -47,7 +47,7 @@ fn start(setup: &Setup, job: &Share, rank: u32) -> Ranks {
 }
 
 /// The secrets that a leader of `job` would find.
-fn secrets(site: &Site, job: &Share) -> Vec<Secret> {
+fn secrets(site: &Site, job: &NodeRanks) -> Vec<Secret> {
     let runtime = Runtime::new(site, 1).unwrap();
     let found = runtime.block_on(JobFiles::of(&runtime.host(), &job.job).unwrap().read());
     found.into_iter().map(|file| file.secret).collect()

@@ -4,7 +4,7 @@ use std::fs;
 
 use fastrand::Rng;
 use sheaf_core::Cluster;
-use sheaf_local::{LocalCluster, Role, Shape, Share};
+use sheaf_local::{LocalCluster, NodeRanks, Role, Shape};
 
 use crate::image::{Image, dealt, overlapping, same_bytes, scattered, whole};
 use crate::operating::{holds_objects, publish};
@@ -32,7 +32,7 @@ fn saves_and_updates_are_read_by_jobs_of_other_sizes() {
 #[test]
 fn a_job_on_one_node_exchanges_nothing() {
     let (rig, layout) = (without_aggregators(), dealt(SIZE, 4, 5000));
-    let share = Share::whole(&rig.site().path, 4, 1);
+    let share = NodeRanks::whole(&rig.site().path, 4, 1);
     let saved = play(&share, |job, rank| write(job, "f", 1, SIZE, &layout[rank]));
     let report = agreed(saved).unwrap();
     assert_eq!((report.traffic.exchange, report.slowest.unwrap().0), (0, "n0".into()));

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use sheaf::{Job, Settings};
 use sheaf_catalog::Ledger;
-use sheaf_core::{Failure, Rank, Status};
-use sheaf_local::{Role, Share};
+use sheaf_core::{Rank, SheafError, Status};
+use sheaf_local::{NodeRanks, Role};
 use sheaf_net::os::Runtime;
 
 use crate::image::whole;
@@ -14,14 +14,18 @@ use crate::rig::*;
 use crate::rollback::{back_up, restore, with_role};
 
 /// Starts one rank, which joins and leaves. If a peer never comes, that fails with `PeerLost`.
-fn start(share: &Share, rank: u32, silence: Duration) -> JoinHandle<Result<(), Failure>> {
+fn start(share: &NodeRanks, rank: u32, silence: Duration) -> JoinHandle<Result<(), SheafError>> {
     let lateness = Duration::from_secs(60);
     let settings = Settings { silence, lateness, ..share.settings(Rank(rank)) };
     thread::spawn(move || Job::join_with(&settings).map(Job::leave))
 }
 
 /// Starts rank 0, and waits until the others could find it.
-fn start_root(rig: &Rig, share: &Share, silence: Duration) -> JoinHandle<Result<(), Failure>> {
+fn start_root(
+    rig: &Rig,
+    share: &NodeRanks,
+    silence: Duration,
+) -> JoinHandle<Result<(), SheafError>> {
     let (root, runtime) = (start(share, 0, silence), Runtime::new(rig.site(), 1).unwrap());
     let ledger = Ledger::new(&runtime.host(), sheaf_catalog::connect(&runtime.host(), rig.site()));
     let job = share.settings(Rank(0)).job;

@@ -158,7 +158,7 @@ pub fn readers_get_whole_checkpoints_that_are_new_enough_while_a_job_saves() {
             (2..=LAST).try_for_each(|number| {
                 write(job, "f", number, SIZE + number, &[piece(0, SIZE + number)])?;
                 saved.store(number, SeqCst);
-                Ok::<_, sheaf::Failure>(())
+                Ok::<_, sheaf::SheafError>(())
             })
         });
         saved.store(LAST, SeqCst);

@@ -7,7 +7,7 @@ use std::process::Command;
 use sheaf::{Job, Rank, Settings};
 use sheaf_core::cluster::Server;
 use sheaf_core::{Cluster, ServerId, Status};
-use sheaf_local::{Client, LocalCluster, Process, Role, Shape, Share};
+use sheaf_local::{Client, LocalCluster, NodeRanks, Process, Role, Shape};
 use sheaf_net::os::Site;
 
 use crate::image::whole;
@@ -32,7 +32,7 @@ fn other_host(rig: &Rig, cluster: &Cluster) -> PathBuf {
 }
 
 fn save_from(file: &Path, name: &str, number: u64, size: u64) -> sheaf_core::Outcome {
-    let (layout, share) = (whole(size, 2), Share::whole(file, 2, 2));
+    let (layout, share) = (whole(size, 2), NodeRanks::whole(file, 2, 2));
     agreed(play(&share, |job, rank| write(job, name, number, size, &layout[rank])))
 }
 
@@ -62,8 +62,8 @@ fn a_removal_from_a_host_with_the_old_file_spares_servers_that_have_new_numbers(
     let image = rig.save_whole("kept", 1, SIZE);
     rig.save_whole("scratch", 1, SIZE);
     succeeds(rig.sheaf("rm scratch --cluster").arg(&old));
-    let Client { keeper, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
-    runtime.block_on(keeper.reclaim()).unwrap();
+    let Client { maintenance, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
+    runtime.block_on(maintenance.reclaim()).unwrap();
     rig.expect("kept", &image);
     succeeds(&mut rig.sheaf("verify kept"));
 
@@ -167,8 +167,8 @@ fn a_file_with_another_clusters_catalog_deletes_nothing() {
 
     let catalog = stranger.site().cluster.catalog.clone();
     let mixed = other_host(&rig, &Cluster { catalog, ..Cluster::clone(&rig.site().cluster) });
-    let Client { keeper, runtime, .. } = &Client::new(Site::load(&mixed).unwrap(), 1).unwrap();
-    runtime.block_on(keeper.reclaim()).unwrap_err();
+    let Client { maintenance, runtime, .. } = &Client::new(Site::load(&mixed).unwrap(), 1).unwrap();
+    runtime.block_on(maintenance.reclaim()).unwrap_err();
     refused(Job::join_with(&Settings::new(&mixed, "job", Rank(0), 1)).map(drop), Status::Invalid);
     mentions(&fails(rig.sheaf("recover --cluster").arg(&mixed)), &["belongs to cluster"]);
     rig.expect("f", &image);
@@ -200,8 +200,8 @@ fn a_catalog_that_was_left_running_is_not_believed_and_not_recovered() {
     let (old, _original) = move_the_catalog(&rig);
     let image = rig.save_whole("f", 2, SIZE);
 
-    let Client { keeper, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
-    runtime.block_on(keeper.reclaim()).unwrap_err();
+    let Client { maintenance, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
+    runtime.block_on(maintenance.reclaim()).unwrap_err();
     mentions(&fails(rig.sheaf("ls --cluster").arg(&old)), &["lacks change"]);
     mentions(&fails(rig.sheaf("recover --cluster").arg(&old)), &["out of date"]);
     rig.expect("f", &image);

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::thread;
 
 use sheaf_core::{Cluster, Status};
-use sheaf_local::{Client, LocalCluster, Process, Role, Shape, Share};
+use sheaf_local::{Client, LocalCluster, NodeRanks, Process, Role, Shape};
 
 use crate::image::{Image, whole};
 use crate::rig::*;
@@ -102,7 +102,7 @@ fn a_process_with_an_old_list_of_servers_loses_nothing() {
     let others = rig.save_whole("others", 1, SIZE);
     rig.save_whole("doomed", 1, SIZE);
 
-    let (layout, share) = (whole(SIZE, 2), Share::whole(old.join("cluster.toml"), 2, 2));
+    let (layout, share) = (whole(SIZE, 2), NodeRanks::whole(old.join("cluster.toml"), 2, 2));
     agreed(play(&share, |job, rank| write(job, "f", 1, SIZE, &layout[rank]))).unwrap();
     succeeds(&mut rig.sheaf("rm doomed --cluster old"));
 
@@ -154,7 +154,8 @@ fn another_disk_format_is_named_to_the_user() {
 #[test]
 fn the_folders_of_0_2_are_refused_with_advice_and_left_as_they_are() {
     const ADVICE: &str = "run `sheaf export` with 0.2";
-    const SERVER_STAMP: &[u8] = include_bytes!("../../crates/format/tests/golden/0.2/stamp-file.bin");
+    const SERVER_STAMP: &[u8] =
+        include_bytes!("../../crates/format/tests/golden/0.2/stamp-file.bin");
     let rig = Rig::new();
     LocalCluster::down(rig.dir()).unwrap();
     let catalog_stamp =
@@ -177,7 +178,7 @@ fn maintenance_after_a_commit_does_not_read_the_other_files() {
     let (rig, pieces) = (Rig::shaped(Shape { keep: 1, ..Shape::default() }), whole(100, 1));
     let client = Client::new(rig.site().clone(), 1).unwrap();
     let requests = || -> u64 {
-        let healths = client.runtime.block_on(client.keeper.server_health());
+        let healths = client.runtime.block_on(client.maintenance.server_health());
         healths.values().map(|health| health.counters.requests).sum()
     };
     let objects = || (0..10).flat_map(|id| rig.files_of(server(id))).count();

@@ -13,8 +13,8 @@ use std::{fs, thread};
 
 use serde_json::Value;
 use sheaf::{FolderOptions, Format, Job, Location, Piece};
-use sheaf_core::{Checkpoint, Failure, Outcome, Status};
-use sheaf_local::{LocalCluster, Process, Role, Shape, Share, Throwaway};
+use sheaf_core::{Checkpoint, Outcome, SheafError, Status};
+use sheaf_local::{LocalCluster, NodeRanks, Process, Role, Shape, Throwaway};
 use tempfile::TempDir;
 
 use crate::clients;
@@ -80,8 +80,8 @@ impl Rig {
     }
 
     /// A job of `ranks` ranks, with a fresh name.
-    pub fn share(&self, ranks: usize) -> Share {
-        Share::whole(self.location(), ranks as u32, MOST_NODES.min(ranks as u32))
+    pub fn share(&self, ranks: usize) -> NodeRanks {
+        NodeRanks::whole(self.location(), ranks as u32, MOST_NODES.min(ranks as u32))
     }
 
     /// Runs a job whose ranks are threads.
@@ -179,7 +179,7 @@ pub fn files_under(dir: &Path) -> Vec<PathBuf> {
 }
 
 /// Has every rank join, play its part and leave.
-pub fn play<T: Send>(share: &Share, part: impl Fn(&mut Job, usize) -> T + Sync) -> Vec<T> {
+pub fn play<T: Send>(share: &NodeRanks, part: impl Fn(&mut Job, usize) -> T + Sync) -> Vec<T> {
     let first_client = fastrand::usize(..clients::COUNT);
     share.in_threads(|settings| {
         let settings = clients::through_own_client(settings, first_client);
@@ -204,7 +204,7 @@ pub fn agreed<T: PartialEq + Debug>(mut each: Vec<T>) -> T {
 
 /// The message of a failure, which must have this status.
 #[track_caller]
-pub fn refused<T: Debug>(outcome: Result<T, Failure>, status: Status) -> String {
+pub fn refused<T: Debug>(outcome: Result<T, SheafError>, status: Status) -> String {
     let failure = outcome.unwrap_err();
     assert_eq!(failure.status, status, "{failure}");
     failure.message

@@ -10,7 +10,7 @@ use std::{fs, iter};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use sheaf_core::cluster::CatalogKind;
 use sheaf_core::message::PROTOCOL_VERSION;
-use sheaf_local::{Shape, Share};
+use sheaf_local::{NodeRanks, Shape};
 use sheaf_net::os::Keys;
 
 use crate::rig::{Rig, SHEAF, eventually, succeeds};
@@ -111,7 +111,7 @@ fn only_the_key_opens_any_door(catalog: CatalogKind, catalog_doors: usize) {
     };
     // A leader listens at all three of its doors for as long as a rank has yet to join.
     let job = rig.share(2);
-    let mut first = Share { ranks: 0..1, ..job.clone() }.start(work).unwrap();
+    let mut first = NodeRanks { ranks: 0..1, ..job.clone() }.start(work).unwrap();
     let leader = first.children().values().next().unwrap().id();
     eventually("the leader listened", || Door::all_of(leader).len() == 3);
     let lives =
@@ -129,7 +129,8 @@ fn only_the_key_opens_any_door(catalog: CatalogKind, catalog_doors: usize) {
         assert!(door.answers(&rig.site().keys.client_config()), "{door:?} answers nobody");
     }
 
-    let mut second = Share { ranks: 1..2, nodes: vec!["n0".into()], ..job }.start(work).unwrap();
+    let mut second =
+        NodeRanks { ranks: 1..2, nodes: vec!["n0".into()], ..job }.start(work).unwrap();
     let statuses = [first.wait().unwrap(), second.wait().unwrap()];
     assert!(statuses.iter().flat_map(|share| share.values()).all(|status| status.success()));
     assert!(succeeds(&mut rig.sheaf("chaos check out")).contains("saves: succeeded"));

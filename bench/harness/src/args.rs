@@ -9,7 +9,7 @@ use sheaf::Location;
 use sheaf_core::Rank;
 use sheaf_core::cluster::{CatalogKind, Model};
 use sheaf_local::options::LocationOption;
-use sheaf_local::{Shape, Share, fresh_job_name, options};
+use sheaf_local::{NodeRanks, Shape, fresh_job_name, options};
 
 use crate::fault::Fault;
 use crate::load::{Load, Pattern, Placement, Source, Tile, Workload};
@@ -193,7 +193,7 @@ impl Args {
     }
 
     /// Where `rank` of `share` saves to.
-    pub(crate) fn location_of(&self, share: &Share, rank: Rank) -> Location {
+    pub(crate) fn location_of(&self, share: &NodeRanks, rank: Rank) -> Location {
         let node = share.nodes.iter().position(|node| node == share.node(rank)).unwrap_or(0);
         match (share.settings(rank).location, self.mounts.iter().cycle().nth(node)) {
             (Location::Folder(_, options), Some(mount)) => Location::Folder(mount.clone(), options),
@@ -207,7 +207,7 @@ impl Args {
     }
 
     /// This machine's part of a job of `size` ranks.
-    pub(crate) fn share(&self, location: Location, size: u32) -> Result<Share> {
+    pub(crate) fn share(&self, location: Location, size: u32) -> Result<NodeRanks> {
         let (first, ranks) = (self.first_rank, self.ranks.unwrap_or(size));
         ensure!(
             first < size && size.is_multiple_of(ranks) && first.is_multiple_of(ranks),
@@ -215,8 +215,8 @@ impl Args {
         );
         let usual_nodes = if self.mounts.is_empty() { 8 } else { self.mounts.len() as u32 };
         let (machine, nodes) = (first / ranks, self.nodes.unwrap_or(usual_nodes).min(ranks));
-        let numbered = || Share::numbered_nodes(machine * nodes..(machine + 1) * nodes);
-        Ok(Share {
+        let numbered = || NodeRanks::numbered_nodes(machine * nodes..(machine + 1) * nodes);
+        Ok(NodeRanks {
             location: Some(location),
             job: self.job.clone().unwrap_or_else(fresh_job_name),
             size,

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, anyhow};
 use sheaf::Location;
 use sheaf_core::Rank;
-use sheaf_local::{Ranks, Share};
+use sheaf_local::{NodeRanks, Ranks};
 
 use crate::orders::{Call, Channel, Order, Plan, Reply, Visit};
 use crate::results::Tally;
@@ -17,14 +17,14 @@ use crate::results::Tally;
 pub struct Crew {
     processes: Ranks,
     channels: Vec<(Rank, Channel)>,
-    share: Share,
+    share: NodeRanks,
 }
 
 impl Crew {
     /// Starts the ranks, which wait for their plans.
-    pub fn start(share: Share, location_of: impl Fn(Rank) -> Location) -> Result<Self> {
+    pub fn start(share: NodeRanks, location_of: impl Fn(Rank) -> Location) -> Result<Self> {
         let (program, mut channels) = (std::env::current_exe()?, Vec::new());
-        let processes = Share { location: None, ..share.clone() }.start(|rank| {
+        let processes = NodeRanks { location: None, ..share.clone() }.start(|rank| {
             let mut command = Command::new(&program);
             command.args(["bench", "--as-rank"]).stdin(Stdio::null()).stdout(Stdio::null());
             command.envs(location_of(rank).to_variables());

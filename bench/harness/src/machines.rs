@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sheaf::{Job, Location, Settings};
 use sheaf_core::{Checkpoint, Piece, Rank};
-use sheaf_local::Share;
+use sheaf_local::NodeRanks;
 
 use crate::orders::{framed, unframe};
 
@@ -18,7 +18,7 @@ use crate::orders::{framed, unframe};
 const SLOT: u64 = 1024;
 
 /// It must not exist when the drivers join.
-pub fn notes_file(share: &Share) -> String {
+pub fn notes_file(share: &NodeRanks) -> String {
     format!("{}.drivers", share.job)
 }
 
@@ -32,7 +32,7 @@ pub struct Machines {
 
 impl Machines {
     /// Waits for the others.
-    pub fn join(location: Location, share: &Share) -> Result<Self> {
+    pub fn join(location: Location, share: &NodeRanks) -> Result<Self> {
         let ranks = share.ranks.len() as u32;
         let (index, count) = (share.ranks.start / ranks, share.size / ranks);
         let settings = Settings {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use sheaf::Format;
 use sheaf_core::{Checkpoint, Rank, RunId};
-use sheaf_local::{LocalCluster, Share};
+use sheaf_local::{LocalCluster, NodeRanks};
 
 use crate::Args;
 use crate::crew::Crew;
@@ -26,7 +26,7 @@ pub struct Driver<'a> {
     args: &'a Args,
     load: &'a Load,
     cluster: &'a LocalCluster,
-    share: Share,
+    share: NodeRanks,
     machines: Machines,
     /// On the first machine.
     observer: Option<Observer>,

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use sheaf::{Failure, Status};
+use sheaf::{SheafError, Status};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -56,8 +56,8 @@ impl Error {
     }
 }
 
-impl From<Failure> for Error {
-    fn from(Failure { status, message }: Failure) -> Self {
+impl From<SheafError> for Error {
+    fn from(SheafError { status, message }: SheafError) -> Self {
         let class = match status {
             // Libraries open a file in order to learn whether it exists.
             Status::NotCommitted => return Class::NO_SUCH_FILE.quietly(),

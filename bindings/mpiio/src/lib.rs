@@ -35,7 +35,7 @@ use std::sync::OnceLock;
 
 use sheaf::drafts::Session;
 
-static SESSION: OnceLock<Result<Session, sheaf::Failure>> = OnceLock::new();
+static SESSION: OnceLock<Result<Session, sheaf::SheafError>> = OnceLock::new();
 
 /// The process's connection, made when it first meets a path of Sheaf's.
 fn session() -> error::Result<&'static Session> {

@@ -14,14 +14,14 @@ use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use sheaf::{
-    Block, Buffers, Checkpoint, Element, Failure, Location, Order, Outcome, Piece, Rank, Settings,
-    Status, View, ViewMut,
+    Block, Buffers, Checkpoint, Element, Location, Order, Outcome, Piece, Rank, Settings,
+    SheafError, Status, View, ViewMut,
 };
 
 use crate::metadata::PlainMetadata;
 
 /// The exception that stands for a failure.
-fn raise(Failure { status, message }: Failure) -> PyErr {
+fn raise(SheafError { status, message }: SheafError) -> PyErr {
     Python::attach(|py| {
         let errors = py.import("sheaf._errors");
         let error = errors.and_then(|errors| errors.call_method1("of", (status as u8, message)));
@@ -29,7 +29,7 @@ fn raise(Failure { status, message }: Failure) -> PyErr {
     })
 }
 
-fn number(outcome: Outcome) -> Result<u64, Failure> {
+fn number(outcome: Outcome) -> Result<u64, SheafError> {
     outcome.map(|report| report.checkpoint.0)
 }
 
@@ -153,7 +153,7 @@ struct Job {
 impl Job {
     fn join_with(
         py: Python<'_>,
-        settings: impl FnOnce() -> Result<Settings, Failure> + Send,
+        settings: impl FnOnce() -> Result<Settings, SheafError> + Send,
     ) -> PyResult<Self> {
         sheaf::log_to_stderr();
         let job = py.detach(|| sheaf::Job::join_with(&settings()?)).map_err(raise)?;
@@ -164,7 +164,7 @@ impl Job {
     fn call<T: Send>(
         &self,
         py: Python<'_>,
-        call: impl FnOnce(&mut Joined) -> Result<T, Failure> + Send,
+        call: impl FnOnce(&mut Joined) -> Result<T, SheafError> + Send,
     ) -> PyResult<T> {
         let left = || Status::Invalid.because("the job has been left");
         py.detach(|| call(self.joined.lock().as_mut().ok_or_else(left)?)).map_err(raise)

@@ -6,7 +6,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble, Work};
+use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
 use sheaf_core::message::job::Node;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::{Cluster, ServerId};
@@ -63,11 +63,11 @@ impl Drop for Reservation {
 }
 
 /// Whether a task may hold more bytes than the limit of a single rank has room for.
-fn is_large(task: &Task, stripe: u64) -> bool {
+fn is_large(task: &RunTask, stripe: u64) -> bool {
     let inherited = match &*task.work {
-        Work::Save(cell) => cell.image.estimated_bytes(),
-        Work::Load(_) | Work::Check(_) => 0,
-        Work::Mend(..) => return true,
+        Task::Save(cell) => cell.image.estimated_bytes(),
+        Task::Load(_) | Task::Check(_) => 0,
+        Task::Rebuild(..) => return true,
     };
     task.goal.saturating_add(inherited) > stripe / 2
 }
@@ -115,13 +115,13 @@ impl Hosted {
         Aggregator::new(&self.host, self.cluster.clone(), home, writer, memory, meter)
     }
 
-    async fn task(self: Arc<Self>, incoming: Incoming<Task>) -> Result<Done, Trouble> {
+    async fn task(self: Arc<Self>, incoming: Incoming<RunTask>) -> Result<Done, AggregatorError> {
         let aggregator = self.current().await.ok_or_else(crate::not_introduced)?;
         let _reservation = self.reserve_for(&incoming.request).await;
         aggregator.task(incoming).await
     }
 
-    async fn reserve_for(&self, task: &Task) -> Option<Arc<Reservation>> {
+    async fn reserve_for(&self, task: &RunTask) -> Option<Arc<Reservation>> {
         let is_needed = self.size == Size::Small && is_large(task, self.cluster.stripe);
         let (_, node) = self.home.local.as_ref().filter(|_| is_needed)?;
         let mut shared = self.reservation.lock().await;

@@ -28,9 +28,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::image::{Lost, Segment};
-use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble, Work};
+use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{AggregatorId, Cluster, Failure, NodeId, Status, Traffic};
+use sheaf_core::{AggregatorId, Cluster, NodeId, SheafError, Status, Traffic};
 use sheaf_net::{Address, Host, Incoming, Link, Permit, Router, Step};
 use sheaf_store::{Folder, Reader, SegmentReader, SegmentWriter, Servers, Writer};
 
@@ -49,7 +49,7 @@ pub async fn run(
     host: &Host,
     cluster: Arc<Cluster>,
     id: AggregatorId,
-) -> Result<Infallible, Failure> {
+) -> Result<Infallible, SheafError> {
     let unknown = || Status::Invalid.because(format!("the cluster file has no aggregator {id}"));
     let position =
         cluster.aggregators.iter().position(|other| other.id == id).ok_or_else(unknown)?;
@@ -90,8 +90,8 @@ struct Aggregator {
     meter: Meter,
 }
 
-fn not_introduced() -> Trouble {
-    Trouble::Node("the run was not introduced".into())
+fn not_introduced() -> AggregatorError {
+    AggregatorError::Node("the run was not introduced".into())
 }
 
 impl Aggregator {
@@ -136,8 +136,8 @@ impl Aggregator {
 
     async fn task(
         self: Arc<Self>,
-        Incoming { request: task, link, .. }: Incoming<Task>,
-    ) -> Result<Done, Trouble> {
+        Incoming { request: task, link, .. }: Incoming<RunTask>,
+    ) -> Result<Done, AggregatorError> {
         let (nodes, metered) = (self.nodes_of(&link)?, self.meter.begin(&task));
         let done = self.run_task(&task, &nodes, metered.counter()).await;
         self.host.step(Step::TaskDone).await;
@@ -150,19 +150,19 @@ impl Aggregator {
 
     async fn run_task(
         self: &Arc<Self>,
-        task: &Task,
+        task: &RunTask,
         nodes: &Arc<Nodes>,
         counter: ByteCounter,
-    ) -> Result<Done, Trouble> {
+    ) -> Result<Done, AggregatorError> {
         let holders = nodes.holders(&task.work);
         let _admitted = self.admit(nodes, &holders).await?;
         let work = async {
             let walker = |cell| Walker::new(self, task, cell, nodes, holders, counter.clone());
             match &*task.work {
-                Work::Save(cell) => save::save(walker(cell), task).await,
-                Work::Load(cell) => load::load(walker(cell)).await,
-                Work::Check(cell) => save::check(walker(cell)).await,
-                Work::Mend(segment, lost) => self.mend(task, segment, lost, counter).await,
+                Task::Save(cell) => save::save(walker(cell), task).await,
+                Task::Load(cell) => load::load(walker(cell)).await,
+                Task::Check(cell) => save::check(walker(cell)).await,
+                Task::Rebuild(segment, lost) => self.mend(task, segment, lost, counter).await,
             }
         };
         let others_wait = || self.is_in_the_way(nodes);
@@ -172,7 +172,7 @@ impl Aggregator {
             biased;
             suspects = preempted => {
                 suspects.into_iter().for_each(|node| nodes.disconnect(node));
-                Err(Trouble::Preempted)
+                Err(AggregatorError::Preempted)
             }
             done = work => done.inspect(|_| nodes.stalls.task_succeeded()),
         }
@@ -183,7 +183,7 @@ impl Aggregator {
         &self,
         nodes: &'a Nodes,
         holders: &[NodeId],
-    ) -> Result<(TaskGuard<'a>, Permit), Trouble> {
+    ) -> Result<(TaskGuard<'a>, Permit), AggregatorError> {
         loop {
             nodes.ping_suspects(holders).await?;
             let admitted = (nodes.stalls.count_task(), self.memory.tasks.reserve(1).await);
@@ -201,7 +201,7 @@ impl Aggregator {
     }
 
     /// The nodes of the run whose coordinator is at the other end of `link`.
-    fn nodes_of(&self, link: &Link) -> Result<Arc<Nodes>, Trouble> {
+    fn nodes_of(&self, link: &Link) -> Result<Arc<Nodes>, AggregatorError> {
         let runs = self.runs.lock();
         let nodes = runs.iter().find(|(known, _)| known == link).map(|(_, nodes)| nodes.clone());
         nodes.ok_or_else(not_introduced)
@@ -209,11 +209,11 @@ impl Aggregator {
 
     async fn mend(
         &self,
-        task: &Task,
+        task: &RunTask,
         segment: &Arc<Segment>,
         lost: &Lost,
         counter: ByteCounter,
-    ) -> Result<Done, Trouble> {
+    ) -> Result<Done, AggregatorError> {
         let (reader, writer) = (self.server_reader(task), self.server_writer(task, 0));
         let room = &self.memory.windows;
         let mended = sheaf_store::mend(segment, lost, &reader, &writer, room).await?;
@@ -226,25 +226,25 @@ impl Aggregator {
         self.meter.activity()
     }
 
-    fn reader(&self, task: &Task) -> Arc<dyn SegmentReader> {
+    fn reader(&self, task: &RunTask) -> Arc<dyn SegmentReader> {
         match &self.folder {
             Some(folder) => folder.reader(),
             None => Arc::new(self.server_reader(task)),
         }
     }
 
-    fn writer(&self, task: &Task, serial: u32) -> Arc<dyn SegmentWriter> {
+    fn writer(&self, task: &RunTask, serial: u32) -> Arc<dyn SegmentWriter> {
         match &self.folder {
             Some(folder) => folder.writer(task.object(serial), task.format),
             None => Arc::new(self.server_writer(task, serial)),
         }
     }
 
-    fn server_reader(&self, task: &Task) -> Reader {
+    fn server_reader(&self, task: &RunTask) -> Reader {
         Reader::new(&self.servers, task.avoid.clone())
     }
 
-    fn server_writer(&self, task: &Task, serial: u32) -> Writer {
+    fn server_writer(&self, task: &RunTask, serial: u32) -> Writer {
         Writer::new(&self.servers, task.object(serial), task.avoid.clone())
             .with_parity(task.parity)
             .narrowing(task.may_narrow)

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sheaf_core::message::job::{Edition, Listing};
+use sheaf_core::message::job::{ListVersion, Listing};
 use sheaf_core::{AttemptId, ByteRange};
 use sheaf_net::{Budget, Permit};
 
@@ -20,7 +20,7 @@ const OVERHEAD: usize = 192;
 #[derive(Default)]
 pub struct Listings {
     /// The latest call in which the node has named its edition, and that edition.
-    confirmed: Option<(AttemptId, Edition)>,
+    confirmed: Option<(AttemptId, ListVersion)>,
     /// By the range that was asked for.
     kept: BTreeMap<ByteRange, Cached>,
 }
@@ -34,7 +34,7 @@ struct Cached {
 /// An earlier answer.
 pub struct Known {
     pub listing: Arc<Listing>,
-    pub edition: Edition,
+    pub edition: ListVersion,
     /// Whether it may be used without asking the node.
     pub is_current: bool,
 }
@@ -49,7 +49,7 @@ impl Listings {
     }
 
     /// Notes that the node's lists are of `edition` in `attempt`.
-    pub fn confirm(&mut self, attempt: AttemptId, edition: Edition) {
+    pub fn confirm(&mut self, attempt: AttemptId, edition: ListVersion) {
         match self.confirmed.replace((attempt, edition)) {
             Some(last) if last == (attempt, edition) => {}
             Some((last, known)) if (last.run, known) == (attempt.run, edition) => {
@@ -64,7 +64,7 @@ impl Listings {
     pub fn keep(
         &mut self,
         attempt: AttemptId,
-        edition: Edition,
+        edition: ListVersion,
         range: ByteRange,
         listing: &Arc<Listing>,
         room: &Budget,
@@ -93,7 +93,7 @@ mod tests {
 
     fn keep(listings: &mut Listings, number: u64, edition: u64, range: ByteRange, room: &Budget) {
         let listing = Arc::new(Listing { until: range.end, ranks: Vec::new() });
-        listings.keep(call(number), Edition(edition), range, &listing, room);
+        listings.keep(call(number), ListVersion(edition), range, &listing, room);
     }
 
     fn is_current(listings: &mut Listings, attempt: AttemptId, range: ByteRange) -> Option<bool> {
@@ -118,7 +118,7 @@ mod tests {
         keep(&mut listings, 2, 8, FIRST, &room);
         keep(&mut listings, 1, 7, FIRST, &room);
         let known = listings.recall(call(2), FIRST).unwrap();
-        assert_eq!((known.edition, known.is_current), (Edition(7), false));
+        assert_eq!((known.edition, known.is_current), (ListVersion(7), false));
     }
 
     #[test]

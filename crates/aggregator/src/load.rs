@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join;
-use sheaf_core::message::aggregator::{Done, Trouble};
+use sheaf_core::message::aggregator::{AggregatorError, Done};
 use sheaf_core::message::job::{Deliver, Direction, Pull};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Parcel, Window};
@@ -16,7 +16,7 @@ use crate::pipeline::{Pipeline, few_at_a_time};
 use crate::shared::LocalPart;
 use crate::walker::{Sources, Walker};
 
-pub async fn load(walker: Arc<Walker>) -> Result<Done, Trouble> {
+pub async fn load(walker: Arc<Walker>) -> Result<Done, AggregatorError> {
     let (mut walk, mut pipeline) = (walker.walk(Overlaps::Echo), Pipeline::new());
     while let Some((window, room)) = walker.next_window(&mut walk).await? {
         pipeline.push(walker.aggregator.host.task(load_window(walker.clone(), window, room)))?;
@@ -25,7 +25,11 @@ pub async fn load(walker: Arc<Walker>) -> Result<Done, Trouble> {
     Ok(walker.done())
 }
 
-async fn load_window(walker: Arc<Walker>, window: Window, room: Permit) -> Result<(), Trouble> {
+async fn load_window(
+    walker: Arc<Walker>,
+    window: Window,
+    room: Permit,
+) -> Result<(), AggregatorError> {
     let transit = &walker.aggregator.memory.transit;
     if walker.goes_whole(&window)
         && let Some((chunks, _permit)) =
@@ -56,7 +60,7 @@ async fn load_window(walker: Arc<Walker>, window: Window, room: Permit) -> Resul
 async fn read<'a>(
     walker: &'a Walker,
     window: &Window,
-) -> Result<(Buffer, Option<LocalPart<'a>>), Trouble> {
+) -> Result<(Buffer, Option<LocalPart<'a>>), AggregatorError> {
     let (image, transit) = (&walker.image, &walker.aggregator.memory.transit);
     let (mut buffer, local) = walker.buffer_for(window);
     if local.is_some()
@@ -80,7 +84,7 @@ async fn read<'a>(
     Ok((buffer, local))
 }
 
-async fn deliver(walker: &Walker, window: &[u8], parcel: Parcel) -> Result<(), Trouble> {
+async fn deliver(walker: &Walker, window: &[u8], parcel: Parcel) -> Result<(), AggregatorError> {
     let (node, permit) = (walker.holders[parcel.source], walker.room_for(&parcel).await);
     let mut bytes = Buffer::new(parcel.bytes).holding(permit);
     parcel.gather(window, &mut bytes);

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_core::AttemptId;
-use sheaf_core::message::aggregator::{Task, Work};
-use sheaf_core::message::watch::{Activity, Effort, Labour, MAX_EFFORTS, Totals};
+use sheaf_core::message::aggregator::{RunTask, Task};
+use sheaf_core::message::watch::{Activity, AttemptActivity, MAX_EFFORTS, TaskKind, Totals};
 use sheaf_net::Host;
 
-type Key = (AttemptId, Labour);
+type Key = (AttemptId, TaskKind);
 
 /// An aggregator's counts.
 #[derive(Clone)]
@@ -26,7 +26,7 @@ pub struct Meter {
 struct Counts {
     totals: [Totals; 3],
     /// Each effort, and the moment up to which its busy time has been counted.
-    efforts: BTreeMap<Key, (Effort, Duration)>,
+    efforts: BTreeMap<Key, (AttemptActivity, Duration)>,
 }
 
 /// One task's counts. Its windows may outlive it by a moment, so they only hold a [`ByteCounter`].
@@ -49,11 +49,11 @@ impl Meter {
         Self { host: host.clone(), counts: Arc::default() }
     }
 
-    pub fn begin(&self, task: &Task) -> MeteredTask {
+    pub fn begin(&self, task: &RunTask) -> MeteredTask {
         let labour = match *task.work {
-            Work::Save(_) | Work::Check(_) => Labour::Save,
-            Work::Load(_) => Labour::Load,
-            Work::Mend(..) => Labour::Mend,
+            Task::Save(_) | Task::Check(_) => TaskKind::Save,
+            Task::Load(_) => TaskKind::Load,
+            Task::Rebuild(..) => TaskKind::Rebuild,
         };
         let key = (task.attempt, labour);
         self.counts.lock().admit(key, self.host.now());
@@ -74,7 +74,7 @@ impl Meter {
     }
 
     /// An effort that there was no room for is changed and forgotten.
-    fn update(&self, key: Key, change: impl FnOnce(&mut Totals, &mut Effort)) {
+    fn update(&self, key: Key, change: impl FnOnce(&mut Totals, &mut AttemptActivity)) {
         let Counts { totals, efforts } = &mut *self.counts.lock();
         let now = self.host.now();
         let mut spare = (fresh(key), now);
@@ -96,13 +96,13 @@ impl Counts {
     }
 }
 
-fn fresh((attempt, labour): Key) -> Effort {
-    Effort { attempt, labour, goal: 0, bytes: 0, running: 0, busy: Duration::ZERO }
+fn fresh((attempt, labour): Key) -> AttemptActivity {
+    AttemptActivity { attempt, labour, goal: 0, bytes: 0, running: 0, busy: Duration::ZERO }
 }
 
-fn aged(effort: Effort, since: Duration, now: Duration) -> Effort {
+fn aged(effort: AttemptActivity, since: Duration, now: Duration) -> AttemptActivity {
     let more = if effort.running > 0 { now.saturating_sub(since) } else { Duration::ZERO };
-    Effort { busy: effort.busy + more, ..effort }
+    AttemptActivity { busy: effort.busy + more, ..effort }
 }
 
 impl ByteCounter {

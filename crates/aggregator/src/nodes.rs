@@ -1,6 +1,6 @@
 //! The aggregator's side of the exchange: asking a run's node leaders for lists and bytes.
 //!
-//! Whatever goes wrong here is a [`Trouble::Node`] or a [`Trouble::Unreachable`].
+//! Whatever goes wrong here is a [`AggregatorError::Node`] or a [`AggregatorError::Unreachable`].
 //! Only the job can say that a node is dead.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use sheaf_core::message::aggregator::{Trouble, Work};
+use sheaf_core::message::aggregator::{AggregatorError, Task};
 use sheaf_core::message::job::{List, Listed, Listing, Node, PingRanks};
 use sheaf_core::{AttemptId, ByteRange, Cluster, NodeId};
 use sheaf_net::{Budget, Host, Link, Peer};
@@ -60,12 +60,12 @@ impl Nodes {
 
     /// The nodes that have pieces in `work`. One more than the run has is enough to fail the task,
     /// and bounds what is collected.
-    pub fn holders(&self, work: &Work) -> Vec<NodeId> {
+    pub fn holders(&self, work: &Task) -> Vec<NodeId> {
         match work {
-            Work::Save(cell) | Work::Load(cell) | Work::Check(cell) => {
+            Task::Save(cell) | Task::Load(cell) | Task::Check(cell) => {
                 cell.nodes.iter().take(self.leaders.len() + 1).collect()
             }
-            Work::Mend(..) => Vec::new(),
+            Task::Rebuild(..) => Vec::new(),
         }
     }
 
@@ -88,8 +88,8 @@ impl Nodes {
         self.leader(node).inspect(|leader| leader.takes_windows.store(false, Relaxed)).ok();
     }
 
-    fn leader(&self, node: NodeId) -> Result<&Leader, Trouble> {
-        let unknown = || Trouble::Node(format!("the run has no node {node}"));
+    fn leader(&self, node: NodeId) -> Result<&Leader, AggregatorError> {
+        let unknown = || AggregatorError::Node(format!("the run has no node {node}"));
         self.leaders.get(node.0 as usize).ok_or_else(unknown)
     }
 
@@ -101,7 +101,7 @@ impl Nodes {
         attempt: AttemptId,
         (range, limit): (ByteRange, usize),
         room: &Budget,
-    ) -> Result<(Arc<Listing>, usize), Trouble> {
+    ) -> Result<(Arc<Listing>, usize), AggregatorError> {
         let listings = &self.leader(node)?.listings;
         let known = listings.lock().recall(attempt, range);
         if let Some(known) = known.as_ref().filter(|known| known.is_current) {
@@ -120,12 +120,12 @@ impl Nodes {
                 listings.lock().keep(attempt, edition, range, &listing, room);
                 Ok((listing, sent))
             }
-            _ => Err(Trouble::Node(format!("node {node} listed nothing, or too much"))),
+            _ => Err(AggregatorError::Node(format!("node {node} listed nothing, or too much"))),
         }
     }
 
     /// Waits until every suspect among `nodes` has shown that all its ranks are running.
-    pub async fn ping_suspects(&self, nodes: &[NodeId]) -> Result<(), Trouble> {
+    pub async fn ping_suspects(&self, nodes: &[NodeId]) -> Result<(), AggregatorError> {
         let ping = async |node| self.exchange(node, PingRanks, Vec::new()).await.map(|_| node);
         let pings = self.stalls.suspects_among(nodes).into_iter().map(ping);
         few_at_a_time(pings, |node| self.stalls.clear_suspect(node)).await
@@ -144,7 +144,7 @@ impl Nodes {
         node: NodeId,
         request: R,
         bulk: Vec<Bytes>,
-    ) -> Result<(R::Answer, Bytes), Trouble> {
+    ) -> Result<(R::Answer, Bytes), AggregatorError> {
         self.watch(node, self.exchange(node, request, bulk)).await
     }
 
@@ -152,8 +152,8 @@ impl Nodes {
     pub async fn watch<T>(
         &self,
         node: NodeId,
-        answer: impl Future<Output = Result<T, Trouble>>,
-    ) -> Result<T, Trouble> {
+        answer: impl Future<Output = Result<T, AggregatorError>>,
+    ) -> Result<T, AggregatorError> {
         let (_unanswered, asked) = (self.stalls.count_request(node), self.host.now());
         let answer = answer.await?;
         self.stalls.note_answer(self.host.now() - asked, self.suspicion);
@@ -165,17 +165,17 @@ impl Nodes {
         node: NodeId,
         request: R,
         bulk: Vec<Bytes>,
-    ) -> Result<(R::Answer, Bytes), Trouble> {
+    ) -> Result<(R::Answer, Bytes), AggregatorError> {
         let Leader { name, peer, local, .. } = self.leader(node)?;
         let story = |why: String| format!("node {name} does not serve its pieces: {why}");
-        let trouble = |why| Trouble::Node(story(why));
+        let trouble = |why| AggregatorError::Node(story(why));
         if let Some(local) = local {
             let answer = request.ask_directly(&**local, bulk).await;
             return answer.map_err(|stale| trouble(stale.to_string()));
         }
         let answer = peer.exchange(&request, bulk).await.inspect_err(|_| self.stalls.suspect(node));
         let (reply, bulk) =
-            answer.map_err(|error| Trouble::Unreachable(node, story(error.to_string())))?;
+            answer.map_err(|error| AggregatorError::Unreachable(node, story(error.to_string())))?;
         Ok((reply.map_err(|stale| trouble(stale.to_string()))?, bulk))
     }
 }

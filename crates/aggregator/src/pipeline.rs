@@ -4,17 +4,17 @@
 
 use futures::stream::{self, FuturesOrdered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use sheaf_core::message::aggregator::Trouble;
-use sheaf_net::Task;
+use sheaf_core::message::aggregator::AggregatorError;
+use sheaf_net::JoinHandle;
 
 /// Requests that one window, or one round of listing, has out at a time.
 const AT_ONCE: usize = 8;
 
 /// Runs `requests`, never more than [`AT_ONCE`], and hands over each answer as it comes.
-pub async fn few_at_a_time<T, F: Future<Output = Result<T, Trouble>>>(
+pub async fn few_at_a_time<T, F: Future<Output = Result<T, AggregatorError>>>(
     requests: impl Iterator<Item = F>,
     mut take: impl FnMut(T),
-) -> Result<(), Trouble> {
+) -> Result<(), AggregatorError> {
     let mut answers = stream::iter(requests).buffer_unordered(AT_ONCE);
     while let Some(answer) = answers.try_next().await? {
         take(answer);
@@ -24,7 +24,7 @@ pub async fn few_at_a_time<T, F: Future<Output = Result<T, Trouble>>>(
 
 /// Windows that are on their way, each in a task of its own. The memory budget bounds them.
 pub struct Pipeline<T: 'static> {
-    running: FuturesOrdered<Task<Result<T, Trouble>>>,
+    running: FuturesOrdered<JoinHandle<Result<T, AggregatorError>>>,
     finished: Vec<T>,
 }
 
@@ -34,7 +34,10 @@ impl<T> Pipeline<T> {
     }
 
     /// Adds a window, unless an earlier one has failed.
-    pub fn push(&mut self, task: Task<Result<T, Trouble>>) -> Result<(), Trouble> {
+    pub fn push(
+        &mut self,
+        task: JoinHandle<Result<T, AggregatorError>>,
+    ) -> Result<(), AggregatorError> {
         self.running.push_back(task);
         while let Some(Some(result)) = self.running.next().now_or_never() {
             self.finished.push(result?);
@@ -43,7 +46,7 @@ impl<T> Pipeline<T> {
     }
 
     /// Waits for all of them, and gives their results in order.
-    pub async fn drain(mut self) -> Result<Vec<T>, Trouble> {
+    pub async fn drain(mut self) -> Result<Vec<T>, AggregatorError> {
         while let Some(finished) = self.running.try_next().await? {
             self.finished.push(finished);
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join;
 use sheaf_core::image::Entry;
-use sheaf_core::message::aggregator::{Done, Task, Trouble};
+use sheaf_core::message::aggregator::{AggregatorError, Done, RunTask};
 use sheaf_core::message::job::{Direction, Pull};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Parcel, Walk, Window};
@@ -21,7 +21,7 @@ use crate::walker::{Sources, Walker};
 /// About what an entry takes in an index, without its extents.
 const ENTRY_SIZE: usize = 256;
 
-pub async fn save(walker: Arc<Walker>, task: &Task) -> Result<Done, Trouble> {
+pub async fn save(walker: Arc<Walker>, task: &RunTask) -> Result<Done, AggregatorError> {
     let mut walk = walker.walk(Overlaps::Refuse);
     let (mut segments, mut written) = (Vec::new(), 0);
     loop {
@@ -42,7 +42,7 @@ async fn fill_segment(
     walker: &Arc<Walker>,
     walk: &mut Walk,
     writer: &Arc<dyn SegmentWriter>,
-) -> Result<Vec<Entry>, Trouble> {
+) -> Result<Vec<Entry>, AggregatorError> {
     let (host, cluster) = (&walker.aggregator.host, &walker.aggregator.cluster);
     let (mut pipeline, mut index_size) = (Pipeline::new(), 0);
     while index_size < (cluster.stripe as usize / 8).max(3 * ENTRY_SIZE)
@@ -59,7 +59,7 @@ async fn save_window(
     writer: Arc<dyn SegmentWriter>,
     window: Window,
     room: Permit,
-) -> Result<Entry, Trouble> {
+) -> Result<Entry, AggregatorError> {
     let bytes = match walker.pull_whole(&window).await? {
         Some(bytes) => bytes,
         None => assemble(&walker, &window).await?,
@@ -70,7 +70,7 @@ async fn save_window(
 }
 
 /// This node's ranks fill their places, if they can, while the other nodes' parcels arrive.
-async fn assemble(walker: &Walker, window: &Window) -> Result<Bytes, Trouble> {
+async fn assemble(walker: &Walker, window: &Window) -> Result<Bytes, AggregatorError> {
     let (mut buffer, local) = walker.buffer_for(window);
     let transit = &walker.aggregator.memory.transit;
     walker.image.paint(&window.gaps, &window.extents, &mut buffer, transit).await?;
@@ -86,24 +86,29 @@ async fn pull_parcels(
     window: &Window,
     sources: Sources,
     buffer: &mut Buffer,
-) -> Result<(), Trouble> {
+) -> Result<(), AggregatorError> {
     let pulls = walker.parcels(window, sources).map(|parcel| pull(walker, parcel));
     few_at_a_time(pulls, |(parcel, bytes, _permit)| parcel.scatter(&bytes, buffer)).await
 }
 
-async fn pull(walker: &Walker, mut parcel: Parcel) -> Result<(Parcel, Bytes, Permit), Trouble> {
+async fn pull(
+    walker: &Walker,
+    mut parcel: Parcel,
+) -> Result<(Parcel, Bytes, Permit), AggregatorError> {
     let (node, permit) = (walker.holders[parcel.source], walker.room_for(&parcel).await);
     let request = Pull { attempt: walker.attempt, shares: std::mem::take(&mut parcel.shares) };
     let ((), bytes) = walker.nodes.ask(node, request, Vec::new()).await?;
     if bytes.len() != parcel.bytes {
-        return Err(Trouble::Node(format!("node {node} sent other bytes than it had listed")));
+        return Err(AggregatorError::Node(format!(
+            "node {node} sent other bytes than it had listed"
+        )));
     }
     walker.count(node, parcel.bytes, 0);
     Ok((parcel, bytes, permit))
 }
 
 /// Merges the nodes' lists as a save would, which fails if any pieces overlap.
-pub async fn check(walker: Arc<Walker>) -> Result<Done, Trouble> {
+pub async fn check(walker: Arc<Walker>) -> Result<Done, AggregatorError> {
     let mut walk = walker.walk(Overlaps::Refuse);
     while walker.next_layout(&mut walk).await?.is_some() {}
     Ok(walker.done())

@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 use sheaf_core::NodeId;
-use sheaf_core::message::aggregator::Trouble;
+use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::job::{DeliverWindow, Direction, PullWindow, Sharing, WindowMap};
 use sheaf_core::window::Window;
 use sheaf_net::{Buffer, Lease};
@@ -49,11 +49,11 @@ impl Walker {
         &self,
         part: Option<LocalPart<'_>>,
         direction: Direction,
-    ) -> Result<Option<usize>, Trouble> {
+    ) -> Result<Option<usize>, AggregatorError> {
         let Some(LocalPart { source, leader, map, lease }) = part else { return Ok(None) };
         let (node, bytes) = (self.holders[source], map.bytes());
         let trouble =
-            |stale| Trouble::Node(format!("node {node} does not copy its pieces: {stale}"));
+            |stale| AggregatorError::Node(format!("node {node} does not copy its pieces: {stale}"));
         let copy = async { leader.copy_shared(map, direction, lease).await.map_err(trouble) };
         let sharing = self.nodes.watch(node, copy).await?;
         Ok((!self.note(node, sharing, bytes)).then_some(source))
@@ -72,11 +72,13 @@ impl Walker {
     }
 
     /// The window as its only node has assembled it, if that can be had.
-    pub async fn pull_whole(&self, window: &Window) -> Result<Option<Bytes>, Trouble> {
+    pub async fn pull_whole(&self, window: &Window) -> Result<Option<Bytes>, AggregatorError> {
         let Some((node, map)) = self.sole_holder(window) else { return Ok(None) };
         let (sharing, bytes) = self.nodes.ask(node, PullWindow(map), Vec::new()).await?;
         if sharing == Sharing::Copied && bytes.len() as u64 != window.extents.bytes() {
-            return Err(Trouble::Node(format!("node {node} sent other bytes than it had listed")));
+            return Err(AggregatorError::Node(format!(
+                "node {node} sent other bytes than it had listed"
+            )));
         }
         Ok(self.note(node, sharing, bytes.len()).then_some(bytes))
     }
@@ -86,7 +88,7 @@ impl Walker {
         &self,
         window: &Window,
         chunks: Vec<Bytes>,
-    ) -> Result<bool, Trouble> {
+    ) -> Result<bool, AggregatorError> {
         let Some((node, map)) = self.sole_holder(window) else { return Ok(false) };
         let (moved, request) = (map.bytes(), DeliverWindow(map));
         let (sharing, _) = self.nodes.ask(node, request, chunks).await?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
-use sheaf_core::message::aggregator::{Cell, Done, Task, Trouble};
+use sheaf_core::message::aggregator::{AggregatorError, Cell, Done, RunTask};
 use sheaf_core::message::job::Listing;
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Parcel, Walk, Window};
@@ -50,7 +50,7 @@ enum Page {
 impl Walker {
     pub fn new(
         aggregator: &Arc<Aggregator>,
-        task: &Task,
+        task: &RunTask,
         cell: &Cell,
         nodes: &Arc<Nodes>,
         holders: Vec<NodeId>,
@@ -77,7 +77,10 @@ impl Walker {
     }
 
     /// The next window, and the room for it, once there is some.
-    pub async fn next_window(&self, walk: &mut Walk) -> Result<Option<(Window, Permit)>, Trouble> {
+    pub async fn next_window(
+        &self,
+        walk: &mut Walk,
+    ) -> Result<Option<(Window, Permit)>, AggregatorError> {
         match self.next_layout(walk).await? {
             Some(window) => Ok(Some(self.with_room(window).await)),
             None => Ok(None),
@@ -85,7 +88,7 @@ impl Walker {
     }
 
     /// Where the bytes of the next window are.
-    pub async fn next_layout(&self, walk: &mut Walk) -> Result<Option<Window>, Trouble> {
+    pub async fn next_layout(&self, walk: &mut Walk) -> Result<Option<Window>, AggregatorError> {
         loop {
             match walk.step()? {
                 Next::Done => return Ok(None),
@@ -116,7 +119,7 @@ impl Walker {
         source: usize,
         range: ByteRange,
         limit: usize,
-    ) -> Result<(usize, Page), Trouble> {
+    ) -> Result<(usize, Page), AggregatorError> {
         let Some(&node) = self.holders.get(source) else {
             let (until, extents) =
                 self.image.list(source - self.holders.len(), range, limit).await?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::at_most;
-use sheaf_core::{Failure, Status};
+use sheaf_core::{SheafError, Status};
 use sheaf_net::{Host, LinkError};
 
 /// The longest that a call to a catalog takes.
@@ -102,7 +102,7 @@ pub enum Unknown {
     Foreign(String),
     /// Its folder is full, read-only or damaged. That will not pass by itself.
     #[error(transparent)]
-    Refused(Failure),
+    Refused(SheafError),
 }
 
 impl From<LinkError> for Unknown {
@@ -171,7 +171,7 @@ pub trait Catalog: Send + Sync {
     }
 }
 
-impl From<Unknown> for Failure {
+impl From<Unknown> for SheafError {
     /// For those who may fail without knowing: a job that has not joined yet, or a command.
     fn from(unknown: Unknown) -> Self {
         let status = match unknown {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sheaf_core::cluster::{CatalogKind, CatalogMember};
 use sheaf_core::message::{Identify, Identity};
-use sheaf_core::{Failure, Status};
+use sheaf_core::{SheafError, Status};
 use sheaf_net::os::Site;
 use sheaf_net::{Host, Peer};
 
@@ -30,7 +30,7 @@ pub fn connect(host: &Host, site: &Site) -> Arc<dyn Catalog> {
 
 /// Makes a member's folder for an empty catalog: that of a new cluster, or one that is about to be
 /// recovered from the servers. One etcd member that has lost its folder rejoins without this.
-pub fn format(site: &Site, member: u16) -> Result<(), Failure> {
+pub fn format(site: &Site, member: u16) -> Result<(), SheafError> {
     let folder = Folder::of(site, find(site, member)?);
     if folder.is_stamped()? {
         return Err(folder.refusal("is already formatted"));
@@ -47,7 +47,7 @@ pub fn format(site: &Site, member: u16) -> Result<(), Failure> {
 /// Becomes a member of the catalog. If this returns, the process must end.
 ///
 /// An etcd member waits until it is safe to take part, and then replaces this process with etcd.
-pub async fn run_member(host: &Host, site: &Site, member: u16) -> Result<Infallible, Failure> {
+pub async fn run_member(host: &Host, site: &Site, member: u16) -> Result<Infallible, SheafError> {
     let member = find(site, member)?;
     let folder = Folder::of(site, member);
     match site.cluster.catalog.kind {
@@ -71,7 +71,7 @@ pub async fn probe_member(host: &Host, site: &Site, member: u16) -> Option<Ident
     host.timeout(PROBE_LIMIT, probe).await?
 }
 
-fn find(site: &Site, id: u16) -> Result<&CatalogMember, Failure> {
+fn find(site: &Site, id: u16) -> Result<&CatalogMember, SheafError> {
     let member = site.cluster.catalog.members.iter().find(|member| member.id == id);
     member.ok_or_else(|| Status::Invalid.because(format!("the catalog has no member {id}")))
 }
@@ -80,7 +80,7 @@ async fn run_embedded(
     host: &Host,
     member: &CatalogMember,
     folder: &Folder,
-) -> Result<Infallible, Failure> {
+) -> Result<Infallible, SheafError> {
     if !folder.is_stamped()? {
         return Err(folder.refusal(
             "is not formatted. If the cluster is new, start it with --format. If its disk is \
@@ -97,6 +97,6 @@ async fn run_embedded(
     }
 }
 
-pub(crate) fn cannot_listen(address: &str, error: &io::Error) -> Failure {
+pub(crate) fn cannot_listen(address: &str, error: &io::Error) -> SheafError {
     Status::Unavailable.because(format!("cannot listen at {address}: {error}"))
 }

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use sheaf_core::cluster::CatalogMember;
-use sheaf_core::{Failure, Status};
+use sheaf_core::{SheafError, Status};
 use sheaf_format::HOW_TO_UPGRADE;
 use sheaf_net::os::Site;
 
@@ -31,7 +31,7 @@ impl Folder {
     }
 
     /// Whether it has this member's stamp. Any other stamp is an error.
-    pub(crate) fn is_stamped(&self) -> Result<bool, Failure> {
+    pub(crate) fn is_stamped(&self) -> Result<bool, SheafError> {
         match fs::read_to_string(self.path.join(STAMP)) {
             Ok(found) if found.trim_end() == self.stamp => Ok(true),
             Ok(found) if BEFORE_0_3.iter().any(|old| found.starts_with(old)) => {
@@ -66,12 +66,12 @@ impl Folder {
     }
 
     /// The folder is not fit for use, because it `is` so.
-    pub(crate) fn refusal(&self, is: &str) -> Failure {
+    pub(crate) fn refusal(&self, is: &str) -> SheafError {
         Status::Invalid.because(format!("the catalog folder {} {is}", self.path.display()))
     }
 
     /// Its disk has failed.
-    pub(crate) fn failure(&self, error: impl std::fmt::Display) -> Failure {
+    pub(crate) fn failure(&self, error: impl std::fmt::Display) -> SheafError {
         Status::Unavailable.because(format!("catalog folder {}: {error}", self.path.display()))
     }
 }

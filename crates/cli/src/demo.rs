@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use sheaf::{Job, Piece, Settings};
 use sheaf_core::codec::scramble;
 use sheaf_core::{Checkpoint, Rank};
-use sheaf_local::{Client, LocalCluster, Role, Shape, Share, Throwaway};
+use sheaf_local::{Client, LocalCluster, NodeRanks, Role, Shape, Throwaway};
 
 use crate::show::{self, Size};
 
@@ -102,7 +102,7 @@ fn wreck(cluster: &LocalCluster) -> Result<()> {
 fn repair(cluster: &LocalCluster) -> Result<()> {
     cluster.up()?;
     let (client, started) = (Client::new(cluster.site().clone(), 1)?, Instant::now());
-    while client.runtime.block_on(client.keeper.degraded_bytes())? > 0 {
+    while client.runtime.block_on(client.maintenance.degraded_bytes())? > 0 {
         ensure!(started.elapsed() < REPAIR_LIMIT, "repair has not finished in {REPAIR_LIMIT:?}");
         thread::sleep(Duration::from_millis(100));
     }
@@ -116,7 +116,7 @@ impl Deal {
         cluster: &LocalCluster,
         part: impl Fn(&mut Job, &[Piece]) -> Result<()> + Sync,
     ) -> Result<()> {
-        let share = Share::whole(&cluster.site().path, self.ranks, NODES);
+        let share = NodeRanks::whole(&cluster.site().path, self.ranks, NODES);
         let outcomes = share.in_threads(|settings: Settings| {
             let mut job = Job::join_with(&settings)?;
             let outcome = part(&mut job, &self.pieces(settings.rank));

@@ -13,8 +13,8 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::Serialize;
 use sheaf::{Job, Piece};
-use sheaf_core::records::{Kept, Purpose};
-use sheaf_core::{ByteRange, Checkpoint, Failure, FileName, Status};
+use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
 use sheaf_local::Client;
 use sheaf_local::options::LocationOption;
 
@@ -86,12 +86,12 @@ impl Args {
         self.output.print(&copied, format_args!("Exported {copied} to {}.", self.out.display()))
     }
 
-    fn find(&self, client: &Client, wanted: Option<Checkpoint>) -> Result<Kept> {
+    fn find(&self, client: &Client, wanted: Option<Checkpoint>) -> Result<KeptCheckpoint> {
         Ok(client.file(&self.file)?.begin(&self.file, Purpose::Load(wanted))?.remove(0))
     }
 
     /// Says how many bytes of data there were.
-    fn copy(&self, client: &Client, kept: &Kept, out: &File) -> Result<u64> {
+    fn copy(&self, client: &Client, kept: &KeptCheckpoint, out: &File) -> Result<u64> {
         let (job, file, out) = (client.join_alone()?, self.file.clone(), out.try_clone()?);
         let copier = Copier { job, file, number: kept.number, out, buffer: Vec::new() };
         let (copier, host) = (Arc::new(Mutex::new(copier)), client.runtime.host());
@@ -105,7 +105,11 @@ impl Args {
             }
             Ok(())
         };
-        client.runtime.block_on(client.keeper.extents(&self.file, Some(kept.number), visit))?;
+        client.runtime.block_on(client.maintenance.extents(
+            &self.file,
+            Some(kept.number),
+            visit,
+        ))?;
         copier.lock().copy(&batch)?;
         Ok(bytes)
     }
@@ -157,7 +161,7 @@ struct Copier {
 }
 
 impl Copier {
-    fn copy(&mut self, batch: &Batch) -> Result<(), Failure> {
+    fn copy(&mut self, batch: &Batch) -> Result<(), SheafError> {
         self.buffer.resize(batch.bytes as usize, 0);
         self.job.read_all(
             self.file.as_str(),

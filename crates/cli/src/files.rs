@@ -8,14 +8,14 @@ use serde::{Serialize, Serializer};
 use serde_json::json;
 use sheaf_coordinator::Verdict;
 use sheaf_core::arrays::{Array, ArrayMetadata, Attributes};
-use sheaf_core::records::{File, Kept};
-use sheaf_core::{Checkpoint, Failure, FileName, Report};
+use sheaf_core::records::{File, KeptCheckpoint};
+use sheaf_core::{Checkpoint, FileName, Report, SheafError};
 use sheaf_local::options::LocationOption;
 
 use crate::output::Output;
 use crate::show::{self, Size};
 
-pub fn file_name(name: &str) -> Result<FileName, Failure> {
+pub fn file_name(name: &str) -> Result<FileName, SheafError> {
     FileName::new(name)
 }
 
@@ -41,7 +41,7 @@ impl List {
                 ensure!(!file.kept.is_empty(), "there is no file {name}");
                 [(name.clone(), file)].into()
             }
-            None => client.runtime.block_on(client.keeper.files())?,
+            None => client.runtime.block_on(client.maintenance.files())?,
         };
         let listing = Listing { files: files.into_iter().map(ListedFile::from).collect() };
         match &listing.files[..] {
@@ -93,7 +93,7 @@ fn as_map<S: Serializer>(attributes: &Attributes, serializer: S) -> Result<S::Ok
 
 impl From<(FileName, File)> for ListedFile {
     fn from((name, file): (FileName, File)) -> Self {
-        let list = |Kept { number, size, declared, time, report, arrays, .. }| {
+        let list = |KeptCheckpoint { number, size, declared, time, report, arrays, .. }| {
             let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time);
             let committed = humantime::format_rfc3339_seconds(time).to_string();
             let attributes = arrays.metadata().attributes.clone();
@@ -201,7 +201,7 @@ pub struct Remove {
 impl Remove {
     pub fn run(self) -> Result<()> {
         let (client, _spinner) = (self.location.connect()?, show::spinner("Removing"));
-        Ok(client.runtime.block_on(client.keeper.remove(&self.file))?)
+        Ok(client.runtime.block_on(client.maintenance.remove(&self.file))?)
     }
 }
 
@@ -228,7 +228,7 @@ impl Verify {
             bar.set_length(total);
             bar.set_position(done);
         };
-        let verdicts = client.runtime.block_on(client.keeper.verify(&self.file, progress))?;
+        let verdicts = client.runtime.block_on(client.maintenance.verify(&self.file, progress))?;
         let intact = verdicts.iter().all(Verdict::is_intact);
         let table = show::table(["CHECKPOINT", "STORED", "FINDING"], verdicts.iter().map(row));
         let findings = json!({ "file": self.file, "intact": intact, "checkpoints": verdicts });

@@ -10,7 +10,7 @@ use std::{panic, process, thread};
 use anyhow::{Context, Result, bail};
 use futures::future::{Either, select};
 use sheaf_catalog::Ledger;
-use sheaf_coordinator::Keeper;
+use sheaf_coordinator::Maintenance;
 use sheaf_core::{AggregatorId, Cluster, ServerId};
 use sheaf_local::options::ClusterOption;
 use sheaf_local::{Process, Role};
@@ -129,9 +129,9 @@ async fn keep(
 ) -> Infallible {
     let keep = |cluster| {
         let server = server.clone();
-        let keeper = Keeper::new(&host, cluster, ledger.clone())
+        let maintenance = Maintenance::new(&host, cluster, ledger.clone())
             .telling(move |bytes| server.note_degraded(bytes));
-        async move { keeper.run(on).await }
+        async move { maintenance.run(on).await }
     };
     with_latest(&host, cluster, keep).await
 }

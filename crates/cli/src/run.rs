@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use sheaf_core::Rank;
 use sheaf_local::options::LocationOption;
-use sheaf_local::{Share, fresh_job_name};
+use sheaf_local::{NodeRanks, fresh_job_name};
 
 /// Start the ranks of a job on this machine, and wait for them
 ///
@@ -65,7 +65,7 @@ impl Args {
         failed.map_or(Ok(()), |failed| Err(failed.into()))
     }
 
-    fn share(&self) -> Result<Share> {
+    fn share(&self) -> Result<NodeRanks> {
         let (size, job) = (self.size.unwrap_or(self.ranks), self.job.clone());
         let job = job.filter(|name| !name.is_empty());
         ensure!(
@@ -73,7 +73,7 @@ impl Args {
             "the shares of a job need one name: use --job"
         );
         let end = self.first_rank.checked_add(self.ranks).context("there are too many ranks")?;
-        Ok(Share {
+        Ok(NodeRanks {
             location: self.location.location()?,
             job: job.unwrap_or_else(fresh_job_name),
             size,
@@ -85,7 +85,7 @@ impl Args {
     fn numbered_nodes(&self) -> Vec<String> {
         let count = self.nodes.min(self.ranks);
         let first = self.first_node.unwrap_or(self.first_rank.div_ceil(self.ranks) * count);
-        Share::numbered_nodes(first..first.saturating_add(count))
+        NodeRanks::numbered_nodes(first..first.saturating_add(count))
     }
 
     fn command(&self, rank: Rank) -> Command {

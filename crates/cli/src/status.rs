@@ -10,7 +10,7 @@ use futures::future::{join, join_all};
 use serde::Serialize;
 use sheaf_core::Status::{Denied, Unavailable};
 use sheaf_core::message::server::Health;
-use sheaf_core::{Failure, ServerId};
+use sheaf_core::{ServerId, SheafError};
 use sheaf_local::options::ClusterOption;
 use sheaf_local::{Client, Life, LocalCluster, Process, Role};
 use sheaf_net::os::Site;
@@ -82,7 +82,7 @@ impl Args {
 }
 
 /// Whether the fault is with this key, and not with that of a process or two.
-fn is_key_refused(processes: &[Entry], degraded: &Result<u64, Failure>) -> bool {
+fn is_key_refused(processes: &[Entry], degraded: &Result<u64, SheafError>) -> bool {
     let count = |is: fn(&Entry) -> bool| processes.iter().filter(|entry| is(entry)).count();
     degraded.as_ref().is_err_and(|failure| failure.status == Denied)
         || count(|entry| entry.refuses_key) > count(|entry| entry.up)
@@ -95,11 +95,11 @@ pub fn key_refused(site: &Site) -> String {
 }
 
 /// How each server is, and the degraded bytes. Those on a disk that is found hung count too.
-async fn ask_servers(client: &Client) -> (BTreeMap<ServerId, Health>, Result<u64, Failure>) {
+async fn ask_servers(client: &Client) -> (BTreeMap<ServerId, Health>, Result<u64, SheafError>) {
     let (limit, mut healths) = (client.site.cluster.suspicion() + COUNTING_LIMIT, BTreeMap::new());
     let count = async {
-        healths = client.keeper.server_health().await;
-        client.keeper.degraded_bytes().await
+        healths = client.maintenance.server_health().await;
+        client.maintenance.degraded_bytes().await
     };
     let count = client.runtime.host().timeout(limit, count).await;
     let too_late = || Err(Unavailable.because(format!("no answer within {limit:?}")));

@@ -9,21 +9,21 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::folder::FilePolicy;
 use sheaf_core::image::{Manifest, Root};
-use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{AttemptId, Epoch, Failure, FileName, Outcome, Report, ServerId, Status};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
+use sheaf_core::{AttemptId, Epoch, FileName, Outcome, Report, ServerId, SheafError, Status};
 use sheaf_format::Stored;
 use sheaf_net::Step;
 
-use crate::crew::Crew;
 use crate::lease::Lease;
 use crate::patience::Patience;
+use crate::pool::AggregatorPool;
 use crate::space::Cleanup;
 use crate::{Context, events};
 
 /// An attempt in the hands of its coordinator.
 pub struct Attempt<'a> {
     pub context: &'a Context,
-    pub crew: &'a Crew,
+    pub pool: &'a AggregatorPool,
     pub id: AttemptId,
     /// How long a rank may be silent.
     pub silence: Duration,
@@ -49,13 +49,18 @@ pub struct Attempt<'a> {
 }
 
 impl<'a> Attempt<'a> {
-    pub fn new(context: &'a Context, crew: &'a Crew, id: AttemptId, silence: Duration) -> Self {
+    pub fn new(
+        context: &'a Context,
+        pool: &'a AggregatorPool,
+        id: AttemptId,
+        silence: Duration,
+    ) -> Self {
         let (yielding, last_epoch, shunned, late, report) = Default::default();
         let patience = Patience::new(context, silence);
         let (is_open, policy) = (false, Policy::of(&context.cluster));
         Self {
             context,
-            crew,
+            pool,
             id,
             silence,
             is_open,
@@ -78,7 +83,11 @@ impl<'a> Attempt<'a> {
     }
 
     /// Opens the attempt, and gives the checkpoints that it holds.
-    pub async fn open(&mut self, file: &FileName, purpose: Purpose) -> Result<Vec<Kept>, Failure> {
+    pub async fn open(
+        &mut self,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         let Context { host, cluster, folder, .. } = self.context;
         let Opened { holds, policy, file_policy } = self.open_with_quorum(file, purpose).await?;
         self.is_open = true;
@@ -95,7 +104,11 @@ impl<'a> Attempt<'a> {
     }
 
     /// Waits for servers as patiently as any later step does.
-    async fn open_with_quorum(&self, file: &FileName, purpose: Purpose) -> Result<Opened, Failure> {
+    async fn open_with_quorum(
+        &self,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<Opened, SheafError> {
         let Context { host, ledger, .. } = self.context;
         let open = async {
             let mut tries = self.patience.tries(1);
@@ -153,7 +166,7 @@ impl<'a> Attempt<'a> {
     }
 
     /// Reads a manifest, waiting a while for servers to return if that is what it takes.
-    pub async fn manifest(&self, root: &Root) -> Result<Manifest, Failure> {
+    pub async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
         let (reader, mut tries) = (self.context.reader(), self.patience.tries(1));
         loop {
             match reader.manifest(root).await {
@@ -167,7 +180,7 @@ impl<'a> Attempt<'a> {
     pub async fn commit(
         &self,
         file: &FileName,
-        apply: impl Fn(&mut File, u32) -> Result<(), Failure> + Sync,
+        apply: impl Fn(&mut File, u32) -> Result<(), SheafError> + Sync,
     ) -> Outcome {
         let apply = |record: &mut File, keep| apply(record, keep).map(|()| self.report.clone());
         self.note_proposal();
@@ -178,13 +191,14 @@ impl<'a> Attempt<'a> {
     pub async fn commit_checkpoint(
         &self,
         file: &FileName,
-        base: Option<&Kept>,
+        base: Option<&KeptCheckpoint>,
         root: Root,
         arrays: Contents,
     ) -> Outcome {
         let Report { checkpoint: number, file_size: size, bytes: declared, .. } = self.report;
         let (time, report) = (self.context.host.date(), self.report.clone());
-        let new = Kept { number, attempt: self.id, size, declared, time, report, root, arrays };
+        let new =
+            KeptCheckpoint { number, attempt: self.id, size, declared, time, report, root, arrays };
         let base = base.map(|base| base.attempt);
         let add = |record: &mut File, keep| {
             let keep = self.file_policy.map_or(keep, |policy| policy.keep.get());

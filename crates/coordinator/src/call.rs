@@ -13,22 +13,22 @@ use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::job::Node;
 use sheaf_core::plan::{Census, Domains};
-use sheaf_core::records::{Kept, Purpose};
+use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::summary::{Demand, Intent, Summary};
-use sheaf_core::{AttemptId, ByteRange, Call, Checkpoint, Failure, FileName, Outcome, Status};
+use sheaf_core::{AttemptId, ByteRange, Call, Checkpoint, FileName, Outcome, SheafError, Status};
 use sheaf_net::Step;
 
 use crate::attempt::Attempt;
-use crate::crew::Crew;
-use crate::dispatch::Chore;
+use crate::dispatch::PlannedTask;
 use crate::hold::Hold;
 use crate::patience::Patience;
 use crate::planner::{Planner, SavePlan};
+use crate::pool::AggregatorPool;
 use crate::secure::Fallback;
 use crate::{Context, Proxy, events};
 
 /// The job's tree, as far as the coordinator needs it.
-pub trait Surveyor: Sync {
+pub trait CensusSource: Sync {
     /// How much of each cell the ranks hold. Never ends if a node has been lost.
     fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census>;
 
@@ -42,7 +42,7 @@ pub trait Surveyor: Sync {
 /// Conducts the calls of one run.
 pub struct Coordinator {
     context: Context,
-    crew: Crew,
+    pool: AggregatorPool,
     silence: Duration,
     domains: Domains,
     /// The pieces of the last save that had no overlaps, so that a repeat need not be checked.
@@ -55,8 +55,8 @@ impl Coordinator {
     /// The coordinator of a run on `nodes`, whose ranks may be silent for `silence`.
     pub fn new(context: Context, nodes: Vec<Node>, silence: Duration, domains: Domains) -> Self {
         let context = context.or_with_aggregators(|cluster| cluster.with_aggregators_on(&nodes));
-        let crew = Crew::new(&context, nodes);
-        Self { context, crew, silence, domains, checked: None, proposed: AtomicU64::new(0) }
+        let pool = AggregatorPool::new(&context, nodes);
+        Self { context, pool, silence, domains, checked: None, proposed: AtomicU64::new(0) }
     }
 
     /// Whether it has proposed an outcome for `call`, the latest call, which any catalog may then have.
@@ -69,12 +69,12 @@ impl Coordinator {
         &mut self,
         id: AttemptId,
         summary: Summary,
-        tree: &dyn Surveyor,
+        tree: &dyn CensusSource,
     ) -> Outcome {
         self.follow_cluster_file().await;
         let host = &self.context.host;
-        self.crew.muster();
-        let mut attempt = Attempt::new(&self.context, &self.crew, id, self.silence);
+        self.pool.startup_check();
+        let mut attempt = Attempt::new(&self.context, &self.pool, id, self.silence);
         attempt.proposed = Some(&self.proposed);
         let to_reclaim = summary.as_ref().ok().and_then(|demand| match &demand.intent {
             Intent::Save { file, .. } => Some(file.clone()),
@@ -102,7 +102,7 @@ impl Coordinator {
     /// A call has one list of servers and aggregators throughout: that in the file as it begins.
     async fn follow_cluster_file(&mut self) {
         if let Some(context) = self.context.renewed().await {
-            *self = Self::new(context, self.crew.nodes(), self.silence, self.domains);
+            *self = Self::new(context, self.pool.nodes(), self.silence, self.domains);
         }
     }
 }
@@ -111,7 +111,7 @@ impl Coordinator {
 /// The tree's links are no guide: a node that hears nothing may still be heard for a long time.
 async fn keep_pinging(
     context: &Context,
-    tree: &dyn Surveyor,
+    tree: &dyn CensusSource,
     patience: Patience<'_>,
 ) -> Infallible {
     loop {
@@ -122,7 +122,7 @@ async fn keep_pinging(
 
 struct Conduct<'a> {
     attempt: Attempt<'a>,
-    tree: &'a dyn Surveyor,
+    tree: &'a dyn CensusSource,
     domains: Domains,
     checked: &'a mut Option<Fingerprint>,
     phase_began: Duration,
@@ -145,7 +145,7 @@ impl<'a> Conduct<'a> {
     }
 
     /// Gives an outcome that is on record, or a failure that has yet to be.
-    async fn run(&mut self, summary: Summary) -> Result<Outcome, Failure> {
+    async fn run(&mut self, summary: Summary) -> Result<Outcome, SheafError> {
         let demand = summary?;
         (self.attempt.report.bytes, self.attempt.report.pieces) = (demand.bytes, demand.pieces);
         let lease = self.attempt.lease_holder();
@@ -184,8 +184,8 @@ impl<'a> Conduct<'a> {
         file: &FileName,
         demand: Demand,
         size: u64,
-        base: Option<&Kept>,
-    ) -> Result<Root, Failure> {
+        base: Option<&KeptCheckpoint>,
+    ) -> Result<Root, SheafError> {
         let Some(base) = base else { return self.save(demand, size, None).await };
         let mut hold = Hold::new(&self.attempt, file, base.clone());
         hold.lend(self, |call, base| call.save(demand.clone(), size, Some(base)).boxed()).await
@@ -195,8 +195,8 @@ impl<'a> Conduct<'a> {
         &mut self,
         demand: Demand,
         size: u64,
-        base: Option<&Kept>,
-    ) -> Result<Root, Failure> {
+        base: Option<&KeptCheckpoint>,
+    ) -> Result<Root, SheafError> {
         let old = match base {
             Some(base) => self.attempt.manifest(&base.root).await?.cut_to(ByteRange::new(0, size)),
             None => Manifest::default(),
@@ -231,7 +231,7 @@ impl<'a> Conduct<'a> {
         file: &FileName,
         number: Option<Checkpoint>,
         saved_by: Option<AttemptId>,
-    ) -> Result<Hold<'a>, Failure> {
+    ) -> Result<Hold<'a>, SheafError> {
         let found = self.attempt.open(file, Purpose::Load(number)).await;
         let found = found.map(|mut holds| holds.remove(0));
         let is_gone = |saved_by| match &found {
@@ -244,7 +244,7 @@ impl<'a> Conduct<'a> {
         Ok(Hold::new(&self.attempt, file, found?))
     }
 
-    async fn load(&mut self, demand: Demand, kept: &Kept) -> Result<(), Failure> {
+    async fn load(&mut self, demand: Demand, kept: &KeptCheckpoint) -> Result<(), SheafError> {
         (self.attempt.report.checkpoint, self.attempt.report.file_size) = (kept.number, kept.size);
         self.attempt.report.saved_by = Some(kept.attempt);
         demand.check_size(kept.size)?;
@@ -263,7 +263,7 @@ impl<'a> Conduct<'a> {
     }
 
     /// Has the chores done, and checks that what was moved adds up to what was declared.
-    async fn transfer(&mut self, chores: &[Chore]) -> Result<Vec<Done>, Failure> {
+    async fn transfer(&mut self, chores: &[PlannedTask]) -> Result<Vec<Done>, SheafError> {
         self.attempt.report.phases.plan = self.end_phase();
         let results = self.attempt.dispatch(chores, self.domains).await?;
         let done: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;

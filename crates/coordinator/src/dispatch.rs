@@ -11,30 +11,30 @@ use futures::stream::FuturesUnordered;
 use sheaf_core::codec::scramble;
 use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::image::{Segment, Slice};
-use sheaf_core::message::aggregator::{Done, Task, Trouble, Work};
+use sheaf_core::message::aggregator::{AggregatorError, Done, RunTask, Task};
 use sheaf_core::plan::{Domains, Grant, Schedule, Tally, deal};
-use sheaf_core::{ByteRange, Epoch, Failure, Status};
+use sheaf_core::{ByteRange, Epoch, SheafError, Status};
 
 use crate::attempt::Attempt;
-use crate::crew::Setback;
 use crate::events;
 use crate::fencer::Fencer;
+use crate::pool::Setback;
 
 /// Something to be done, and who holds its bytes.
 #[derive(Clone)]
-pub struct Chore {
-    pub work: Arc<Work>,
+pub struct PlannedTask {
+    pub work: Arc<Task>,
     pub tally: Tally,
     /// If it is for the bytes of one node, the fingerprint of all that node's pieces.
     pub owner: Option<Fingerprint>,
 }
 
-impl Chore {
+impl PlannedTask {
     /// The range of the file that it saves or loads.
     pub fn cell(&self) -> Option<ByteRange> {
         match &*self.work {
-            Work::Save(cell) | Work::Load(cell) => Some(cell.range),
-            Work::Check(_) | Work::Mend(..) => None,
+            Task::Save(cell) | Task::Load(cell) => Some(cell.range),
+            Task::Check(_) | Task::Rebuild(..) => None,
         }
     }
 
@@ -57,11 +57,11 @@ impl Chore {
 }
 
 /// The result of a chore. Only a mend can fail without failing the round.
-pub type ChoreResult = Result<Done, Failure>;
+pub type TaskResult = Result<Done, SheafError>;
 
 /// A time in which there have been only failures.
 #[derive(Clone, Copy, Default)]
-struct Drought {
+struct FailureStreak {
     length: Duration,
     last_failure: Duration,
 }
@@ -69,12 +69,12 @@ struct Drought {
 /// One round of chores in progress.
 struct Round<'r, 'a> {
     attempt: &'r mut Attempt<'a>,
-    chores: &'r [Chore],
+    chores: &'r [PlannedTask],
     schedule: Schedule,
-    results: Vec<Option<ChoreResult>>,
+    results: Vec<Option<TaskResult>>,
     withdrawals: BTreeMap<Epoch, AbortHandle>,
     fencer: Fencer,
-    drought: Option<Drought>,
+    failure_streak: Option<FailureStreak>,
     /// For each worker, its bytes and when it last finished some.
     output: BTreeMap<usize, (u64, Duration)>,
     started: Duration,
@@ -86,10 +86,10 @@ impl Attempt<'_> {
     /// Has the aggregators do all the `chores`, and gives their results in order.
     pub async fn dispatch(
         &mut self,
-        chores: &[Chore],
+        chores: &[PlannedTask],
         domains: Domains,
-    ) -> Result<Vec<ChoreResult>, Failure> {
-        if self.crew.workers.is_empty() && !chores.is_empty() {
+    ) -> Result<Vec<TaskResult>, SheafError> {
+        if self.pool.workers.is_empty() && !chores.is_empty() {
             return Err(Status::Unavailable.because("the cluster file has no server in service"));
         }
         let mut round = Round {
@@ -101,7 +101,7 @@ impl Attempt<'_> {
             chores,
             results: chores.iter().map(|_| None).collect(),
             withdrawals: BTreeMap::new(),
-            drought: None,
+            failure_streak: None,
             output: BTreeMap::new(),
         };
         round.run().await?;
@@ -109,16 +109,16 @@ impl Attempt<'_> {
     }
 
     /// The bytes to be mended, or else those that the ranks declared.
-    fn goal(&self, chores: &[Chore]) -> u64 {
-        match chores.first().and_then(Chore::cell) {
+    fn goal(&self, chores: &[PlannedTask]) -> u64 {
+        match chores.first().and_then(PlannedTask::cell) {
             Some(_) => self.report.bytes,
             None => chores.iter().map(|chore| chore.tally.bytes).sum(),
         }
     }
 
     /// Deals the chores to the aggregators that are up. The others may still come and take some.
-    fn schedule(&self, chores: &[Chore], domains: Domains) -> Schedule {
-        let workers = &self.crew.workers;
+    fn schedule(&self, chores: &[PlannedTask], domains: Domains) -> Schedule {
+        let workers = &self.pool.workers;
         let (down, mut up): (Vec<_>, Vec<_>) =
             (0..workers.len()).partition(|w| workers[*w].peer.is_down());
         if up.is_empty() {
@@ -133,7 +133,7 @@ impl Attempt<'_> {
         // that node as much as to write them.
         let cluster = &self.context.cluster;
         let pinned_to = |chore: &usize| {
-            let Chore { tally, owner, .. } = &chores[*chore];
+            let PlannedTask { tally, owner, .. } = &chores[*chore];
             let node = tally.top.first().filter(|_| cluster.aggregators_in_job && owner.is_some());
             node.map(|(node, _)| node.0 as usize).filter(|node| *node < workers.len())
         };
@@ -144,7 +144,7 @@ impl Attempt<'_> {
         for (worker, dealt) in up.into_iter().zip(deal(domains, &tallies, &homes)) {
             queues[worker] = dealt.into_iter().map(|index| free[index]).collect();
             // Checks come first, so that they end long before the transfer does.
-            queues[worker].sort_by_key(|chore| !matches!(*chores[*chore].work, Work::Check(_)));
+            queues[worker].sort_by_key(|chore| !matches!(*chores[*chore].work, Task::Check(_)));
         }
 
         let tallies: Vec<_> = chores.iter().map(|chore| &chore.tally).collect();
@@ -159,12 +159,12 @@ impl Attempt<'_> {
 }
 
 impl Round<'_, '_> {
-    async fn run(&mut self) -> Result<(), Failure> {
-        let (host, crew) = (&self.attempt.context.host, self.attempt.crew);
+    async fn run(&mut self) -> Result<(), SheafError> {
+        let (host, pool) = (&self.attempt.context.host, self.attempt.pool);
         let mut running = FuturesUnordered::new();
         while !self.schedule.is_done() {
             while let Some((grant, task)) = self.next_grant() {
-                let (answer, withdrawal) = abortable(crew.assign(grant.worker, task));
+                let (answer, withdrawal) = abortable(pool.assign(grant.worker, task));
                 self.withdrawals.insert(grant.epoch, withdrawal);
                 running.push(async move { (grant, answer.await) });
             }
@@ -187,11 +187,11 @@ impl Round<'_, '_> {
         Ok(())
     }
 
-    fn next_grant(&mut self) -> Option<(Grant, Task)> {
+    fn next_grant(&mut self) -> Option<(Grant, RunTask)> {
         // Even an idle cluster gets little repair at a time, so that a call can soon have it back.
         let most = match self.attempt.yielding.map(|yielding| yielding.load(Relaxed)) {
             Some(true) => 1,
-            Some(false) => self.attempt.crew.workers.len() + 1,
+            Some(false) => self.attempt.pool.workers.len() + 1,
             None => usize::MAX,
         };
         if self.schedule.running().len() >= most || self.attempt.cleanup.is_running() {
@@ -203,7 +203,7 @@ impl Round<'_, '_> {
         let Grant { epoch, .. } = grant;
         Some((
             grant,
-            Task {
+            RunTask {
                 attempt: self.attempt.id,
                 epoch,
                 avoid,
@@ -216,14 +216,14 @@ impl Round<'_, '_> {
         ))
     }
 
-    fn answered(&mut self, grant: Grant, answer: Result<Done, Setback>) -> Result<(), Failure> {
+    fn answered(&mut self, grant: Grant, answer: Result<Done, Setback>) -> Result<(), SheafError> {
         let name = self.attempt.context.cluster.aggregators[grant.worker].id;
         let unreachable =
             |error| Status::Unavailable.because(format!("aggregator {name}: {error}")).into();
-        let is_mend = matches!(*self.chores[grant.task].work, Work::Mend(..));
+        let is_mend = matches!(*self.chores[grant.task].work, Task::Rebuild(..));
         match answer {
             Ok(done) => self.finished(grant, Ok(done)),
-            Err(Setback::Failed(Trouble::Failed(failure))) => match failure.status {
+            Err(Setback::Failed(AggregatorError::Failed(failure))) => match failure.status {
                 _ if is_mend => self.finished(grant, Err(failure)),
                 Status::Unavailable | Status::NoSpace => {
                     self.failed(grant, failure.into(), true)?
@@ -237,7 +237,7 @@ impl Round<'_, '_> {
         Ok(())
     }
 
-    fn finished(&mut self, grant: Grant, result: ChoreResult) {
+    fn finished(&mut self, grant: Grant, result: TaskResult) {
         let now = self.attempt.context.host.now();
         let Some(rivals) = self.schedule.finished(grant.epoch, now) else { return };
         if let Ok(done) = &result {
@@ -247,28 +247,35 @@ impl Round<'_, '_> {
             let (bytes, last) = self.output.entry(grant.worker).or_default();
             (*bytes, *last) = (*bytes + done.bytes, now);
         }
-        (self.results[grant.task], self.drought) = (Some(result), None);
+        (self.results[grant.task], self.failure_streak) = (Some(result), None);
         self.revoke(rivals, None);
     }
 
-    fn failed(&mut self, grant: Grant, trouble: Trouble, was_sent: bool) -> Result<(), Failure> {
+    fn failed(
+        &mut self,
+        grant: Grant,
+        trouble: AggregatorError,
+        was_sent: bool,
+    ) -> Result<(), SheafError> {
         let now = self.attempt.context.host.now();
         let revoked = match trouble {
-            Trouble::Unreachable(node, _) => self.schedule.could_not_reach(grant.epoch, node, now),
+            AggregatorError::Unreachable(node, _) => {
+                self.schedule.could_not_reach(grant.epoch, node, now)
+            }
             _ => self.schedule.failed(grant.epoch, now),
         };
         let (unsent, revoked): (Vec<_>, _) =
             revoked.into_iter().partition(|g| !was_sent && *g == grant);
         unsent.into_iter().for_each(|grant| self.schedule.fenced(grant));
         self.revoke(revoked, Some(&trouble));
-        if trouble == Trouble::Preempted {
+        if trouble == AggregatorError::Preempted {
             return Ok(());
         }
-        let (drought, failure) = (self.lengthen_drought(now), trouble.into_failure());
+        let (failure_streak, failure) = (self.lengthen_drought(now), trouble.into_failure());
         if failure.status == Status::NoSpace {
             self.attempt.cleanup.start();
         }
-        match self.attempt.patience.is_over(drought.length, failure.status) {
+        match self.attempt.patience.is_over(failure_streak.length, failure.status) {
             true => Err(failure),
             false => Ok(()),
         }
@@ -276,19 +283,19 @@ impl Round<'_, '_> {
 
     /// For how long nothing has worked. A grant that has run for a good while without failing is
     /// taken to be working, and time spent waiting for the catalog, or paused, does not count.
-    fn lengthen_drought(&mut self, now: Duration) -> Drought {
+    fn lengthen_drought(&mut self, now: Duration) -> FailureStreak {
         let suspicion = self.attempt.context.cluster.suspicion();
         let is_hopeful = self.schedule.running().any(|grant| now > grant.since + 2 * suspicion);
-        let fresh = Drought { last_failure: now, ..Drought::default() };
-        let so_far = self.drought.filter(|_| !is_hopeful).unwrap_or(fresh);
-        *self.drought.insert(Drought {
+        let fresh = FailureStreak { last_failure: now, ..FailureStreak::default() };
+        let so_far = self.failure_streak.filter(|_| !is_hopeful).unwrap_or(fresh);
+        *self.failure_streak.insert(FailureStreak {
             length: so_far.length + (now - so_far.last_failure).min(suspicion),
             last_failure: now,
         })
     }
 
     /// Withdraws grants, and has them fenced. Those that only read need no fence.
-    fn revoke(&mut self, grants: Vec<Grant>, trouble: Option<&Trouble>) {
+    fn revoke(&mut self, grants: Vec<Grant>, trouble: Option<&AggregatorError>) {
         let Some(first) = grants.first() else { return };
         let aggregators = &self.attempt.context.cluster.aggregators;
         for Grant { epoch, worker, .. } in &grants {
@@ -298,14 +305,14 @@ impl Round<'_, '_> {
         }
         self.attempt.report.revoked += grants.len() as u32;
         match *self.chores[first.task].work {
-            Work::Load(_) | Work::Check(_) => {
+            Task::Load(_) | Task::Check(_) => {
                 grants.into_iter().for_each(|grant| self.schedule.fenced(grant))
             }
-            Work::Save(_) | Work::Mend(..) => self.fencer.add(grants),
+            Task::Save(_) | Task::Rebuild(..) => self.fencer.add(grants),
         }
     }
 
-    fn finish(self) -> Vec<ChoreResult> {
+    fn finish(self) -> Vec<TaskResult> {
         self.fencer.detach();
         let rate = |bytes, last: Duration| bytes as f64 / (last - self.started).as_secs_f64();
         let busy = self.output.iter().filter(|(_, (bytes, _))| *bytes > 0);

@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use sheaf_core::message::aggregator::Trouble;
+use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::plan::Grant;
-use sheaf_core::{AggregatorId, AttemptId, Epoch, Failure, FileName, NodeId, Report, RunId};
+use sheaf_core::{AggregatorId, AttemptId, Epoch, FileName, NodeId, Report, RunId, SheafError};
 use tracing::field::display;
 
 /// What is saved to a draft is no checkpoint yet, and so has an event of its own.
@@ -62,7 +62,7 @@ pub fn task_done(
 }
 
 /// Every rank is about to be told the same, so this is no warning.
-pub fn refused(attempt: AttemptId, failure: &Failure) {
+pub fn refused(attempt: AttemptId, failure: &SheafError) {
     let (status, reason) = (failure.status, display(failure));
     tracing::info!(event = "refusal", %attempt, ?status, reason, "the call failed");
 }
@@ -72,7 +72,12 @@ pub fn lost(run: RunId, reason: &str) {
 }
 
 /// A grant was taken back: because of `trouble`, or else because a rival finished first.
-pub fn revoked(attempt: AttemptId, epoch: Epoch, from: AggregatorId, trouble: Option<&Trouble>) {
+pub fn revoked(
+    attempt: AttemptId,
+    epoch: Epoch,
+    from: AggregatorId,
+    trouble: Option<&AggregatorError>,
+) {
     let (event, epoch, aggregator) = ("revocation", epoch.0, from.0);
     match trouble.map(display) {
         Some(reason) => {

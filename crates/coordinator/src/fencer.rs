@@ -12,7 +12,7 @@ use std::future::pending;
 use sheaf_core::AttemptId;
 use sheaf_core::message::server::MAX_BATCH;
 use sheaf_core::plan::Grant;
-use sheaf_net::Task;
+use sheaf_net::JoinHandle;
 
 use crate::Context;
 
@@ -21,7 +21,7 @@ pub struct Fencer {
     context: Context,
     attempt: AttemptId,
     waiting: Vec<Grant>,
-    batch: Option<Task<Vec<Grant>>>,
+    batch: Option<JoinHandle<Vec<Grant>>>,
 }
 
 impl Fencer {

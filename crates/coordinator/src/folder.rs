@@ -11,13 +11,13 @@ use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Format, flat_path};
 use sheaf_core::image::{Entry, Manifest, Root, Slice};
-use sheaf_core::records::{Kept, Purpose};
-use sheaf_core::{AttemptId, ByteRange, Failure, FileName, ObjectId, Outcome, Status};
-use sheaf_net::{Backoff, Budget, Buffer, Flaw, Step};
+use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::{AttemptId, ByteRange, FileName, ObjectId, Outcome, SheafError, Status};
+use sheaf_net::{Backoff, Budget, Buffer, InjectedBug, Step};
 use sheaf_store::{Folder, Image, SegmentWriter};
 
 use crate::attempt::Attempt;
-use crate::{Context, Keeper};
+use crate::{Context, Maintenance};
 
 /// Windows in each segment of a draft that is copied to a flat file.
 const WINDOWS_A_SEGMENT: usize = 64;
@@ -39,8 +39,8 @@ impl Attempt<'_> {
         folder: &Folder,
         file: &FileName,
         purpose: Purpose,
-        holds: &[Kept],
-    ) -> Result<(), Failure> {
+        holds: &[KeptCheckpoint],
+    ) -> Result<(), SheafError> {
         let is_writing = matches!(purpose, Purpose::Save(_) | Purpose::Draft);
         if is_writing && self.format() == Format::Flat {
             flat_path(file)?;
@@ -51,7 +51,7 @@ impl Attempt<'_> {
         // The job that committed the newest may have died before it could publish it.
         if let (Format::Flat, Some(newest)) = (self.format(), holds.last()) {
             match is_writing {
-                true if self.context.host.flawed(Flaw::LateRename) => {}
+                true if self.context.host.flawed(InjectedBug::LateRename) => {}
                 true => self.retrying(|| folder.publish(newest.attempt, file)).await?,
                 false => _ = folder.publish(newest.attempt, file).await,
             }
@@ -64,9 +64,9 @@ impl Attempt<'_> {
         &self,
         file: &FileName,
         size: u64,
-        base: Option<&Kept>,
+        base: Option<&KeptCheckpoint>,
         arrays: &Contents,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         let Some(folder) = self.flat_folder() else { return Ok(()) };
         let old = base.map(|base| base.arrays.clone()).unwrap_or_default();
         let image = self.retrying(|| folder.create_image(self.id, file, size)).await?;
@@ -78,10 +78,10 @@ impl Attempt<'_> {
     }
 
     /// Does `step`, and again for as long as its failure may pass.
-    async fn retrying<T, F: Future<Output = Result<T, Failure>>>(
+    async fn retrying<T, F: Future<Output = Result<T, SheafError>>>(
         &self,
         step: impl Fn() -> F,
-    ) -> Result<T, Failure> {
+    ) -> Result<T, SheafError> {
         let mut tries = self.patience.tries(1);
         loop {
             match step().await {
@@ -94,10 +94,10 @@ impl Attempt<'_> {
         }
     }
 
-    async fn make_room_after(&self, failure: Failure) -> Failure {
+    async fn make_room_after(&self, failure: SheafError) -> SheafError {
         if failure.status == Status::NoSpace {
-            let keeper = Keeper::within(self.context.clone());
-            keeper.make_room(self.id, &BTreeSet::new(), false).await.ok();
+            let maintenance = Maintenance::within(self.context.clone());
+            maintenance.make_room(self.id, &BTreeSet::new(), false).await.ok();
         }
         failure
     }
@@ -112,7 +112,7 @@ impl Attempt<'_> {
         &mut self,
         folder: &Folder,
         manifest: &Manifest,
-    ) -> Result<Root, Failure> {
+    ) -> Result<Root, SheafError> {
         let (first, host) = (self.new_object(), &self.context.host);
         let serials = AtomicU32::new(0);
         let try_once = async || {
@@ -133,7 +133,7 @@ impl Attempt<'_> {
         folder: &Folder,
         source: Manifest,
         size: u64,
-    ) -> Result<Manifest, Failure> {
+    ) -> Result<Manifest, SheafError> {
         let image = Image::new(folder.reader(), source);
         let (mut rest, mut slices) = (ByteRange::new(0, size), Vec::new());
         while !rest.is_empty() {
@@ -157,7 +157,7 @@ async fn copy_segment(
     image: &Image,
     writer: &dyn SegmentWriter,
     mut rest: ByteRange,
-) -> Result<(Option<Slice>, ByteRange), Failure> {
+) -> Result<(Option<Slice>, ByteRange), SheafError> {
     let (window_bytes, mut entries, mut index_bytes) = (writer.stripe(), Vec::new(), 0);
     let memory = Budget::new(window_bytes as usize);
     while entries.len() < WINDOWS_A_SEGMENT
@@ -181,7 +181,7 @@ async fn next_window(
     image: &Image,
     rest: &mut ByteRange,
     limit: u64,
-) -> Result<Option<Extents>, Failure> {
+) -> Result<Option<Extents>, SheafError> {
     /// Extents that are read of each layer at a time.
     const BATCH: usize = 4096;
     let mut window = Extents::default();

@@ -6,8 +6,8 @@
 
 use futures::future::BoxFuture;
 use sheaf_catalog::Ledger;
-use sheaf_core::records::Kept;
-use sheaf_core::{AttemptId, Failure, FileName, Status};
+use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::{AttemptId, FileName, SheafError, Status};
 
 use crate::attempt::Attempt;
 
@@ -16,12 +16,12 @@ pub struct Hold<'a> {
     ledger: &'a Ledger,
     holder: AttemptId,
     file: FileName,
-    kept: Kept,
+    kept: KeptCheckpoint,
 }
 
 impl<'a> Hold<'a> {
     /// The caller vouches that the catalog has `attempt` holding `kept`.
-    pub fn new(attempt: &Attempt<'a>, file: &FileName, kept: Kept) -> Self {
+    pub fn new(attempt: &Attempt<'a>, file: &FileName, kept: KeptCheckpoint) -> Self {
         Self { ledger: &attempt.context.ledger, holder: attempt.id, file: file.clone(), kept }
     }
 
@@ -30,8 +30,8 @@ impl<'a> Hold<'a> {
     pub async fn lend<U, T>(
         &mut self,
         user: &mut U,
-        work: impl for<'u> Fn(&'u mut U, &'u Kept) -> BoxFuture<'u, Result<T, Failure>>,
-    ) -> Result<T, Failure> {
+        work: impl for<'u> Fn(&'u mut U, &'u KeptCheckpoint) -> BoxFuture<'u, Result<T, SheafError>>,
+    ) -> Result<T, SheafError> {
         loop {
             let failure = match work(user, &self.kept).await {
                 Err(why) if matches!(why.status, Status::Corrupt | Status::Unavailable) => why,
@@ -47,7 +47,7 @@ impl<'a> Hold<'a> {
 }
 
 /// A reader that cannot write to the catalog has only a hold that nobody else knows of.
-pub fn reclaimed_under_reader(file: &FileName, kept: &Kept) -> Failure {
+pub fn reclaimed_under_reader(file: &FileName, kept: &KeptCheckpoint) -> SheafError {
     let number = kept.number;
     Status::Expired
         .because(format!("checkpoint {number} of {file} was reclaimed while it was read"))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use sheaf_core::{AttemptId, Failure, Status};
+use sheaf_core::{AttemptId, SheafError, Status};
 
 use crate::Context;
 use crate::patience::Patience;
@@ -24,8 +24,8 @@ impl Lease<'_> {
     /// Does `work`, unless the attempt is found to be over first.
     pub async fn during<T>(
         &self,
-        work: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<T, Failure> {
+        work: impl Future<Output = Result<T, SheafError>>,
+    ) -> Result<T, SheafError> {
         tokio::select! {
             biased;
             result = work => result,
@@ -38,13 +38,13 @@ impl Lease<'_> {
     /// looks like damage. So a result that the catalog will not decide on must pass through here.
     pub async fn throughout<T>(
         &self,
-        work: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<T, Failure> {
+        work: impl Future<Output = Result<T, SheafError>>,
+    ) -> Result<T, SheafError> {
         let result = self.during(work).await;
         self.renew().await.and(result)
     }
 
-    async fn keep_renewing(&self) -> Result<Infallible, Failure> {
+    async fn keep_renewing(&self) -> Result<Infallible, SheafError> {
         let host = &self.context.host;
         host.sleep(self.first_due.saturating_sub(host.now())).await;
         loop {
@@ -53,7 +53,7 @@ impl Lease<'_> {
         }
     }
 
-    async fn renew(&self) -> Result<(), Failure> {
+    async fn renew(&self) -> Result<(), SheafError> {
         let (id, no_fences) = (self.id, BTreeSet::new());
         match self.patience.watch(self.context.ledger.renew(id, &no_fences)).await {
             true => Ok(()),

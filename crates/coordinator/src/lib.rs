@@ -1,22 +1,22 @@
 //! Driving an attempt to its outcome, and looking after what was committed.
 //!
-//! A [`Coordinator`] runs in the root of a job's tree, and a [`Keeper`] in each server. Both work
+//! A [`Coordinator`] runs in the root of a job's tree, and a [`Maintenance`] in each server. Both work
 //! through attempts: open one in the catalog, have the aggregators do the work, secure what they
 //! wrote, and commit. Neither holds anything that others need in order to learn the outcome.
 
 mod attempt;
 mod call;
-mod crew;
 mod dispatch;
 mod events;
 mod fencer;
 mod folder;
 mod hold;
-mod keeper;
 mod late_seal;
 mod lease;
+mod maintenance;
 mod patience;
 mod planner;
+mod pool;
 mod proxies;
 mod replicas;
 mod secure;
@@ -24,15 +24,16 @@ mod space;
 
 use std::sync::Arc;
 
-pub use call::{Coordinator, Surveyor};
-pub use keeper::{
-    Backlog, Change, Draft, DraftAccess, DraftTicket, Keeper, OpenCheckpoint, Recovered, Verdict,
+pub use call::{CensusSource, Coordinator};
+pub use maintenance::{
+    Backlog, Change, Draft, DraftAccess, DraftTicket, Maintenance, OpenCheckpoint, Recovered,
+    Verdict,
 };
-pub use keeper::{CheckedImage, FlatAttempt};
+pub use maintenance::{CheckedImage, FlatAttempt};
 pub use proxies::Proxy;
 use sheaf_catalog::Ledger;
 pub use sheaf_catalog::Opening;
-use sheaf_core::records::Fate;
+use sheaf_core::records::RunOutcomes;
 use sheaf_core::{AttemptId, Cluster, RunId, ServerId};
 use sheaf_net::Host;
 use sheaf_store::{Folder, Reader, SegmentReader, Servers};
@@ -68,7 +69,7 @@ impl Context {
     }
 
     /// Declares a run lost, and waits to learn what had become of its calls up to `id` by then.
-    pub async fn give_up(&self, id: AttemptId, reason: &str) -> Fate {
+    pub async fn give_up(&self, id: AttemptId, reason: &str) -> RunOutcomes {
         events::lost(id.run, reason);
         // A silence has already used most of the time that the ranks were promised an outcome in,
         // so silent servers get less than usual.
@@ -85,7 +86,7 @@ impl Context {
 
     /// As [`Self::give_up`], for a run's coordinator that `knows` the outcome of every call before
     /// `id`, and has proposed none for `id`. It needs no server, and lets the other ranks do without.
-    pub async fn end_run(&self, id: AttemptId, knows: &Fate, reason: &str) -> Fate {
+    pub async fn end_run(&self, id: AttemptId, knows: &RunOutcomes, reason: &str) -> RunOutcomes {
         if self.folder.is_some() {
             return self.give_up(id, reason).await;
         }
@@ -94,7 +95,7 @@ impl Context {
     }
 
     /// Waits until the catalog says that the coordinator has ended `run`.
-    async fn ended_by_coordinator(&self, run: RunId) -> Fate {
+    async fn ended_by_coordinator(&self, run: RunId) -> RunOutcomes {
         loop {
             self.host.sleep(self.cluster.suspicion() / 8).await;
             if let Ok(Some(fate)) = self.ledger.fate_if_ended(run).await {

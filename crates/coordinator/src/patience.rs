@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::{Failure, Status};
+use sheaf_core::{SheafError, Status};
 use sheaf_net::Backoff;
 
 use crate::Context;
@@ -98,7 +98,7 @@ impl Tries<'_> {
     /// Waits until the next try is due, or gives `failure` back if there is to be none.
     ///
     /// The last is one that *began* when patience was over, so a pause cannot use them up.
-    pub async fn bear(&mut self, failure: Failure) -> Result<(), Failure> {
+    pub async fn bear(&mut self, failure: SheafError) -> Result<(), SheafError> {
         let host = &self.patience.context.host;
         let now = host.now();
         let trouble = now - *self.first_failure.get_or_insert(now);

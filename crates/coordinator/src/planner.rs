@@ -4,41 +4,46 @@ use std::sync::Arc;
 
 use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::image::Manifest;
-use sheaf_core::layers::{Fold, plan_folds};
-use sheaf_core::message::aggregator::{Cell, Work};
+use sheaf_core::layers::{Compaction, plan_compactions};
+use sheaf_core::message::aggregator::{Cell, Task};
 use sheaf_core::plan::gather::{self, Holdings, NodeCell};
 use sheaf_core::plan::{self, Census, Domains, Sketch, Tally};
 use sheaf_core::{ByteRange, Cluster};
 
-use crate::call::Surveyor;
-use crate::dispatch::Chore;
+use crate::call::CensusSource;
+use crate::dispatch::PlannedTask;
 
 /// Plans the calls of one run.
 pub struct Planner<'a> {
     pub cluster: &'a Cluster,
-    pub tree: &'a dyn Surveyor,
+    pub tree: &'a dyn CensusSource,
     pub domains: Domains,
 }
 
 /// What a save does.
 pub struct SavePlan {
     /// The tasks. Those that write are in file order.
-    pub chores: Vec<Chore>,
+    pub chores: Vec<PlannedTask>,
     /// The layers that the save inherits.
     pub old: Manifest,
     /// What the tasks do to those.
-    pub folds: Vec<Fold>,
+    pub folds: Vec<Compaction>,
     /// The pieces that are known not to overlap once all tasks have succeeded.
     pub fingerprint: Option<Fingerprint>,
 }
 
-fn chore(work: fn(Cell) -> Work, range: ByteRange, mut tally: Tally, image: Manifest) -> Chore {
+fn chore(
+    work: fn(Cell) -> Task,
+    range: ByteRange,
+    mut tally: Tally,
+    image: Manifest,
+) -> PlannedTask {
     let cell = Cell { range, nodes: std::mem::take(&mut tally.nodes), image };
-    Chore { work: Arc::new(work(cell)), tally, owner: None }
+    PlannedTask { work: Arc::new(work(cell)), tally, owner: None }
 }
 
-fn node_chore(work: fn(Cell) -> Work, cell: NodeCell, image: Manifest) -> Chore {
-    Chore { owner: Some(cell.owner), ..chore(work, cell.range, cell.tally, image) }
+fn node_chore(work: fn(Cell) -> Task, cell: NodeCell, image: Manifest) -> PlannedTask {
+    PlannedTask { owner: Some(cell.owner), ..chore(work, cell.range, cell.tally, image) }
 }
 
 impl Planner<'_> {
@@ -63,15 +68,15 @@ impl Planner<'_> {
                 true => Vec::new(),
                 false => gather::checks(self.cluster, &cells),
             };
-            let save = |cell| node_chore(Work::Save, cell, Manifest::default());
-            let check = |(range, tally)| chore(Work::Check, range, tally, Manifest::default());
+            let save = |cell| node_chore(Task::Save, cell, Manifest::default());
+            let check = |(range, tally)| chore(Task::Check, range, tally, Manifest::default());
             let chores = gathered.into_iter().map(save).chain(checks.into_iter().map(check));
             return SavePlan { chores: chores.collect(), old, folds: Vec::new(), fingerprint };
         }
-        let folds = plan_folds(self.cluster, &old, &cells);
-        let save = |Fold { range, mut tally, absorbed, .. }| {
+        let folds = plan_compactions(self.cluster, &old, &cells);
+        let save = |Compaction { range, mut tally, absorbed, .. }| {
             tally.bytes = tally.bytes.max(absorbed.estimated_bytes());
-            chore(Work::Save, range, tally, absorbed)
+            chore(Task::Save, range, tally, absorbed)
         };
         SavePlan { chores: folds.iter().cloned().map(save).collect(), old, folds, fingerprint }
     }
@@ -92,28 +97,28 @@ impl Planner<'_> {
             let inherited = if is_covered { Manifest::default() } else { old.cut_to(range) };
             let has_bytes = tally.bytes > 0 || !inherited.layers.is_empty();
             tally.bytes = tally.bytes.max(inherited.estimated_bytes());
-            has_bytes.then(|| chore(Work::Save, range, tally, inherited))
+            has_bytes.then(|| chore(Task::Save, range, tally, inherited))
         };
         let (chores, (old, folds)) = (cells.into_iter().filter_map(save).collect(), <_>::default());
         SavePlan { chores, old, folds, fingerprint: None }
     }
 
     /// Plans a read of `image`, which has `size` bytes.
-    pub async fn load(&self, sketch: Sketch, size: u64, image: Manifest) -> Vec<Chore> {
+    pub async fn load(&self, sketch: Sketch, size: u64, image: Manifest) -> Vec<PlannedTask> {
         let image = image.without_parts();
         let bands = gather::bands_of(&image, size);
         if let (Some(bands), Domains::Local | Domains::Gather) = (&bands, self.domains)
             && let Some(cells) =
                 gather::mirror(&image, bands, self.tree.census(bands.clone()).await)
         {
-            let load = |(cell, image)| node_chore(Work::Load, cell, image);
+            let load = |(cell, image)| node_chore(Task::Load, cell, image);
             return cells.into_iter().map(load).collect();
         }
         let (mut cells, _) = self.survey(sketch, &image, size).await;
         if image.is_interleaved() {
             cells = gather::coarsen(self.cluster, &cells);
         }
-        let load = |(range, tally)| chore(Work::Load, range, tally, image.cut_to(range));
+        let load = |(range, tally)| chore(Task::Load, range, tally, image.cut_to(range));
         cells.into_iter().filter(|(_, tally)| tally.bytes > 0).map(load).collect()
     }
 

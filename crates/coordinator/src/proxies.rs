@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt};
 use sheaf_core::AttemptId;
 use sheaf_core::message::Renew;
 
-use crate::{Context, Surveyor};
+use crate::{CensusSource, Context};
 
 /// The most leaders, and the most servers, that are asked in one round. If the catalog is down,
 /// every job asks them in vain.
@@ -29,7 +29,7 @@ impl Context {
         &self,
         id: AttemptId,
         every: Duration,
-        tree: Option<&dyn Surveyor>,
+        tree: Option<&dyn CensusSource>,
     ) -> Infallible {
         loop {
             self.host.sleep(every / 2).await;

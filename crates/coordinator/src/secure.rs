@@ -11,18 +11,18 @@ use std::sync::Arc;
 
 use sheaf_catalog::Unknown;
 use sheaf_core::image::{Lost, Manifest, Part, Root, Segment, any_lost, distinct_parts};
-use sheaf_core::message::aggregator::{Done, Work};
-use sheaf_core::message::server::Refusal;
+use sheaf_core::message::aggregator::{Done, Task};
+use sheaf_core::message::server::ServerError;
 use sheaf_core::plan::{Domains, Tally};
-use sheaf_core::{AttemptId, Failure, ObjectId, ServerId, Status};
-use sheaf_net::{Flaw, Step};
+use sheaf_core::{AttemptId, ObjectId, ServerId, SheafError, Status};
+use sheaf_net::{InjectedBug, Step};
 use sheaf_store::{Lacking, SegmentWriter, Writer};
 
 use crate::Context;
 use crate::attempt::Attempt;
-use crate::dispatch::Chore;
-use crate::keeper::FIRST_RANK_EPOCH;
+use crate::dispatch::PlannedTask;
 use crate::late_seal::Sealed;
+use crate::maintenance::FIRST_RANK_EPOCH;
 
 /// However long they take, this many rounds are tried.
 const LEAST_ROUNDS: u32 = 5;
@@ -31,7 +31,7 @@ const LEAST_ROUNDS: u32 = 5;
 #[derive(Clone, Copy)]
 pub enum Fallback<'a> {
     /// Fail, unless one of these saves made it and can make it again from the ranks' buffers.
-    Redo(&'a [Chore]),
+    Redo(&'a [PlannedTask]),
     /// Leave it no worse than it was.
     Leave,
 }
@@ -60,7 +60,7 @@ impl Attempt<'_> {
         &mut self,
         manifests: Vec<Manifest>,
         fallback: Fallback<'_>,
-    ) -> Result<Vec<Root>, Failure> {
+    ) -> Result<Vec<Root>, SheafError> {
         if let (Some(folder), [manifest]) = (&self.context.folder, &manifests[..]) {
             return Ok(vec![self.make_durable_in(folder, manifest).await?]);
         }
@@ -87,7 +87,7 @@ impl Attempt<'_> {
     async fn try_to_secure(
         &mut self,
         candidate: &mut Candidate<'_>,
-    ) -> Result<Option<Vec<Root>>, Failure> {
+    ) -> Result<Option<Vec<Root>>, SheafError> {
         let roots = self.store(&candidate.manifests).await?;
         let lacking = match self.seal(candidate, &roots).await {
             Sealed::Answered(lacking) => self.confirm(candidate, &roots, lacking).await,
@@ -102,9 +102,12 @@ impl Attempt<'_> {
             return if can_commit { Ok(Some(roots)) } else { Err(Unknown::NoQuorum.into()) };
         };
         self.late.clear();
-        let why = refusal.as_ref().map_or("it does not answer".into(), Refusal::to_string);
-        let status =
-            if *refusal == Some(Refusal::NoSpace) { Status::NoSpace } else { Status::Unavailable };
+        let why = refusal.as_ref().map_or("it does not answer".into(), ServerError::to_string);
+        let status = if *refusal == Some(ServerError::NoSpace) {
+            Status::NoSpace
+        } else {
+            Status::Unavailable
+        };
         let failure =
             status.because(format!("server {server} cannot vouch for what it was given: {why}"));
         let (attempt, parts) = (self.id, lacking.len());
@@ -114,7 +117,7 @@ impl Attempt<'_> {
         Err(failure)
     }
 
-    async fn store(&mut self, manifests: &[Manifest]) -> Result<Vec<Root>, Failure> {
+    async fn store(&mut self, manifests: &[Manifest]) -> Result<Vec<Root>, SheafError> {
         self.last_epoch.0 += 1;
         let mut roots = Vec::new();
         for (serial, manifest) in (0..).zip(manifests) {
@@ -131,7 +134,7 @@ impl Attempt<'_> {
         let mut new = candidate.parts(roots);
         // The ranks of an open have had their own objects sealed, perhaps in an earlier boot.
         new.retain(|part| part.object.attempt == self.id && part.object.epoch < FIRST_RANK_EPOCH);
-        if host.flawed(Flaw::CommitBeforeSync) {
+        if host.flawed(InjectedBug::CommitBeforeSync) {
             let new: Vec<_> = new.into_iter().copied().collect();
             let (servers, delay) = (servers.clone(), host.sleep(cluster.suspicion() / 4));
             let seal_too_late = async move {
@@ -155,7 +158,7 @@ impl Attempt<'_> {
         mut lacking: Lacking,
     ) -> Lacking {
         let Context { host, servers, .. } = self.context;
-        if host.flawed(Flaw::CommitBeforeSync) {
+        if host.flawed(InjectedBug::CommitBeforeSync) {
             return lacking;
         }
         host.step(Step::Sealed).await;
@@ -167,15 +170,15 @@ impl Attempt<'_> {
             lacking.extend(retired.map(|part| ((part.server, part.object), None)));
         }
         lacking.extend(servers.confirm(parts.into_iter().copied()).await);
-        if host.flawed(Flaw::NoRewrite) { Lacking::new() } else { lacking }
+        if host.flawed(InjectedBug::NoRewrite) { Lacking::new() } else { lacking }
     }
 
     /// A server that has restarted is as good as any. One whose disk fails twice is not, and nor
     /// is one that the aggregators have heard of before this process has.
     fn shun_failing_disks(&mut self, lacking: &Lacking, warned: &mut BTreeSet<ServerId>) {
         let is_unknown = |server| self.context.cluster.server(server).is_none();
-        let is_failing = |server, refusal: &Option<Refusal>| match refusal {
-            Some(refusal) => *refusal != Refusal::Missing,
+        let is_failing = |server, refusal: &Option<ServerError>| match refusal {
+            Some(refusal) => *refusal != ServerError::Missing,
             None => is_unknown(server) || !self.context.servers.is_down(server),
         };
         let own = lacking.iter().filter(|((_, object), _)| object.attempt == self.id);
@@ -186,7 +189,7 @@ impl Attempt<'_> {
     }
 
     /// Replaces every segment that has a `lost` part, or says why one could not be.
-    async fn mend(&mut self, candidate: &mut Candidate<'_>, lost: Lost) -> Result<(), Failure> {
+    async fn mend(&mut self, candidate: &mut Candidate<'_>, lost: Lost) -> Result<(), SheafError> {
         let (rebuilt, unmended) = self.rebuild(&candidate.manifests, &lost).await?;
         self.adopt(candidate, rebuilt);
         self.fall_back(candidate, unmended).await
@@ -198,15 +201,15 @@ impl Attempt<'_> {
         &mut self,
         manifests: &[Manifest],
         lost: &Lost,
-    ) -> Result<(Vec<Rebuilt>, Vec<(Arc<Segment>, Failure)>), Failure> {
+    ) -> Result<(Vec<Rebuilt>, Vec<(Arc<Segment>, SheafError)>), SheafError> {
         let segments: BTreeMap<_, _> = manifests.iter().flat_map(Manifest::segments).collect();
         let harmed: Vec<_> =
             segments.into_values().filter(|segment| any_lost(&segment.parts, lost)).collect();
         let chore = |segment: &Arc<Segment>| {
             let own = segment.parts.iter().map(|part| (part.server, part.object));
             let work =
-                Work::Mend(segment.clone(), own.filter(|part| lost.contains(part)).collect());
-            Chore {
+                Task::Rebuild(segment.clone(), own.filter(|part| lost.contains(part)).collect());
+            PlannedTask {
                 work: Arc::new(work),
                 tally: Tally { bytes: segment.bytes, ..Tally::default() },
                 owner: None,
@@ -237,8 +240,8 @@ impl Attempt<'_> {
     async fn fall_back(
         &mut self,
         candidate: &mut Candidate<'_>,
-        unmended: Vec<(Arc<Segment>, Failure)>,
-    ) -> Result<(), Failure> {
+        unmended: Vec<(Arc<Segment>, SheafError)>,
+    ) -> Result<(), SheafError> {
         let (mut again, mut undone, mut failures) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         for (segment, failure) in unmended {
             let is_old = segment.parts.iter().all(|part| part.object.attempt != self.id);
@@ -286,7 +289,7 @@ impl<'a> Candidate<'a> {
     }
 
     /// The save that can make a segment again.
-    fn maker_of(&self, segment: &Segment) -> Option<&'a Chore> {
+    fn maker_of(&self, segment: &Segment) -> Option<&'a PlannedTask> {
         let Fallback::Redo(saves) = self.fallback else { return None };
         let top = self.manifests[0].layers.first()?;
         let slice = top.iter().find(|slice| slice.segment.id == segment.id)?;
@@ -294,7 +297,7 @@ impl<'a> Candidate<'a> {
     }
 
     /// Has the layer that a save has added hold what `save` has now `done`, and not what it did before.
-    fn replace_on_top(&mut self, save: &Chore, done: Done) {
+    fn replace_on_top(&mut self, save: &PlannedTask, done: Done) {
         let top = &mut self.manifests[0].layers[0];
         top.retain(|slice| !save.makes(slice));
         top.extend(save.slices(done));

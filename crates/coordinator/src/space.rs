@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use std::future::pending;
 
 use sheaf_core::{AttemptId, Epoch};
-use sheaf_net::Task;
+use sheaf_net::JoinHandle;
 
-use crate::{Context, Keeper};
+use crate::{Context, Maintenance};
 
 /// One attempt's efforts to free space.
 pub struct Cleanup {
@@ -17,7 +17,7 @@ pub struct Cleanup {
     attempt: AttemptId,
     /// The epochs whose objects no manifest will name.
     revoked: BTreeSet<Epoch>,
-    running: Option<Task<()>>,
+    running: Option<JoinHandle<()>>,
     has_run: bool,
 }
 
@@ -33,10 +33,10 @@ impl Cleanup {
 
     /// Starts to free space, unless that is under way.
     pub fn start(&mut self) {
-        let (keeper, attempt) = (Keeper::within(self.context.clone()), self.attempt);
+        let (maintenance, attempt) = (Maintenance::within(self.context.clone()), self.attempt);
         let (revoked, is_first) = (self.revoked.clone(), !self.has_run);
         let free = async move {
-            if let Err(why) = keeper.make_room(attempt, &revoked, is_first).await {
+            if let Err(why) = maintenance.make_room(attempt, &revoked, is_first).await {
                 tracing::warn!(%attempt, "cannot free space: {why}");
             }
         };

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::folder::FolderOptions;
 use crate::message::job::Node;
-use crate::{AggregatorId, Failure, ServerId, Status};
+use crate::{AggregatorId, ServerId, SheafError, Status};
 
 /// The contents of `cluster.toml`. Addresses are `host:port`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -201,7 +201,7 @@ impl Cluster {
     }
 
     /// Reads and checks the text of a cluster file.
-    pub fn parse(text: &str) -> Result<Self, Failure> {
+    pub fn parse(text: &str) -> Result<Self, SheafError> {
         let invalid = |flaw: &str| Status::Invalid.because(format!("bad cluster file: {flaw}"));
         let cluster: Self = toml::from_str(text).map_err(|error| invalid(&error.to_string()))?;
         cluster.flaw().map_or(Ok(cluster), |flaw| Err(invalid(flaw)))

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::at_most;
-use crate::records::{File, Kept};
+use crate::records::{File, KeptCheckpoint};
 use crate::{AttemptId, Checkpoint, RunId};
 
 /// The number of a draft's first revision.
@@ -46,7 +46,7 @@ pub struct Revision {
     /// The draft.
     pub draft: RunId,
     /// Its bytes. The number is one more with every change.
-    pub kept: Kept,
+    pub kept: KeptCheckpoint,
     /// See [`Member::overlay`].
     pub overlay: u64,
     /// Whether the real file has these bytes.

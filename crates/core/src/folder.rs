@@ -18,7 +18,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, Call, Epoch, Failure, FileName, ObjectId, RunId, Status};
+use crate::{AttemptId, Call, Epoch, FileName, ObjectId, RunId, SheafError, Status};
 
 /// The directory that holds everything but flat files.
 pub const OWN_DIR: &str = ".sheaf";
@@ -144,7 +144,7 @@ pub fn staged_descriptions(attempt: AttemptId) -> [String; 2] {
 }
 
 /// The path of a flat file. It is the file's name, which must lead to a place of its own.
-pub fn flat_path(file: &FileName) -> Result<&str, Failure> {
+pub fn flat_path(file: &FileName) -> Result<&str, SheafError> {
     let is_plain = |part: &str| {
         !matches!(part, "" | "." | ".." | PROBE)
             && !part.ends_with(DESCRIPTION_SUFFIX)

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, Status};
+use crate::{SheafError, Status};
 
 macro_rules! numbers {
     ($($(#[$doc:meta])* $name:ident($integer:ty);)*) => {$(
@@ -90,7 +90,7 @@ impl FileName {
     pub const MAX_LENGTH: usize = 1024;
 
     /// Accepts any text that is safe to print and could not be taken for a way out of a folder.
-    pub fn new(name: &str) -> Result<Self, Failure> {
+    pub fn new(name: &str) -> Result<Self, SheafError> {
         let flaw = if name.is_empty() {
             "is empty"
         } else if name.len() > Self::MAX_LENGTH {
@@ -123,9 +123,9 @@ impl FileName {
 }
 
 impl TryFrom<String> for FileName {
-    type Error = Failure;
+    type Error = SheafError;
 
-    fn try_from(name: String) -> Result<Self, Failure> {
+    fn try_from(name: String) -> Result<Self, SheafError> {
         let name = Self(name);
         name.draft_owner().map_or_else(|| Self::new(&name.0), |owner| Ok(Self::of_draft(owner)))
     }

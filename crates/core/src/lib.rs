@@ -7,8 +7,8 @@ pub mod catalog_log;
 pub mod cluster;
 pub mod codec;
 pub mod draft;
+mod error;
 pub mod extents;
-mod failure;
 pub mod fingerprint;
 pub mod folder;
 mod ids;
@@ -30,7 +30,7 @@ mod testing;
 pub mod window;
 
 pub use cluster::Cluster;
-pub use failure::{Failure, Status};
+pub use error::{SheafError, Status};
 pub use ids::{
     AggregatorId, AttemptId, Boot, Call, Checkpoint, Epoch, FileName, NodeId, ObjectId, Rank,
     RunId, ServerId,

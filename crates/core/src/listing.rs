@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::extents::Extents;
-use crate::message::job::{Edition, Listing};
+use crate::message::job::{ListVersion, Listing};
 use crate::plan::Census;
 use crate::{ByteRange, NodeId, Rank};
 
@@ -36,7 +36,7 @@ impl RankList {
 #[derive(Debug, Clone, Default)]
 pub struct NodeLists {
     ranks: BTreeMap<Rank, Arc<RankList>>,
-    edition: Edition,
+    edition: ListVersion,
 }
 
 impl NodeLists {
@@ -53,7 +53,7 @@ impl NodeLists {
     }
 
     /// Whatever was worked out from the lists holds for as long as this stays the same.
-    pub fn edition(&self) -> Edition {
+    pub fn edition(&self) -> ListVersion {
         self.edition
     }
 

@@ -17,7 +17,8 @@ use crate::draft::DraftRecord;
 use crate::folder::{FilePolicy, Format};
 use crate::image::Root;
 use crate::{
-    AttemptId, Call, Checkpoint, Epoch, Failure, FileName, Outcome, Report, RunId, ServerId, Status,
+    AttemptId, Call, Checkpoint, Epoch, FileName, Outcome, Report, RunId, ServerId, SheafError,
+    Status,
 };
 
 /// The bytes that a save may bring a file's record to. The catalog takes twice as many, which
@@ -43,14 +44,14 @@ pub struct Rendezvous {
 /// One outcome is enough to keep: a call is decided only once every rank has entered it, and so
 /// has returned from the call before.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Fate {
+pub struct RunOutcomes {
     /// The last call that the coordinator decided.
     pub decided: Option<(Call, Outcome)>,
     /// Why no further call can succeed, if none can.
     pub lost: Option<String>,
 }
 
-impl Fate {
+impl RunOutcomes {
     /// What every rank must return from `call`, if that is settled.
     pub fn outcome(&self, call: Call) -> Option<Outcome> {
         match (&self.decided, &self.lost) {
@@ -77,7 +78,7 @@ pub struct Run {
     /// The job's name.
     pub job: String,
     /// The outcomes that a rank could still ask for.
-    pub fate: Fate,
+    pub fate: RunOutcomes,
     /// Whether its coordinator has found it lost, with no commit in doubt. Then `fate` is right even
     /// if the catalog has lost changes.
     pub ended_by_coordinator: bool,
@@ -86,7 +87,7 @@ pub struct Run {
 impl Run {
     /// A run of `job` that has decided nothing yet.
     pub fn new(job: impl Into<String>) -> Self {
-        Self { job: job.into(), fate: Fate::default(), ended_by_coordinator: false }
+        Self { job: job.into(), fate: RunOutcomes::default(), ended_by_coordinator: false }
     }
 }
 
@@ -101,7 +102,7 @@ pub struct OpenAttempt {
     pub file: FileName,
     /// The checkpoints that it reads, inherits from or repairs, as they were when it began.
     #[serde(deserialize_with = "at_most::<MAX_KEPT, _, _>")]
-    pub holds: Vec<Kept>,
+    pub holds: Vec<KeptCheckpoint>,
     /// The epochs whose writes servers must refuse.
     pub fenced: BTreeSet<Epoch>,
     /// If the record stays unchanged for this long, the run is declared lost.
@@ -112,9 +113,9 @@ pub struct OpenAttempt {
 
 /// Which server looks after the cluster. Only a hint: two keepers at once do no harm.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Duty {
+pub struct MaintenanceOwner {
     /// The server.
-    pub keeper: ServerId,
+    pub server: ServerId,
     /// Raised to show life.
     pub renewals: u64,
 }
@@ -134,7 +135,7 @@ pub enum Purpose {
 
 /// A committed checkpoint that is still kept.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Kept {
+pub struct KeptCheckpoint {
     /// Its number.
     pub number: Checkpoint,
     /// The attempt that saved it. Unlike the number, this never recurs.
@@ -159,7 +160,7 @@ pub struct Kept {
 pub struct File {
     /// Oldest first.
     #[serde(deserialize_with = "at_most::<MAX_KEPT, _, _>")]
-    pub kept: Vec<Kept>,
+    pub kept: Vec<KeptCheckpoint>,
     /// The numbers that were committed and have since been reclaimed, oldest first.
     #[serde(deserialize_with = "at_most::<MAX_SERIES, _, _>")]
     pub expired: Vec<Series>,
@@ -196,7 +197,11 @@ impl File {
     }
 
     /// The checkpoints that an attempt must hold, or why it cannot begin.
-    pub fn begin(&self, name: &FileName, purpose: Purpose) -> Result<Vec<Kept>, Failure> {
+    pub fn begin(
+        &self,
+        name: &FileName,
+        purpose: Purpose,
+    ) -> Result<Vec<KeptCheckpoint>, SheafError> {
         match (purpose, self.kept.last()) {
             (_, None) if name.draft_owner().is_some() => Err(Status::PeerLost
                 .because("the draft is gone: it was closed, or its owner was silent for too long")),
@@ -216,7 +221,7 @@ impl File {
         }
     }
 
-    fn find(&self, name: &FileName, number: Checkpoint) -> Result<&Kept, Failure> {
+    fn find(&self, name: &FileName, number: Checkpoint) -> Result<&KeptCheckpoint, SheafError> {
         self.kept.iter().find(|kept| kept.number == number).ok_or_else(|| {
             let has = |series: &Series| {
                 (series.first..=series.last).contains(&number.0)
@@ -236,10 +241,10 @@ impl File {
         &mut self,
         name: &FileName,
         base: Option<AttemptId>,
-        new: Kept,
+        new: KeptCheckpoint,
         keep: u32,
         stored_size: fn(&Self) -> usize,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         if self.kept.last().map(|newest| newest.attempt) != base {
             return Err(Status::Conflict.because(format!(
                 "another job committed to {name}, or removed it, while checkpoint {} was written",
@@ -274,7 +279,7 @@ impl File {
     }
 
     /// Points a checkpoint at its repaired manifest, if it is still kept and still has the old one.
-    pub fn repair(&mut self, before: &Kept, root: &Root) {
+    pub fn repair(&mut self, before: &KeptCheckpoint, root: &Root) {
         if let Some(kept) = self.kept.iter_mut().find(|kept| *kept == before) {
             kept.root = root.clone();
         }
@@ -290,10 +295,10 @@ mod tests {
         100 * file.kept.len()
     }
 
-    fn kept(number: u64) -> Kept {
+    fn kept(number: u64) -> KeptCheckpoint {
         let attempt = AttemptId { run: RunId(1), call: Call(number) };
         let (report, root, arrays) = Default::default();
-        Kept {
+        KeptCheckpoint {
             number: Checkpoint(number),
             attempt,
             size: 0,
@@ -308,13 +313,13 @@ mod tests {
     #[test]
     fn whichever_comes_first_is_the_outcome() {
         let success = || Ok(Report::default());
-        let mut committed_first = Fate::default();
+        let mut committed_first = RunOutcomes::default();
         assert!(committed_first.decide(Call(1), success).is_ok());
         committed_first.give_up("rank 3 died");
         assert_eq!(committed_first.outcome(Call(1)), Some(success()));
         assert_eq!(committed_first.decide(Call(2), success).unwrap_err().status, Status::PeerLost);
 
-        let mut lost_first = Fate::default();
+        let mut lost_first = RunOutcomes::default();
         lost_first.give_up("rank 3 died");
         assert!(lost_first.decide(Call(1), || panic!("must not commit")).is_err());
     }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::Contents;
-use crate::{AttemptId, Checkpoint, Failure};
+use crate::{AttemptId, Checkpoint, SheafError};
 
 /// How a collective call ended. It is the same on every rank.
-pub type Outcome = Result<Report, Failure>;
+pub type Outcome = Result<Report, SheafError>;
 
 /// What a call did, and where its time went.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use crate::arrays::Contents;
 use crate::codec::checked;
 use crate::plan::{Sketch, work};
 use crate::table::Table;
-use crate::{AttemptId, ByteRange, Checkpoint, Failure, FileName, MAX_FILE_SIZE, Rank, Status};
+use crate::{AttemptId, ByteRange, Checkpoint, FileName, MAX_FILE_SIZE, Rank, SheafError, Status};
 
 /// The arguments of a call on which all ranks must agree.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,7 +103,7 @@ pub struct Demand {
 }
 
 /// A demand, or the first thing found wrong with it.
-pub type Summary = Result<Demand, Failure>;
+pub type Summary = Result<Demand, SheafError>;
 
 impl Demand {
     /// What one rank asks for.
@@ -139,7 +139,7 @@ impl Demand {
     }
 
     /// Refuses a piece past the end of a file of `size` bytes.
-    pub fn check_size(&self, size: u64) -> Result<(), Failure> {
+    pub fn check_size(&self, size: u64) -> Result<(), SheafError> {
         match self.furthest {
             Some((range, rank)) if range.end > size => Err(Status::Invalid.because(format!(
                 "rank {rank}'s piece at {range} ends past the file's size of {size}"

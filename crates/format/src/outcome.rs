@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use prost::{Message, Oneof};
 use sheaf_core::codec::Malformed;
-use sheaf_core::{Call, Checkpoint, Failure, Outcome, Phases, Report, Status, Traffic};
+use sheaf_core::{Call, Checkpoint, Outcome, Phases, Report, SheafError, Status, Traffic};
 
 use crate::arrays::{decode_arrays, encode_arrays};
 use crate::fields::{nanoseconds, optional, required};
@@ -118,7 +118,7 @@ struct FailureSchema {
     message: String,
 }
 
-impl TryFrom<FailureSchema> for Failure {
+impl TryFrom<FailureSchema> for SheafError {
     type Error = Malformed;
 
     fn try_from(failure: FailureSchema) -> Result<Self, Malformed> {
@@ -160,7 +160,7 @@ impl From<&(Call, Outcome)> for DecisionSchema {
     fn from((call, outcome): &(Call, Outcome)) -> Self {
         let outcome = match outcome {
             Ok(report) => OutcomeSchema::Success(report.into()),
-            Err(Failure { status, message }) => OutcomeSchema::Failure(FailureSchema {
+            Err(SheafError { status, message }) => OutcomeSchema::Failure(FailureSchema {
                 status: *status as u32,
                 message: message.clone(),
             }),

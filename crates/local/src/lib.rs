@@ -32,6 +32,6 @@ pub use cluster::{CLUSTER_FILE, LocalCluster, write_site};
 pub use life::{Life, State};
 pub use nix::sys::signal::Signal;
 pub use process::{Process, Role};
-pub use ranks::{Ranks, Share, fresh_job_name};
+pub use ranks::{NodeRanks, Ranks, fresh_job_name};
 pub use shape::{Shape, describe};
 pub use throwaway::Throwaway;

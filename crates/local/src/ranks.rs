@@ -30,7 +30,7 @@ pub fn fresh_job_name() -> String {
 
 /// The part of a job that runs on this machine.
 #[derive(Debug, Clone)]
-pub struct Share {
+pub struct NodeRanks {
     /// The cluster file or the folder, unless the ranks are to find it by themselves.
     pub location: Option<Location>,
     /// The name that all shares of the job have in common.
@@ -43,7 +43,7 @@ pub struct Share {
     pub nodes: Vec<String>,
 }
 
-impl Share {
+impl NodeRanks {
     /// A whole job with a fresh name, on nodes `n0`, `n1` and so on.
     pub fn whole(location: impl Into<Location>, size: u32, nodes: u32) -> Self {
         let (job, nodes) = (fresh_job_name(), Self::numbered_nodes(0..nodes));

@@ -91,7 +91,7 @@ pub enum DiskAccess {
 
 /// A deliberate bug, there to show that the checks would catch it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Flaw {
+pub enum InjectedBug {
     /// Servers take writes from any epoch.
     NoFence,
     /// Servers seal objects without syncing their bytes.
@@ -124,7 +124,7 @@ pub enum Flaw {
     ReusedLogNumber,
 }
 
-impl Flaw {
+impl InjectedBug {
     /// The flaws that only a folder shows.
     pub const IN_FOLDER: [Self; 7] = [
         Self::UnsyncedFiles,

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use sheaf_core::extents::Extents;
-use sheaf_core::{Failure, Status};
+use sheaf_core::{SheafError, Status};
 
 use crate::Buffer;
 
@@ -119,7 +119,7 @@ pub fn is_full(error: &io::Error) -> bool {
 }
 
 /// What a caller is told when Sheaf could not `verb` the file that is shown as `path`.
-pub fn file_failure(verb: &str, path: &str, error: &io::Error) -> Failure {
+pub fn file_failure(verb: &str, path: &str, error: &io::Error) -> SheafError {
     use io::ErrorKind::*;
     let (status, advice) = match error.kind() {
         StorageFull | QuotaExceeded => (Status::NoSpace, ""),
@@ -136,7 +136,7 @@ pub fn file_failure(verb: &str, path: &str, error: &io::Error) -> Failure {
 }
 
 /// What a caller is told when the folder itself, which is shown as `path`, cannot be looked at.
-pub fn folder_failure(path: &str, error: &io::Error) -> Failure {
+pub fn folder_failure(path: &str, error: &io::Error) -> SheafError {
     match error.kind() {
         io::ErrorKind::NotFound => Status::Invalid.because(format!(
             "SHEAF_STORE names {path}, which does not exist; make it first, where all nodes see it"
@@ -151,7 +151,7 @@ impl dyn FileSystem {
         &'a self,
         verb: &'a str,
         path: &'a str,
-    ) -> impl Fn(io::Error) -> Failure + 'a {
+    ) -> impl Fn(io::Error) -> SheafError + 'a {
         move |error| file_failure(verb, &self.show(path), &error)
     }
 

@@ -18,7 +18,9 @@ use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
 
-use crate::{Address, DiskAccess, FileSystem, Flaw, Interface, Listener, Pipe, SharedMemory, Step};
+use crate::{
+    Address, DiskAccess, FileSystem, InjectedBug, Interface, Listener, Pipe, SharedMemory, Step,
+};
 
 /// What a machine must provide. Roles use it through [`Host`].
 pub trait Machine: Send + Sync + 'static {
@@ -77,7 +79,7 @@ pub trait Machine: Send + Sync + 'static {
         std::future::ready(()).boxed()
     }
     /// Whether a test has asked for this bug.
-    fn has_flaw(&self, _flaw: Flaw) -> bool {
+    fn has_flaw(&self, _flaw: InjectedBug) -> bool {
         false
     }
 }
@@ -107,12 +109,12 @@ impl Host {
     pub fn task<T: Send + 'static>(
         &self,
         future: impl Future<Output = T> + Send + 'static,
-    ) -> Task<T> {
+    ) -> JoinHandle<T> {
         let (sender, output) = oneshot::channel();
         let work = AssertUnwindSafe(future).catch_unwind().map(|output| drop(sender.send(output)));
         let (work, abort) = abortable(work);
         self.spawn(work.map(drop).boxed());
-        Task { output, abort: Some(abort) }
+        JoinHandle { output, abort: Some(abort) }
     }
 
     /// Runs work that blocks. Once this has been polled, the work runs even if it is dropped.
@@ -162,7 +164,7 @@ impl Host {
     }
 
     /// Whether to misbehave. Never in a release build.
-    pub fn flawed(&self, flaw: Flaw) -> bool {
+    pub fn flawed(&self, flaw: InjectedBug) -> bool {
         cfg!(debug_assertions) && self.has_flaw(flaw)
     }
 }
@@ -177,25 +179,25 @@ impl std::ops::Deref for Host {
 
 /// A running task. Awaiting it gives its output, and dropping it stops it.
 #[must_use = "a task stops when its handle is dropped"]
-pub struct Task<T> {
+pub struct JoinHandle<T> {
     output: oneshot::Receiver<std::thread::Result<T>>,
     abort: Option<AbortHandle>,
 }
 
-impl<T: 'static> Task<T> {
+impl<T: 'static> JoinHandle<T> {
     /// Lets the task run on by itself.
     pub fn detach(mut self) {
         self.abort = None;
     }
 }
 
-impl<T> Drop for Task<T> {
+impl<T> Drop for JoinHandle<T> {
     fn drop(&mut self) {
         self.abort.as_ref().inspect(|abort| abort.abort());
     }
 }
 
-impl<T: 'static> Future for Task<T> {
+impl<T: 'static> Future for JoinHandle<T> {
     type Output = T;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {

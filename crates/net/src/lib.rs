@@ -24,14 +24,14 @@ mod watched;
 
 pub use arena::{Arena, Lease};
 pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
-pub use fault::{DiskAccess, Flaw, Step};
+pub use fault::{DiskAccess, InjectedBug, Step};
 pub use file_system::{
     FileKind, FileSystem, OpenFile, OpenMode, file_failure, folder_failure, if_present, is_full,
     parent_dir,
 };
-pub use host::{Backoff, Host, Machine, Secret, Task};
+pub use host::{Backoff, Host, JoinHandle, Machine, Secret};
 pub use interface::Interface;
-pub use link::{Link, LinkError, Vigil};
+pub use link::{KeepAlive, Link, LinkError};
 pub use peer::Peer;
 pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
 pub use service::{Answer, Incoming, Router, Service, serve};

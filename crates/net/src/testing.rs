@@ -16,7 +16,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Address, DiskAccess, Flaw, Frame, Listener, Machine, Pipe, Receiver, Sender, Step, Watched,
+    Address, DiskAccess, Frame, InjectedBug, Listener, Machine, Pipe, Receiver, Sender, Step,
+    Watched,
 };
 
 /// The machine. All that runs on it shares one network.
@@ -25,7 +26,7 @@ pub struct Bench {
     draws: AtomicU64,
     listeners: Mutex<BTreeMap<String, UnboundedSender<Pipe>>>,
     /// The deliberate bug that is switched on.
-    pub flaw: Mutex<Option<Flaw>>,
+    pub flaw: Mutex<Option<InjectedBug>>,
     /// Whoever reaches this step waits there.
     pub held: Arc<Watched<Option<Step>>>,
     /// Disk jobs of this kind do not begin.
@@ -111,7 +112,7 @@ impl Machine for Bench {
         async move { held.wait_until(|held| *held != Some(step)).await }.boxed()
     }
 
-    fn has_flaw(&self, flaw: Flaw) -> bool {
+    fn has_flaw(&self, flaw: InjectedBug) -> bool {
         *self.flaw.lock() == Some(flaw)
     }
 }

@@ -21,7 +21,7 @@ use sheaf_catalog::{CopyUpdate, Ledger, Unknown};
 use sheaf_core::Cluster;
 use sheaf_core::catalog_log::{Changes, History, LogPosition, Policy};
 use sheaf_core::message::server::{
-    CopyDescription, CopyPage, CopyPosition, MAX_BATCH, Refusal, Replicate,
+    CopyDescription, CopyPage, CopyPosition, MAX_BATCH, Replicate, ServerError,
 };
 use sheaf_net::{Backoff, DiskAccess};
 use sheaf_store::Servers;
@@ -42,7 +42,7 @@ pub struct CatalogCopy {
     /// Never held while waiting for the catalog.
     files: Arc<tokio::sync::Mutex<Files>>,
     /// The number of the last update that ran to its end, and how it went. Held during an update.
-    last_update: Arc<tokio::sync::Mutex<(u64, Result<(), Refusal>)>>,
+    last_update: Arc<tokio::sync::Mutex<(u64, Result<(), ServerError>)>>,
     updates_begun: AtomicU64,
     /// The bytes of objects that have been deleted since the server started.
     deleted: AtomicU64,
@@ -108,20 +108,20 @@ impl Server {
     pub(crate) async fn replicate(
         self: Arc<Self>,
         request: Replicate,
-    ) -> Result<LogPosition, Refusal> {
+    ) -> Result<LogPosition, ServerError> {
         let Replicate { position, keys } = request;
         if self.copy.has_caught_up() && self.copy.position() == position {
             return Ok(position);
         }
         // Also for a position that is older than the copy: the catalog may have gone back to it.
         self.update_copy(keys).await?;
-        let unknown = || Refusal::Failed("the server's catalog has no such change".into());
+        let unknown = || ServerError::Failed("the server's catalog has no such change".into());
         let history = self.copy.history.lock();
         history.includes(position).then(|| history.position()).ok_or_else(unknown)
     }
 
     /// Makes sure that the copy includes `position`, which may be old.
-    pub(crate) async fn reach(self: &Arc<Self>, position: LogPosition) -> Result<(), Refusal> {
+    pub(crate) async fn reach(self: &Arc<Self>, position: LogPosition) -> Result<(), ServerError> {
         if self.copy.history.lock().includes(position) {
             return Ok(());
         }
@@ -129,7 +129,7 @@ impl Server {
     }
 
     /// The result of an update that began after this call did. Callers that wait together share one.
-    async fn update_copy(self: &Arc<Self>, keys: Vec<String>) -> Result<(), Refusal> {
+    async fn update_copy(self: &Arc<Self>, keys: Vec<String>) -> Result<(), ServerError> {
         let (begun, server) = (self.copy.updates_begun.load(SeqCst), self.clone());
         let mut last_update = self.copy.last_update.clone().lock_owned().await;
         if last_update.0 > begun {
@@ -145,10 +145,10 @@ impl Server {
             sender.send(result)
         };
         self.host.task(update).detach();
-        result.await.unwrap_or(Err(Refusal::OutOfTouch))
+        result.await.unwrap_or(Err(ServerError::OutOfTouch))
     }
 
-    async fn fetch_and_store(self: &Arc<Self>, keys: Vec<String>) -> Result<(), Refusal> {
+    async fn fetch_and_store(self: &Arc<Self>, keys: Vec<String>) -> Result<(), ServerError> {
         loop {
             let Files { is_damaged, reads, .. } = *self.copy.files.lock().await;
             let Some(changes) = self.fetch_changes(is_damaged, keys.clone()).await? else {
@@ -167,7 +167,7 @@ impl Server {
         &self,
         is_damaged: bool,
         keys: Vec<String>,
-    ) -> Result<Option<Changes>, Refusal> {
+    ) -> Result<Option<Changes>, ServerError> {
         let (ledger, position) = (&self.copy.ledger, self.copy.position());
         let read = async || {
             let found = match is_damaged {
@@ -176,7 +176,7 @@ impl Server {
             };
             match found {
                 Err(Unknown::Outdated(_)) => Err(self.report_outdated(position).await),
-                found => found.map_err(|_| Refusal::OutOfTouch),
+                found => found.map_err(|_| ServerError::OutOfTouch),
             }
         };
         let mut update = read().await?;
@@ -187,7 +187,10 @@ impl Server {
         }
         let CopyUpdate { changes, ended, is_verified } = update;
         if let Some(policy) = changes.policy.as_ref().filter(|p| p.cluster != self.cluster.id) {
-            return Err(Refusal::Failed(format!("the catalog is cluster {}'s", policy.cluster)));
+            return Err(ServerError::Failed(format!(
+                "the catalog is cluster {}'s",
+                policy.cluster
+            )));
         }
         if !is_verified {
             return self.verify_catalog().await.map(|()| None);
@@ -204,7 +207,7 @@ impl Server {
         Ok(Some(changes))
     }
 
-    async fn verify_catalog(&self) -> Result<(), Refusal> {
+    async fn verify_catalog(&self) -> Result<(), ServerError> {
         let cluster = self.latest_cluster().await;
         let ask_servers = async || {
             let peers = Servers::new(&self.host, &cluster, 0, 1);
@@ -212,7 +215,7 @@ impl Server {
             answers.insert(self.id, self.locate_copy().await);
             answers
         };
-        self.copy.ledger.verify(&cluster, ask_servers).await.map_err(|_| Refusal::OutOfTouch)
+        self.copy.ledger.verify(&cluster, ask_servers).await.map_err(|_| ServerError::OutOfTouch)
     }
 
     pub(crate) async fn locate_copy(&self) -> CopyPosition {
@@ -227,20 +230,20 @@ impl Server {
     }
 
     /// Stops all use of a catalog that has lost changes, unless it is another cluster's.
-    async fn report_outdated(&self, position: LogPosition) -> Refusal {
+    async fn report_outdated(&self, position: LogPosition) -> ServerError {
         let why = format!("it lacks change {}, which server {} has", position.index, self.id);
         if self.copy.ledger.mark_outdated(&self.cluster.id, position, &why).await == Ok(true) {
             let reason = Unknown::Outdated(why);
             tracing::error!(event = "catalog_outdated", server = self.id.0, "{reason}");
         }
-        Refusal::OutOfTouch
+        ServerError::OutOfTouch
     }
 
     async fn store_changes(
         self: &Arc<Self>,
         mut files: OwnedMutexGuard<Files>,
         changes: Changes,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), ServerError> {
         if changes.history.position() == self.copy.position() && !files.is_damaged {
             return Ok(());
         }
@@ -277,14 +280,14 @@ impl Server {
     }
 
     /// The copy as the disk has it, which is what a recovery can fetch.
-    async fn read_copy(self: &Arc<Self>) -> Result<Changes, Refusal> {
+    async fn read_copy(self: &Arc<Self>) -> Result<Changes, ServerError> {
         let mut files = self.copy.files.clone().lock_owned().await;
         files.reads += 1;
         let read = self.on_disk(move |server| files.files.read(&*server.disk));
         read.await.map_err(|error| refusal(&error))
     }
 
-    pub(crate) async fn describe_copy(self: Arc<Self>) -> Result<CopyDescription, Refusal> {
+    pub(crate) async fn describe_copy(self: Arc<Self>) -> Result<CopyDescription, ServerError> {
         let (ledger, limit) = (&self.copy.ledger, self.cluster.suspicion() / 5);
         let outdated = self.host.timeout(limit, ledger.ask_for(limit, || ledger.why_outdated()));
         let outdated = outdated.await.and_then(Result::ok).flatten();
@@ -300,7 +303,7 @@ impl Server {
     pub(crate) async fn fetch_copy(
         self: Arc<Self>,
         after: Option<String>,
-    ) -> Result<CopyPage, Refusal> {
+    ) -> Result<CopyPage, ServerError> {
         let Changes { history, policy, records: all, .. } = self.read_copy().await?;
         let (mut records, mut bytes) = (Vec::new(), 0);
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::image::Part;
-use sheaf_core::message::server::{Refusal, Refused};
+use sheaf_core::message::server::{Refused, ServerError};
 
 use crate::damage::damage;
 use crate::disk::Stat;
@@ -25,7 +25,7 @@ impl Server {
         Refused(verdicts.await.into_iter().flatten().collect())
     }
 
-    async fn confirm_part(self: &Arc<Self>, part: Part) -> Result<(), Refusal> {
+    async fn confirm_part(self: &Arc<Self>, part: Part) -> Result<(), ServerError> {
         let (seen, stat) = self.with_object(part.object, Self::look).await?;
         if stat != seen.stat {
             // Someone else has touched the file. It counts again once it is checked and synced.
@@ -34,15 +34,15 @@ impl Server {
         }
         // A name that was written in two lives of the server holds only what came in one of them.
         let complete = seen.boot == part.boot && seen.taken >= part.bytes;
-        if complete { Ok(()) } else { Err(Refusal::Missing) }
+        if complete { Ok(()) } else { Err(ServerError::Missing) }
     }
 
     /// A sealed and undamaged object as it was last seen, and its file as it is now.
-    fn look(&self, object: &Object) -> Result<(Seen, Stat), Refusal> {
+    fn look(&self, object: &Object) -> Result<(Seen, Stat), ServerError> {
         let seen = match &*object.state.lock() {
             State::Sealed { damaged: false, seen } => *seen,
-            State::Sealed { .. } => return Err(Refusal::Damaged),
-            State::Open(_) => return Err(Refusal::Missing),
+            State::Sealed { .. } => return Err(ServerError::Damaged),
+            State::Open(_) => return Err(ServerError::Missing),
             State::Dropped(why) => return Err(why.clone()),
         };
         let seen = seen.map_or_else(|| self.load_trailer(object).map(|(_, seen)| seen), Ok)?;
@@ -52,7 +52,7 @@ impl Server {
 
     /// Syncs a file that was changed behind our back and has proved intact, and accepts it as it
     /// is.
-    fn adopt(&self, object: &Object, stat: Stat) -> Result<(), Refusal> {
+    fn adopt(&self, object: &Object, stat: Stat) -> Result<(), ServerError> {
         let sync = || self.disk.sync(&Kind::Sealed.name(object.id));
         let (file, folder) = self.folder_syncs.after(&*self.disk, sync);
         file.and(folder).map_err(|error| self.blame(object, &damage(&error.to_string())))?;

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
 use sheaf_core::ObjectId;
-use sheaf_core::message::server::Refusal;
+use sheaf_core::message::server::ServerError;
 
 use crate::format::Kind;
 use crate::objects::{Object, State};
@@ -20,20 +20,20 @@ pub fn damage(what: &str) -> io::Error {
 }
 
 /// What a client is told of the disk's error.
-pub fn refusal(error: &io::Error) -> Refusal {
+pub fn refusal(error: &io::Error) -> ServerError {
     match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Refusal::NoSpace,
-        io::ErrorKind::NotFound => Refusal::Missing,
-        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => Refusal::Damaged,
-        _ => Refusal::Failed(format!("the disk failed: {error}")),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ServerError::NoSpace,
+        io::ErrorKind::NotFound => ServerError::Missing,
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => ServerError::Damaged,
+        _ => ServerError::Failed(format!("the disk failed: {error}")),
     }
 }
 
 impl Server {
     /// Acts on an error that came of using `object`, whose gate the caller holds.
-    pub(crate) fn blame(&self, object: &Object, error: &io::Error) -> Refusal {
+    pub(crate) fn blame(&self, object: &Object, error: &io::Error) -> ServerError {
         let (id, why) = (object.id, refusal(error));
-        let is_damage = matches!(why, Refusal::Damaged | Refusal::Missing);
+        let is_damage = matches!(why, ServerError::Damaged | ServerError::Missing);
         let mut state = object.state.lock();
         let record = match &mut *state {
             State::Dropped(earlier) => return earlier.clone(),
@@ -43,7 +43,7 @@ impl Server {
             }
             State::Sealed { damaged: damaged @ false, .. } if is_damage => {
                 *damaged = true;
-                if why == Refusal::Damaged { Self::mark_damaged } else { Self::mark_gone }
+                if why == ServerError::Damaged { Self::mark_damaged } else { Self::mark_gone }
             }
             // Old news, or something like a lack of descriptors, which is not the object's fault.
             State::Sealed { .. } => return why,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::future::OptionFuture;
 use sheaf_core::ObjectId;
-use sheaf_core::message::server::{Delete, Inventory, MAX_BATCH, Refusal};
+use sheaf_core::message::server::{Delete, Inventory, MAX_BATCH, ServerError};
 
 use crate::damage::refusal;
 use crate::format::Kind;
@@ -23,7 +23,7 @@ impl Server {
     pub(crate) async fn inventory(
         self: Arc<Self>,
         Inventory { attempts, after }: Inventory,
-    ) -> Result<Vec<ObjectId>, Refusal> {
+    ) -> Result<Vec<ObjectId>, ServerError> {
         self.costs.pay(Charge::default()).await;
         let attempts = BTreeSet::from_iter(attempts);
         if let Some(names) = self.objects.lock().of_attempts(&attempts) {
@@ -45,7 +45,7 @@ impl Server {
 
     /// A catalog that is outdated, or is another cluster's, takes needed objects for garbage. So
     /// the server deletes only by a state of the catalog that its own copy has been in.
-    pub(crate) async fn delete(self: Arc<Self>, request: Delete) -> Result<(), Refusal> {
+    pub(crate) async fn delete(self: Arc<Self>, request: Delete) -> Result<(), ServerError> {
         let Delete { objects, position } = request;
         self.reach(position).await?;
         self.costs.pay(Charge::default()).await;
@@ -65,7 +65,7 @@ impl Server {
         let object = OptionFuture::from(known.map(Object::exclusive)).await;
         let removed = self.on_disk(move |server| {
             if let Some(object) = &object {
-                *object.state.lock() = State::Dropped(Refusal::Missing);
+                *object.state.lock() = State::Dropped(ServerError::Missing);
             }
             let removed = server.remove_files(id);
             server.forget(id);

@@ -15,9 +15,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
-use sheaf_core::message::server::{MAX_BATCH, Refusal};
+use sheaf_core::message::server::{MAX_BATCH, ServerError};
 use sheaf_core::{AttemptId, Cluster, Epoch, ObjectId};
-use sheaf_net::{Flaw, Host, Watched};
+use sheaf_net::{Host, InjectedBug, Watched};
 
 use crate::recent::Recent;
 
@@ -35,9 +35,9 @@ struct Standing {
 }
 
 impl Standing {
-    fn verdict(&self, epoch: Epoch, now: Duration) -> Option<Result<(), Refusal>> {
+    fn verdict(&self, epoch: Epoch, now: Duration) -> Option<Result<(), ServerError>> {
         if self.over || self.fenced.contains(&epoch) {
-            return Some(Err(Refusal::Fenced));
+            return Some(Err(ServerError::Fenced));
         }
         (now < self.trusted_until).then_some(Ok(()))
     }
@@ -68,8 +68,8 @@ impl Fences {
     }
 
     /// Whether `object` may be written at this moment, if that is known without asking.
-    pub fn verdict(&self, object: ObjectId) -> Option<Result<(), Refusal>> {
-        if self.host.flawed(Flaw::NoFence) {
+    pub fn verdict(&self, object: ObjectId) -> Option<Result<(), ServerError>> {
+        if self.host.flawed(InjectedBug::NoFence) {
             return Some(Ok(()));
         }
         let attempt = self.attempts.lock().get(object.attempt)?.clone();
@@ -77,8 +77,8 @@ impl Fences {
     }
 
     /// Finds out whether `object` may be written.
-    pub async fn admit(&self, object: ObjectId) -> Result<(), Refusal> {
-        if self.host.flawed(Flaw::NoFence) {
+    pub async fn admit(&self, object: ObjectId) -> Result<(), ServerError> {
+        if self.host.flawed(InjectedBug::NoFence) {
             return Ok(());
         }
         let attempt = self.attempt(object.attempt);
@@ -92,7 +92,7 @@ impl Fences {
             standing.verdict(object.epoch, now)
         };
         let verdict = self.host.timeout(self.patience, attempt.wait_for(look)).await;
-        verdict.unwrap_or(Err(Refusal::OutOfTouch))
+        verdict.unwrap_or(Err(ServerError::OutOfTouch))
     }
 
     /// Refuses these epochs from now on.

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use sheaf_core::ObjectId;
-use sheaf_core::message::server::Refusal;
+use sheaf_core::message::server::ServerError;
 
 use crate::damage::refusal;
 use crate::disk::{Disk, if_present};
@@ -68,7 +68,7 @@ fn restamp_if_unused(disk: &dyn Disk, contents: &[u8]) -> io::Result<()> {
     }
     match stamp(disk, contents) {
         // A server must be able to start on a full disk.
-        Err(error) if refusal(&error) == Refusal::NoSpace => Ok(()),
+        Err(error) if refusal(&error) == ServerError::NoSpace => Ok(()),
         stamped => stamped,
     }
 }

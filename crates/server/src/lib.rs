@@ -37,7 +37,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use sheaf_catalog::Ledger;
-use sheaf_core::{Cluster, Failure, ServerId, Status};
+use sheaf_core::{Cluster, ServerId, SheafError, Status};
 use sheaf_net::{Address, Host, Service};
 
 pub use sheaf_format::server as format;
@@ -54,12 +54,12 @@ pub async fn run(
     id: ServerId,
     disk: Arc<dyn Disk>,
     ledger: Ledger,
-) -> Result<Infallible, Failure> {
+) -> Result<Infallible, SheafError> {
     listen(Server::start(host, cluster, id, disk, ledger).await?, &Service::default()).await
 }
 
 /// As [`run`], for a server that has already started. Its listener also answers for `guest`.
-pub async fn listen(server: Arc<Server>, guest: &Service) -> Result<Infallible, Failure> {
+pub async fn listen(server: Arc<Server>, guest: &Service) -> Result<Infallible, SheafError> {
     let Server { host, cluster, id, .. } = &*server;
     let unknown = || Status::Invalid.because(format!("the cluster file has no server {id}"));
     let address = Address::Network(cluster.server(*id).ok_or_else(unknown)?.address.clone());

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use sheaf_core::ObjectId;
-use sheaf_core::message::server::Refusal;
+use sheaf_core::message::server::ServerError;
 
 use crate::damage::refusal;
 use crate::folder;
@@ -40,7 +40,7 @@ impl Page {
 
 impl Server {
     /// The object with this name.
-    pub(crate) async fn find(self: &Arc<Self>, id: ObjectId) -> Result<Arc<Object>, Refusal> {
+    pub(crate) async fn find(self: &Arc<Self>, id: ObjectId) -> Result<Arc<Object>, ServerError> {
         self.look_up(id, |objects, id| objects.get(id)).await
     }
 
@@ -48,8 +48,8 @@ impl Server {
     pub(crate) async fn look_up(
         self: &Arc<Self>,
         id: ObjectId,
-        take: impl FnOnce(&mut Objects, ObjectId) -> Result<Arc<Object>, Refusal>,
-    ) -> Result<Arc<Object>, Refusal> {
+        take: impl FnOnce(&mut Objects, ObjectId) -> Result<Arc<Object>, ServerError>,
+    ) -> Result<Arc<Object>, ServerError> {
         loop {
             let evictions = {
                 let mut objects = self.objects.lock();

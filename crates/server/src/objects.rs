@@ -14,7 +14,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use sheaf_core::message::server::Refusal;
+use sheaf_core::message::server::ServerError;
 use sheaf_core::{AttemptId, Boot, Epoch, ObjectId};
 use tokio::sync::{
     OwnedMutexGuard, OwnedRwLockReadGuard, OwnedRwLockWriteGuard, OwnedSemaphorePermit, RwLock,
@@ -44,14 +44,14 @@ pub struct Object {
     pub id: ObjectId,
     pub state: Mutex<State>,
     /// How making its file went. The first write to reach the disk does that.
-    pub created: OnceLock<Result<(), Refusal>>,
+    pub created: OnceLock<Result<(), ServerError>>,
     gate: Arc<RwLock<()>>,
 }
 
 pub enum State {
     Open(Box<Open>),
     Sealed { damaged: bool, seen: Option<Seen> },
-    Dropped(Refusal),
+    Dropped(ServerError),
 }
 
 pub struct Open {
@@ -111,10 +111,12 @@ impl Object {
     }
 
     /// Looks at, or changes, an object that is open.
-    pub fn if_open<T>(&self, visit: impl FnOnce(&mut Open) -> T) -> Result<T, Refusal> {
+    pub fn if_open<T>(&self, visit: impl FnOnce(&mut Open) -> T) -> Result<T, ServerError> {
         match &mut *self.state.lock() {
             State::Open(open) => Ok(visit(open)),
-            State::Sealed { .. } => Err(Refusal::Failed(format!("object {} is sealed", self.id))),
+            State::Sealed { .. } => {
+                Err(ServerError::Failed(format!("object {} is sealed", self.id)))
+            }
             State::Dropped(why) => Err(why.clone()),
         }
     }
@@ -128,7 +130,7 @@ impl Object {
     }
 
     /// Waits for a stripe of an open object.
-    pub async fn lock(&self, slot: u32) -> Result<StripeLock, Refusal> {
+    pub async fn lock(&self, slot: u32) -> Result<StripeLock, ServerError> {
         let lock = self.if_open(|open| {
             if !open.locks.contains_key(&slot) {
                 open.memory.merge(reserve(open.memory.semaphore(), STRIPE_MEMORY)?);
@@ -139,9 +141,9 @@ impl Object {
     }
 }
 
-fn reserve(memory: &Arc<Semaphore>, bytes: usize) -> Result<OwnedSemaphorePermit, Refusal> {
+fn reserve(memory: &Arc<Semaphore>, bytes: usize) -> Result<OwnedSemaphorePermit, ServerError> {
     let permit = memory.clone().try_acquire_many_owned(bytes as u32);
-    permit.map_err(|_| Refusal::Failed("too much has been written and not sealed".into()))
+    permit.map_err(|_| ServerError::Failed("too much has been written and not sealed".into()))
 }
 
 pub struct Objects {
@@ -186,13 +188,13 @@ impl Objects {
     }
 
     /// The object, if it is in memory.
-    pub fn get(&self, id: ObjectId) -> Result<Arc<Object>, Refusal> {
-        self.present.get(&id).cloned().ok_or(Refusal::Missing)
+    pub fn get(&self, id: ObjectId) -> Result<Arc<Object>, ServerError> {
+        self.present.get(&id).cloned().ok_or(ServerError::Missing)
     }
 
     /// The object for a write. It starts out open and empty if its name is new, which the caller
     /// must have looked up.
-    pub fn get_or_open(&mut self, id: ObjectId, boot: Boot) -> Result<Arc<Object>, Refusal> {
+    pub fn get_or_open(&mut self, id: ObjectId, boot: Boot) -> Result<Arc<Object>, ServerError> {
         self.writes += 1;
         if self.knows(id) {
             let object = self.get(id)?;

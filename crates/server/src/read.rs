@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sheaf_core::codec::checksum;
-use sheaf_core::message::server::{Read, Refusal};
+use sheaf_core::message::server::{Read, ServerError};
 use sheaf_core::{ByteRange, ObjectId};
 use sheaf_net::{Budget, Buffer, DiskAccess, Permit};
 
@@ -30,12 +30,12 @@ pub struct Wanted {
 
 impl Server {
     /// The bytes, and a permit for their memory.
-    pub(crate) async fn read(self: Arc<Self>, read: Read) -> Result<(Bytes, Permit), Refusal> {
+    pub(crate) async fn read(self: Arc<Self>, read: Read) -> Result<(Bytes, Permit), ServerError> {
         let _place = self.enter()?;
-        let (slot, start) = self.geometry.locate(read.offset).ok_or(Refusal::Missing)?;
+        let (slot, start) = self.geometry.locate(read.offset).ok_or(ServerError::Missing)?;
         let range = ByteRange::at(start, u64::from(read.length));
         if range.end > self.geometry.stripe {
-            return Err(Refusal::Failed("a read must stay within one stripe".into()));
+            return Err(ServerError::Failed("a read must stay within one stripe".into()));
         }
         let wanted = Wanted { slot, range: Some(range), checksum: read.checksum };
         let found = self.fetch(read.object, wanted, &self.outgoing).await?;
@@ -49,11 +49,11 @@ impl Server {
         id: ObjectId,
         wanted: Wanted,
         budget: &Budget,
-    ) -> Result<(Bytes, Permit), Refusal> {
+    ) -> Result<(Bytes, Permit), ServerError> {
         let object = self.find(id).await?.shared().await;
         let lock = match object.if_open(|open| open.trailer.stripes.contains_key(&wanted.slot)) {
             Ok(true) => Some(object.lock(wanted.slot).await?),
-            Ok(false) => return Err(Refusal::Missing),
+            Ok(false) => return Err(ServerError::Missing),
             Err(_) => None,
         };
         let range = wanted.range.unwrap_or(ByteRange::new(0, self.geometry.stripe));
@@ -67,19 +67,19 @@ impl Server {
         .await
     }
 
-    fn read_stripe(&self, object: &Object, wanted: Wanted) -> Result<Bytes, Refusal> {
+    fn read_stripe(&self, object: &Object, wanted: Wanted) -> Result<Bytes, ServerError> {
         let of_slot = |trailer: &Trailer| trailer.stripes.get(&wanted.slot).cloned();
         let (kind, checksums) = match object.if_open(|open| of_slot(&open.trailer)) {
             Ok(checksums) => (Kind::Open, checksums),
             Err(_) => match self.trailer(object) {
                 Ok(trailer) => (Kind::Sealed, of_slot(&trailer)),
-                Err(Refusal::Damaged) => {
-                    return self.salvage(object, wanted).ok_or(Refusal::Damaged);
+                Err(ServerError::Damaged) => {
+                    return self.salvage(object, wanted).ok_or(ServerError::Damaged);
                 }
                 Err(refusal) => return Err(refusal),
             },
         };
-        let checksums = checksums.ok_or(Refusal::Missing)?;
+        let checksums = checksums.ok_or(ServerError::Missing)?;
         if wanted.checksum.is_some_and(|known| known != checksums.whole()) {
             return Err(
                 self.blame(object, &damage("a stripe is not the one that its reader knows"))
@@ -87,7 +87,7 @@ impl Server {
         }
         let range = wanted.range.unwrap_or(ByteRange::new(0, checksums.length()));
         if range.end > checksums.length() {
-            return Err(Refusal::Missing);
+            return Err(ServerError::Missing);
         }
         let bytes = self.read_blocks(&kind.name(object.id), wanted.slot, &checksums, range);
         bytes.map_err(|error| self.blame(object, &error))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::ObjectId;
-use sheaf_core::message::server::{Refusal, Refused};
+use sheaf_core::message::server::{Refused, ServerError};
 
 use crate::folder::mend_stamp;
 use crate::format::{Kind, Stamp};
@@ -103,7 +103,7 @@ impl Server {
         self: &Arc<Self>,
         id: ObjectId,
         rest: Duration,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), ServerError> {
         for slot in self.with_object(id, Self::slots).await? {
             self.fetch(id, Wanted { slot, range: None, checksum: None }, &self.scratch).await?;
             if !rest.is_zero() {
@@ -113,10 +113,10 @@ impl Server {
         Ok(())
     }
 
-    fn slots(&self, object: &Object) -> Result<Vec<u32>, Refusal> {
+    fn slots(&self, object: &Object) -> Result<Vec<u32>, ServerError> {
         match &*object.state.lock() {
             State::Open(open) => return Ok(open.trailer.stripes.keys().copied().collect()),
-            State::Sealed { damaged: true, .. } => return Err(Refusal::Damaged),
+            State::Sealed { damaged: true, .. } => return Err(ServerError::Damaged),
             State::Dropped(why) => return Err(why.clone()),
             State::Sealed { .. } => {}
         }

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use sheaf_core::ObjectId;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::{Refusal, Refused};
-use sheaf_net::{DiskAccess, Flaw, Step};
+use sheaf_core::message::server::{Refused, ServerError};
+use sheaf_net::{DiskAccess, InjectedBug, Step};
 use tokio::sync::oneshot;
 
 use crate::damage::damage;
@@ -30,7 +30,7 @@ impl Server {
             parts.into_iter().partition(|part| part.boot == self.boot);
         self.seal_open_ones(ours.iter().map(|part| part.object).collect()).await;
         let Refused(mut refused) = self.confirm(ours).await;
-        refused.extend(earlier.iter().map(|part| (part.object, Refusal::Missing)));
+        refused.extend(earlier.iter().map(|part| (part.object, ServerError::Missing)));
         Refused(refused)
     }
 
@@ -115,7 +115,7 @@ impl Server {
     }
 
     fn sync_file(&self, object: &Object) -> io::Result<()> {
-        if self.host.flawed(Flaw::NoDataSync) {
+        if self.host.flawed(InjectedBug::NoDataSync) {
             return Ok(());
         }
         self.disk.sync(&Kind::Open.name(object.id))
@@ -124,7 +124,7 @@ impl Server {
     /// Renames the files, syncs the folder once, and only then calls the objects sealed.
     fn publish(&self, batch: Vec<Exclusive>) {
         let rename_all = || batch.iter().map(|object| self.rename(object.id)).collect::<Vec<_>>();
-        let (renamed, synced) = if self.host.flawed(Flaw::NoFolderSync) {
+        let (renamed, synced) = if self.host.flawed(InjectedBug::NoFolderSync) {
             (rename_all(), Ok(()))
         } else {
             self.folder_syncs.after(&*self.disk, rename_all)

@@ -13,9 +13,9 @@ use sheaf_catalog::Ledger;
 use sheaf_core::message::Renew;
 use sheaf_core::message::server::{
     Confirm, Counters, Delete, DescribeCopy, Fence, FetchCopy, Health, Hello, Inventory,
-    LocateCopy, Probe, Read, Refusal, Replicate, Scrub, Seal, Write,
+    LocateCopy, Probe, Read, Replicate, Scrub, Seal, ServerError, Write,
 };
-use sheaf_core::{Boot, Cluster, Failure, ObjectId, ServerId, Status};
+use sheaf_core::{Boot, Cluster, ObjectId, ServerId, SheafError, Status};
 use sheaf_net::{
     Answer, Budget, DiskAccess, Host, Incoming, Listener, Router, Service, retain_buffers,
 };
@@ -81,7 +81,7 @@ impl Server {
         id: ServerId,
         disk: Arc<dyn Disk>,
         ledger: Ledger,
-    ) -> Result<Arc<Self>, Failure> {
+    ) -> Result<Arc<Self>, SheafError> {
         let geometry = Geometry::new(cluster.stripe, disk.alignment()).ok_or_else(|| {
             Status::Invalid.because("the stripe size is not a multiple of the disk's alignment")
         })?;
@@ -123,7 +123,7 @@ impl Server {
 
     /// Answers and scrubs, until the folder is removed or replaced. What is there then is not the
     /// disk that this life vouched for, and only a new life can make sense of it.
-    pub async fn serve(self: Arc<Self>, listener: Box<dyn Listener>) -> Failure {
+    pub async fn serve(self: Arc<Self>, listener: Box<dyn Listener>) -> SheafError {
         self.serve_with(listener, &Service::default()).await
     }
 
@@ -132,7 +132,7 @@ impl Server {
         self: Arc<Self>,
         listener: Box<dyn Listener>,
         guest: &Service,
-    ) -> Failure {
+    ) -> SheafError {
         let answer =
             sheaf_net::serve(&self.host, listener, self.service(guest), self.cluster.suspicion());
         tokio::select! {
@@ -224,9 +224,9 @@ impl Server {
     }
 
     /// Counts a read or a write, and gives it a place to wait.
-    pub(crate) fn enter(&self) -> Result<SemaphorePermit<'_>, Refusal> {
+    pub(crate) fn enter(&self) -> Result<SemaphorePermit<'_>, ServerError> {
         self.counters.lock().requests += 1;
-        self.waiting.try_acquire().map_err(|_| Refusal::Failed("too many requests".into()))
+        self.waiting.try_acquire().map_err(|_| ServerError::Failed("too many requests".into()))
     }
 
     /// Runs `work` when the disk has room for it. If this is dropped, all of it runs or none.
@@ -256,8 +256,8 @@ impl Server {
     pub(crate) async fn with_object<T: Send + 'static>(
         self: &Arc<Self>,
         id: ObjectId,
-        work: impl FnOnce(&Self, &Object) -> Result<T, Refusal> + Send + 'static,
-    ) -> Result<T, Refusal> {
+        work: impl FnOnce(&Self, &Object) -> Result<T, ServerError> + Send + 'static,
+    ) -> Result<T, ServerError> {
         let object = self.find(id).await?.shared().await;
         self.on_disk(move |server| work(server, &object)).await
     }
@@ -273,10 +273,10 @@ impl Server {
     }
 }
 
-fn unusable(id: ServerId, error: Unusable) -> Failure {
+fn unusable(id: ServerId, error: Unusable) -> SheafError {
     let status = match &error {
         Unusable::Foreign(_) | Unusable::OtherVersion(_) => Status::Invalid,
-        Unusable::Disk(error) if refusal(error) == Refusal::NoSpace => Status::NoSpace,
+        Unusable::Disk(error) if refusal(error) == ServerError::NoSpace => Status::NoSpace,
         Unusable::Disk(_) => Status::Unavailable,
     };
     status.because(format!("server {id} cannot use its folder: {error}"))

@@ -9,7 +9,7 @@
 //! them could have in progress. Near the reserve each writes one stripe at a time, to keep that small.
 
 use parking_lot::{Mutex, MutexGuard};
-use sheaf_core::message::server::Refusal;
+use sheaf_core::message::server::ServerError;
 
 use crate::disk::{Disk, Space};
 use crate::server::DISK_DEPTH;
@@ -34,7 +34,7 @@ impl Reserve {
         &self,
         disk: &dyn Disk,
         stripe: u64,
-    ) -> Result<Option<MutexGuard<'_, ()>>, Refusal> {
+    ) -> Result<Option<MutexGuard<'_, ()>>, ServerError> {
         let has_room = |writes_each: u64| {
             disk.space().is_none_or(|space| {
                 space.available >= reserve(space) + space.sharing.servers * writes_each * stripe
@@ -44,7 +44,7 @@ impl Reserve {
             return Ok(None);
         }
         let turn = self.one_at_a_time.lock();
-        if has_room(1) { Ok(Some(turn)) } else { Err(Refusal::NoSpace) }
+        if has_room(1) { Ok(Some(turn)) } else { Err(ServerError::NoSpace) }
     }
 }
 

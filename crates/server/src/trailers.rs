@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use sheaf_core::ObjectId;
-use sheaf_core::message::server::Refusal;
+use sheaf_core::message::server::ServerError;
 
 use crate::damage::damage;
 use crate::format::{Kind, Trailer, Unreadable, record};
@@ -16,7 +16,7 @@ use crate::server::Server;
 
 impl Server {
     /// The trailer of an object that is not open.
-    pub(crate) fn trailer(&self, object: &Object) -> Result<Arc<Trailer>, Refusal> {
+    pub(crate) fn trailer(&self, object: &Object) -> Result<Arc<Trailer>, ServerError> {
         if let State::Dropped(why) = &*object.state.lock() {
             return Err(why.clone());
         }
@@ -25,7 +25,10 @@ impl Server {
     }
 
     /// Reads a sealed object's trailer from the disk, whatever is cached.
-    pub(crate) fn load_trailer(&self, object: &Object) -> Result<(Arc<Trailer>, Seen), Refusal> {
+    pub(crate) fn load_trailer(
+        &self,
+        object: &Object,
+    ) -> Result<(Arc<Trailer>, Seen), ServerError> {
         let (trailer, now) =
             self.read_trailer(object.id).map_err(|error| self.blame(object, &error))?;
         if let State::Sealed { seen, .. } = &mut *object.state.lock() {

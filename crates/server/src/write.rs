@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sheaf_core::message::server::{Refusal, Write};
+use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::{Boot, ByteRange};
 use sheaf_net::{Buffer, Permit, Step};
 
@@ -52,10 +52,14 @@ struct Ready {
 }
 
 impl Server {
-    pub(crate) async fn write(self: Arc<Self>, write: Write, bulk: Bytes) -> Result<Boot, Refusal> {
+    pub(crate) async fn write(
+        self: Arc<Self>,
+        write: Write,
+        bulk: Bytes,
+    ) -> Result<Boot, ServerError> {
         let _place = self.enter()?;
         let outcome = self.write_unless_fenced(write, bulk).await;
-        if outcome == Err(Refusal::Fenced) {
+        if outcome == Err(ServerError::Fenced) {
             self.counters.lock().fenced_writes += 1;
         }
         outcome.map(|()| self.boot)
@@ -65,10 +69,10 @@ impl Server {
         self: &Arc<Self>,
         write: Write,
         bulk: Bytes,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), ServerError> {
         let bytes = bulk.len() as u64;
         let cuts = split(self.geometry, write.offset, bulk)
-            .ok_or_else(|| Refusal::Failed("the write is too long, or too far out".into()))?;
+            .ok_or_else(|| ServerError::Failed("the write is too long, or too far out".into()))?;
         self.fences.admit(write.object).await?;
         self.seal_early().await;
         let ready = Arc::new(self.prepare(&write, cuts).await?);
@@ -91,7 +95,11 @@ impl Server {
     }
 
     /// Takes the locks, and pays what the model asks.
-    async fn prepare(self: &Arc<Self>, write: &Write, cuts: Vec<Cut>) -> Result<Ready, Refusal> {
+    async fn prepare(
+        self: &Arc<Self>,
+        write: &Write,
+        cuts: Vec<Cut>,
+    ) -> Result<Ready, ServerError> {
         let open = |objects: &mut Objects, id| objects.get_or_open(id, self.boot);
         let object = self.look_up(write.object, open).await?.shared().await;
         let (mut patches, mut charge) = (Vec::new(), Charge::default());
@@ -115,7 +123,7 @@ impl Server {
         Ok(Ready { patches, _scratch: scratch, object })
     }
 
-    fn apply(&self, Ready { patches, object, .. }: &Ready) -> Result<(), Refusal> {
+    fn apply(&self, Ready { patches, object, .. }: &Ready) -> Result<(), ServerError> {
         object.if_open(|_| ())?;
         let name = Kind::Open.name(object.id);
         let create = || self.disk.create(&name).map_err(|error| self.blame(object, &error));

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use sheaf_core::arrays::{Block, Contents, Metadata, Rows};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::table::Table;
-use sheaf_core::{AttemptId, Checkpoint, Failure, Outcome, Piece, Rank, Status};
+use sheaf_core::{AttemptId, Checkpoint, Outcome, Piece, Rank, SheafError, Status};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::memory::{Borrowed, Region};
@@ -45,7 +45,7 @@ impl Pinned {
     }
 
     /// The reverse of [`Self::to_bytes`].
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Failure> {
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, SheafError> {
         let foreign =
             |_| Status::Invalid.because("this version of Sheaf did not pin that checkpoint");
         let (file, number, size, arrays, saved_by) = decode(bytes).map_err(foreign)?;
@@ -97,7 +97,11 @@ impl Job {
     }
 
     /// Finds a checkpoint, or the newest, and what it holds. This too is collective.
-    pub fn pin(&mut self, file: &str, checkpoint: Option<Checkpoint>) -> Result<Pinned, Failure> {
+    pub fn pin(
+        &mut self,
+        file: &str,
+        checkpoint: Option<Checkpoint>,
+    ) -> Result<Pinned, SheafError> {
         let report = self.read_all(file, checkpoint, &[], &mut [])?;
         let (number, size, saved_by) = (report.checkpoint, report.file_size, report.saved_by);
         Ok(Pinned { file: file.to_owned(), number, size, arrays: report.arrays, saved_by })

@@ -11,7 +11,7 @@ use sheaf_catalog::Ledger;
 use sheaf_coordinator::Context;
 use sheaf_core::arrays::Contents;
 use sheaf_core::table::MAX_BUFFER;
-use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Status};
+use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
 use sheaf_net::os::{Location, Runtime, Site};
 
 use crate::background::Background;
@@ -42,12 +42,12 @@ impl Drop for ReleaseBuffers {
 
 impl Job {
     /// Joins the job that the environment describes, and waits for all its other ranks.
-    pub fn join() -> Result<Self, Failure> {
+    pub fn join() -> Result<Self, SheafError> {
         Self::join_with(&Settings::from_env()?)
     }
 
     /// Joins the job that `settings` describe, and waits for all its other ranks.
-    pub fn join_with(settings: &Settings) -> Result<Self, Failure> {
+    pub fn join_with(settings: &Settings) -> Result<Self, SheafError> {
         let (site, runtime, context) = connect(&settings.location)?;
         let member = block_on(&runtime, Member::join(context, settings, &site.scope()))?;
         let (member, runtime) = (Arc::new(Mutex::new(member)), Arc::new(runtime));
@@ -165,7 +165,7 @@ pub(crate) async unsafe fn call_with_buffer(
 }
 
 /// Opens a cluster file or a folder, and starts a thread from which to reach it.
-pub(crate) fn connect(location: &Location) -> Result<(Site, Runtime, Context), Failure> {
+pub(crate) fn connect(location: &Location) -> Result<(Site, Runtime, Context), SheafError> {
     let site = Site::for_rank(location)?;
     let runtime = Runtime::new(&site, 1).map_err(|error| {
         Status::Unavailable.because(format!("cannot start a thread: {error}; see ulimit -u and -n"))
@@ -177,6 +177,6 @@ pub(crate) fn connect(location: &Location) -> Result<(Site, Runtime, Context), F
 }
 
 /// What a panic becomes.
-pub(crate) fn internal_error() -> Failure {
+pub(crate) fn internal_error() -> SheafError {
     Status::PeerLost.because("an internal error in Sheaf; see standard error")
 }

@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io::Read;
 
-use sheaf_core::{Failure, Rank, Status};
+use sheaf_core::{Rank, SheafError, Status};
 use sheaf_net::os::{environment, parse_variable};
 
 /// One launcher's variables.
@@ -74,12 +74,12 @@ impl<'a> Launcher<'a> {
         Self { variable, known: LAUNCHERS.iter().find(is_in_use) }
     }
 
-    pub fn rank(&self) -> Result<Rank, Failure> {
+    pub fn rank(&self) -> Result<Rank, SheafError> {
         let rank = self.number("SHEAF_RANK", self.known.map_or(&[], |it| it.rank))?;
         rank.map(Rank).ok_or_else(|| self.missing("SHEAF_RANK"))
     }
 
-    pub fn size(&self) -> Result<u32, Failure> {
+    pub fn size(&self) -> Result<u32, SheafError> {
         let size = self.number("SHEAF_SIZE", self.known.map_or(&[], |it| it.size))?;
         let is_pals = self.known.is_some_and(|it| it.launcher == PALS);
         let from_file = || pals_size(&(self.variable)("PALS_APINFO").filter(|_| is_pals)?);
@@ -101,7 +101,7 @@ impl<'a> Launcher<'a> {
     }
 
     /// The failure for when neither the variable `ours` nor the launcher says.
-    pub fn missing(&self, ours: &str) -> Failure {
+    pub fn missing(&self, ours: &str) -> SheafError {
         Status::Invalid.because(match self.known {
             Some(Variables { launcher, .. }) => {
                 format!("{ours} is not set, and {launcher} does not say; set it for all ranks")
@@ -110,7 +110,7 @@ impl<'a> Launcher<'a> {
         })
     }
 
-    fn number(&self, ours: &str, theirs: &[&str]) -> Result<Option<u32>, Failure> {
+    fn number(&self, ours: &str, theirs: &[&str]) -> Result<Option<u32>, SheafError> {
         let mut names = [ours].into_iter().chain(theirs.iter().copied());
         names.find_map(|name| parse_variable(self.variable, name).transpose()).transpose()
     }

@@ -50,7 +50,7 @@ pub use sheaf_core::arrays::{
 };
 pub use sheaf_core::folder::{FolderOptions, Format};
 pub use sheaf_core::plan::Domains;
-pub use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Report, Status};
+pub use sheaf_core::{Checkpoint, Outcome, Piece, Rank, Report, SheafError, Status};
 pub use sheaf_net::Interface;
 pub use sheaf_net::os::Location;
 pub use view::{Cell, View, ViewMut};

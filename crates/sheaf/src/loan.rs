@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::message::job::{
-    CopyShared, Deliver, Direction, PingRanks, Placement, Pull, Share, SharedName, Sharing, Stale,
+    CopyShared, Deliver, Direction, PingRanks, Placement, Pull, RankRanges, SharedName, Sharing,
+    Stale,
 };
 use sheaf_core::table::Table;
 use sheaf_core::{AttemptId, ByteRange};
@@ -156,7 +157,7 @@ impl Lender {
     fn copy(
         &self,
         attempt: AttemptId,
-        shares: &[Share],
+        shares: &[RankRanges],
         access: Access,
         mut copy: impl FnMut(&dyn Memory, u64, Range<usize>),
     ) -> Result<(), Stale> {
@@ -164,7 +165,7 @@ impl Lender {
         let is_for = |loan: &&Loan| loan.attempt == attempt && loan.access == access;
         let Loan { table, memory, .. } = loan.as_ref().filter(is_for).ok_or(Stale)?;
         let mut next = 0;
-        for Share { range, bytes, .. } in shares {
+        for RankRanges { range, bytes, .. } in shares {
             let end = next + *bytes as usize;
             let mut ahead = table.within(*range).skip(AHEAD);
             for placed in table.within(*range) {

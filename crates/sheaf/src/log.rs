@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
-use sheaf_core::{Failure, Outcome, Rank, Status};
+use sheaf_core::{Outcome, Rank, SheafError, Status};
 use sheaf_net::os::GuestStderr;
 use tracing::level_filters::LevelFilter;
 
@@ -21,6 +21,6 @@ pub fn log_to_stderr() {
 
 /// Logs a failure once for the whole job. Finding no checkpoint is how a first run begins.
 pub(crate) fn log_failure(rank: Rank, outcome: &Outcome) {
-    let is_news = |failure: &&Failure| rank == Rank(0) && failure.status != Status::NotCommitted;
+    let is_news = |failure: &&SheafError| rank == Rank(0) && failure.status != Status::NotCommitted;
     outcome.as_ref().err().filter(is_news).inspect(|failure| tracing::error!("{failure}"));
 }

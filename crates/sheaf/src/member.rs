@@ -9,11 +9,11 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use sheaf_coordinator::Context;
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave, Welcome};
-use sheaf_core::records::Fate;
+use sheaf_core::records::RunOutcomes;
 use sheaf_core::summary::{Demand, Intent, Summary};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
-use sheaf_core::{AttemptId, Call, Failure, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, Status};
-use sheaf_net::{Address, Backoff, Flaw, Link, LinkError, Service, Step, Task};
+use sheaf_core::{AttemptId, Call, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status};
+use sheaf_net::{Address, Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::leader::Leader;
@@ -43,9 +43,9 @@ pub struct Member {
     lender: Arc<Lender>,
     layout: Option<Layout>,
     /// What the catalog said, once the run is lost.
-    fate: Fate,
+    fate: RunOutcomes,
     /// The node's leader, if it runs in this process.
-    leader: Option<Task<()>>,
+    leader: Option<JoinHandle<()>>,
 }
 
 impl Member {
@@ -55,7 +55,7 @@ impl Member {
         mut context: Context,
         settings: &Settings,
         scope: &[u8],
-    ) -> Result<Self, Failure> {
+    ) -> Result<Self, SheafError> {
         settings.check()?;
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
@@ -129,11 +129,11 @@ impl Member {
     }
 
     /// Makes a collective call fail on all ranks, because of something wrong with this one.
-    pub async fn refuse(&mut self, failure: Failure) -> Outcome {
+    pub async fn refuse(&mut self, failure: SheafError) -> Outcome {
         self.enter(Some(Err(self.blame(failure)))).await
     }
 
-    fn blame(&self, Failure { status, message }: Failure) -> Failure {
+    fn blame(&self, SheafError { status, message }: SheafError) -> SheafError {
         status.because(format!("rank {}: {message}", self.rank))
     }
 
@@ -143,7 +143,7 @@ impl Member {
         request: Request<'_>,
         digest: u128,
         build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
-    ) -> Result<(Demand, Arc<Table>), Failure> {
+    ) -> Result<(Demand, Arc<Table>), SheafError> {
         let intent = request.check().map_err(|failure| self.blame(failure))?;
         let (size, overlaps) = match intent {
             Intent::Save { size, .. } => (size, Overlaps::Refuse),
@@ -200,7 +200,7 @@ impl Member {
                 Err(error) => error,
             };
             let reason = format!("rank {} lost its node's leader: {error}", self.rank);
-            if host.flawed(Flaw::RankGuesses) {
+            if host.flawed(InjectedBug::RankGuesses) {
                 return Err(Status::PeerLost.because(reason));
             }
             self.link.close();
@@ -231,7 +231,7 @@ async fn greet_leader(
     settings: &Settings,
     address: &Address,
     service: Service,
-) -> Result<(Link, Welcome, Option<Task<()>>), Failure> {
+) -> Result<(Link, Welcome, Option<JoinHandle<()>>), SheafError> {
     let (host, mut leader) = (&context.host, None);
     let mut backoff = Backoff::up_to(Duration::from_millis(100));
     let mut deadline = host.now() + settings.silence;
@@ -263,7 +263,7 @@ async fn greet_leader(
     Err(failure)
 }
 
-fn unanswered(settings: &Settings, error: &LinkError) -> Failure {
+fn unanswered(settings: &Settings, error: &LinkError) -> SheafError {
     let status = if *error == LinkError::Denied { Status::Denied } else { Status::PeerLost };
     status.because(format!("the leader of node {} does not answer: {error}", settings.node))
 }

@@ -4,7 +4,7 @@
 
 use sheaf_core::arrays::Contents;
 use sheaf_core::summary::Intent;
-use sheaf_core::{Checkpoint, Failure, FileName, MAX_FILE_SIZE, Status};
+use sheaf_core::{Checkpoint, FileName, MAX_FILE_SIZE, SheafError, Status};
 
 use crate::Pinned;
 
@@ -47,7 +47,7 @@ pub enum Request<'a> {
 }
 
 impl Request<'_> {
-    pub(crate) fn check(self) -> Result<Intent, Failure> {
+    pub(crate) fn check(self) -> Result<Intent, SheafError> {
         match self {
             Self::Save { number: Checkpoint(0), .. }
             | Self::SaveArrays { number: Checkpoint(0), .. } => {

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use sheaf_core::plan::Domains;
-use sheaf_core::{Failure, Rank, Status};
+use sheaf_core::{Rank, SheafError, Status};
 use sheaf_net::Interface;
 use sheaf_net::os::{Location, environment, parse_variable as parse};
 
@@ -43,7 +43,7 @@ pub struct Settings {
     pub interface: Option<Interface>,
 }
 
-fn invalid(message: String) -> Failure {
+fn invalid(message: String) -> SheafError {
     Status::Invalid.because(message)
 }
 
@@ -79,12 +79,12 @@ impl Settings {
     }
 
     /// The settings that this process's environment gives.
-    pub fn from_env() -> Result<Self, Failure> {
+    pub fn from_env() -> Result<Self, SheafError> {
         Self::from_variables(&environment)
     }
 
     /// As [`Self::from_env`], for a job of this process alone, whatever launched it.
-    pub(crate) fn alone() -> Result<Self, Failure> {
+    pub(crate) fn alone() -> Result<Self, SheafError> {
         Self::from_variables(&|name| match name {
             "SHEAF_JOB" => Some("alone".into()),
             "SHEAF_RANK" => Some("0".into()),
@@ -100,7 +100,7 @@ impl Settings {
     ///
     /// `name` need only differ from the other parts of the same launch, because the name of the
     /// launcher's run is put before it. A name that starts with a slash is used as it is.
-    pub fn for_part(name: &str, rank: Rank, size: u32) -> Result<Self, Failure> {
+    pub fn for_part(name: &str, rank: Rank, size: u32) -> Result<Self, SheafError> {
         Self::part_from_variables(&environment, name, rank, size)
     }
 
@@ -109,7 +109,7 @@ impl Settings {
         name: &str,
         rank: Rank,
         size: u32,
-    ) -> Result<Self, Failure> {
+    ) -> Result<Self, SheafError> {
         if name.is_empty() {
             return Err(invalid("a part of a job needs a name".into()));
         }
@@ -118,7 +118,7 @@ impl Settings {
         Self::with_variables(variable, &job, rank, size)
     }
 
-    fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, Failure> {
+    fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, SheafError> {
         let launcher = Launcher::detect(variable);
         let (rank, size) = (launcher.rank()?, launcher.size()?);
         let job = launcher.run().ok_or_else(|| launcher.missing("SHEAF_JOB"))?;
@@ -130,7 +130,7 @@ impl Settings {
         job: &str,
         rank: Rank,
         size: u32,
-    ) -> Result<Self, Failure> {
+    ) -> Result<Self, SheafError> {
         let defaults = Self::new(Location::from_variables(variable)?, job, rank, size);
         Ok(Self {
             node: variable("SHEAF_NODE").unwrap_or(defaults.node),
@@ -143,7 +143,7 @@ impl Settings {
         })
     }
 
-    pub(crate) fn check(&self) -> Result<(), Failure> {
+    pub(crate) fn check(&self) -> Result<(), SheafError> {
         let Self { job, rank, size, node, .. } = self;
         let is_time = |time: Duration| (1..1 << 40).contains(&time.as_millis());
         if rank.0 >= *size || *size > MAX_SIZE {
@@ -162,7 +162,7 @@ impl Settings {
 fn seconds(
     variable: &dyn Fn(&str) -> Option<String>,
     name: &str,
-) -> Result<Option<Duration>, Failure> {
+) -> Result<Option<Duration>, SheafError> {
     let convert = |seconds| {
         Duration::try_from_secs_f64(seconds).map_err(|error| invalid(format!("{name}: {error}")))
     };
@@ -173,7 +173,7 @@ fn seconds(
 mod tests {
     use super::*;
 
-    fn settings(variables: &str) -> Result<Settings, Failure> {
+    fn settings(variables: &str) -> Result<Settings, SheafError> {
         let pairs: Vec<_> = variables.split(' ').filter_map(|pair| pair.split_once('=')).collect();
         let variable =
             |name: &str| pairs.iter().find(|pair| pair.0 == name).map(|pair| pair.1.to_owned());

@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sheaf_core::codec::checksum;
 use sheaf_core::image::Group;
-use sheaf_core::{ByteRange, Failure, Status};
+use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::{Buffer, Permit, Watched};
 use tokio::sync::OnceCell;
 
@@ -73,7 +73,7 @@ impl<'a> GroupRead<'a> {
     }
 
     /// The group's data in `range`, a chunk for each stripe.
-    pub async fn data(&self, range: ByteRange) -> Result<Vec<Bytes>, Failure> {
+    pub async fn data(&self, range: ByteRange) -> Result<Vec<Bytes>, SheafError> {
         self.stripes(cut(data_lengths(self.group), range).collect()).await
     }
 
@@ -89,7 +89,7 @@ impl<'a> GroupRead<'a> {
     }
 
     /// Bands of stripes, data or parity.
-    pub async fn stripes(&self, wanted: Vec<(usize, ByteRange)>) -> Result<Vec<Bytes>, Failure> {
+    pub async fn stripes(&self, wanted: Vec<(usize, ByteRange)>) -> Result<Vec<Bytes>, SheafError> {
         let mut reads = Vec::new();
         for &(index, band) in &wanted {
             let read = self.stripe(index, band, self.fetch(index, band), &wanted);
@@ -120,7 +120,7 @@ impl<'a> GroupRead<'a> {
         band: ByteRange,
         direct: BoxFuture<'a, Result<Bytes, Miss>>,
         wanted: &[(usize, ByteRange)],
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<Bytes, SheafError> {
         let direct = direct.shared();
         let suspect = self.reader.is_suspect(self.group, index);
         if !suspect {
@@ -222,7 +222,7 @@ impl<'a> GroupRead<'a> {
         (found, misses)
     }
 
-    fn failure(&self, index: usize, misses: &[Miss]) -> Failure {
+    fn failure(&self, index: usize, misses: &[Miss]) -> SheafError {
         let parity = self.group.stripes.len() - self.group.width();
         let hopeless = misses.iter().filter(|miss| miss.gone).count() > parity;
         let stories: Vec<_> = misses.iter().map(|miss| miss.story.as_str()).collect();

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest, Segment, Slice, bands, slices_within};
-use sheaf_core::{ByteRange, Failure, ObjectId, Status};
+use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
 use sheaf_net::{Budget, Permit};
 use tokio::sync::OnceCell;
 
@@ -81,7 +81,7 @@ impl Image {
         self.manifest.layers.len()
     }
 
-    async fn entries(&self, segment: &Segment) -> Result<Entries, Failure> {
+    async fn entries(&self, segment: &Segment) -> Result<Entries, SheafError> {
         let cell = {
             let mut recent = self.recent.lock();
             let position = recent.iter().position(|(id, _)| *id == segment.id);
@@ -105,7 +105,7 @@ impl Image {
         layer: usize,
         range: ByteRange,
         limit: usize,
-    ) -> Result<(u64, Extents), Failure> {
+    ) -> Result<(u64, Extents), SheafError> {
         let mut listed = Extents::default();
         for band in bands_within(&self.manifest.layers[layer], range) {
             if listed.count() >= limit {
@@ -124,7 +124,7 @@ impl Image {
         &self,
         mut range: ByteRange,
         limit: usize,
-    ) -> Result<(u64, Vec<ByteRange>), Failure> {
+    ) -> Result<(u64, Vec<ByteRange>), SheafError> {
         let mut held = Vec::new();
         for layer in 0..self.depth() {
             let (until, extents) = self.list(layer, range, limit).await?;
@@ -147,7 +147,7 @@ impl Image {
         band: &[Slice],
         limit: usize,
         listed: &mut Extents,
-    ) -> Result<u64, Failure> {
+    ) -> Result<u64, SheafError> {
         self.open_indexes(band.to_vec()).await?;
         let (mut known, quota, mut extents) =
             (band[0].range, limit.div_ceil(band.len()), Vec::new());
@@ -175,7 +175,7 @@ impl Image {
         wanted: &Extents,
         window: &mut [u8],
         memory: &Budget,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         let mut canvas = Canvas { window, ready: 0 };
         self.paint_on(&mut canvas, wanted, wanted, memory).await?;
         canvas.window[canvas.ready..].fill(0);
@@ -190,7 +190,7 @@ impl Image {
         layout: &Extents,
         window: &mut [u8],
         memory: &Budget,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         self.paint_on(&mut Canvas { ready: window.len(), window }, wanted, layout, memory).await
     }
 
@@ -200,7 +200,7 @@ impl Image {
         wanted: &Extents,
         layout: &Extents,
         memory: &Budget,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         let first_band = |layer| bands_within(layer, wanted.hull()).next().unwrap_or_default();
         let firsts = self.manifest.layers.iter().flat_map(|layer| first_band(layer));
         self.open_indexes(firsts.filter(|slice| has_any(slice, wanted)).collect()).await?;
@@ -234,7 +234,7 @@ impl Image {
     }
 
     /// Gets the indexes of `slices` side by side, which would otherwise take a round trip each.
-    async fn open_indexes(&self, slices: Vec<Slice>) -> Result<(), Failure> {
+    async fn open_indexes(&self, slices: Vec<Slice>) -> Result<(), SheafError> {
         const AT_ONCE: usize = 32;
         let open = |slice: Slice| async move { self.entries(&slice.segment).await.map(drop) };
         stream::iter(slices).map(open).buffer_unordered(AT_ONCE).try_collect().await
@@ -245,18 +245,18 @@ impl Image {
         stroke: Stroke,
         span: ByteRange,
         permit: Permit,
-    ) -> Result<(Stroke, Chunks), Failure> {
+    ) -> Result<(Stroke, Chunks), SheafError> {
         let chunks = self.reader.read_entry(stroke.entry(), span, None).await?;
         Ok((stroke, Chunks { chunks: chunks.into(), start: span.start, _permit: permit }))
     }
 }
 
 /// Waits for `future`, and applies whatever is fetched in the meantime.
-async fn meanwhile<T, U, F: Future<Output = Result<U, Failure>>>(
+async fn meanwhile<T, U, F: Future<Output = Result<U, SheafError>>>(
     future: impl Future<Output = T>,
     fetching: &mut FuturesOrdered<F>,
     apply: &mut impl FnMut(U),
-) -> Result<T, Failure> {
+) -> Result<T, SheafError> {
     let mut future = pin!(future);
     loop {
         tokio::select! {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
 use sheaf_core::image::{Blob, Group, Lost, Segment, Stripe};
-use sheaf_core::{ByteRange, Failure};
+use sheaf_core::{ByteRange, SheafError};
 use sheaf_net::{Budget, Buffer};
 
 use crate::group::GroupRead;
@@ -18,7 +18,7 @@ pub async fn mend(
     reader: &Reader,
     writer: &Writer,
     memory: &Budget,
-) -> Result<Arc<Segment>, Failure> {
+) -> Result<Arc<Segment>, SheafError> {
     /// Entries at a time, if the memory allows.
     const AT_ONCE: usize = 8;
     let mut entries = reader.entries(segment).await?;
@@ -41,7 +41,7 @@ async fn mend_blob(
     reader: &Reader,
     writer: &Writer,
     memory: &Budget,
-) -> Result<(), Failure> {
+) -> Result<(), SheafError> {
     let mut groups = Vec::new();
     for group in blob.groups() {
         let stripe = Buffer::footprint(group.stripe_length as usize);
@@ -68,7 +68,7 @@ async fn replace_lost_stripes(
     lost: &Lost,
     reader: &Reader,
     writer: &Writer,
-) -> Result<Option<Group>, Failure> {
+) -> Result<Option<Group>, SheafError> {
     let (gone, intact): (Vec<_>, Vec<_>) =
         (0..group.stripes.len()).partition(|index| is_lost(&group.stripes[*index], lost));
     let beside: Vec<_> = intact.iter().map(|index| group.stripes[*index].server).collect();
@@ -85,7 +85,11 @@ async fn replace_lost_stripes(
 }
 
 /// Writes the data of `group` again, as groups that are narrow enough for the servers that are left.
-async fn regroup(group: &Group, reader: &Reader, writer: &Writer) -> Result<Vec<Group>, Failure> {
+async fn regroup(
+    group: &Group,
+    reader: &Reader,
+    writer: &Writer,
+) -> Result<Vec<Group>, SheafError> {
     let all = ByteRange::at(0, group.length.into());
     let data = GroupRead::new(reader, group).data(all).await?.concat();
     writer.put_groups(data.into()).await

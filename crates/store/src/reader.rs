@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use sheaf_core::image::{Blob, Entry, Group};
-use sheaf_core::message::server::{Read, Refusal};
-use sheaf_core::{ByteRange, Failure, ObjectId, ServerId, Status};
+use sheaf_core::message::server::{Read, ServerError};
+use sheaf_core::{ByteRange, ObjectId, ServerId, SheafError, Status};
 use sheaf_net::{Buffer, Bulk};
 
 use crate::group::{GroupRead, Miss, cut, data_lengths};
@@ -33,7 +33,7 @@ impl Reader {
     }
 
     /// The bytes of `blob` in `range`, in order, in several chunks.
-    pub async fn read(&self, blob: &Blob, range: ByteRange) -> Result<Vec<Bytes>, Failure> {
+    pub async fn read(&self, blob: &Blob, range: ByteRange) -> Result<Vec<Bytes>, SheafError> {
         self.read_into(blob, range, None).await
     }
 
@@ -43,7 +43,7 @@ impl Reader {
         blob: &Blob,
         range: ByteRange,
         mut place: Option<Buffer>,
-    ) -> Result<Vec<Bytes>, Failure> {
+    ) -> Result<Vec<Bytes>, SheafError> {
         let Blob::Groups(groups) = blob else {
             return Err(Status::Corrupt.because("an index names bytes that no server can have"));
         };
@@ -101,9 +101,10 @@ impl Reader {
                 return Ok(bytes);
             }
             Ok((Ok(()), _)) => (false, "a short answer".into()),
-            Ok((Err(refusal), _)) => {
-                (matches!(refusal, Refusal::Missing | Refusal::Damaged), refusal.to_string())
-            }
+            Ok((Err(refusal), _)) => (
+                matches!(refusal, ServerError::Missing | ServerError::Damaged),
+                refusal.to_string(),
+            ),
             Err(error) => (false, error.to_string()),
         };
         Err(Miss { gone, story: format!("server {}: {why}", stripe.server) })
@@ -117,11 +118,11 @@ impl SegmentReader for Reader {
         entry: &Entry,
         span: ByteRange,
         place: Option<Buffer>,
-    ) -> Result<Vec<Bytes>, Failure> {
+    ) -> Result<Vec<Bytes>, SheafError> {
         self.read_into(&entry.data, span, place).await
     }
 
-    async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, Failure> {
+    async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError> {
         Ok(self.read(blob, ByteRange::at(0, blob.length())).await?.concat())
     }
 

@@ -13,12 +13,12 @@ use sheaf_core::cluster::Server;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
-    Confirm, CopyPosition, Fence, Health, Hello, LocateCopy, MAX_BATCH, Probe, Refusal, Refused,
-    Replicate, Scrub, Seal,
+    Confirm, CopyPosition, Fence, Health, Hello, LocateCopy, MAX_BATCH, Probe, Refused, Replicate,
+    Scrub, Seal, ServerError,
 };
 use sheaf_core::placement::Placement;
 use sheaf_core::quorum::{Copies, Quorums};
-use sheaf_core::{AttemptId, Cluster, Epoch, Failure, ObjectId, ServerId, Status};
+use sheaf_core::{AttemptId, Cluster, Epoch, ObjectId, ServerId, SheafError, Status};
 use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
 use crate::Remote;
@@ -28,7 +28,7 @@ use crate::stalls::Stalls;
 const REBUILDING_STRIPES: usize = 24;
 
 /// Parts that were not vouched for, with the server's reason if it answered at all.
-pub type Lacking = BTreeMap<(ServerId, ObjectId), Option<Refusal>>;
+pub type Lacking = BTreeMap<(ServerId, ObjectId), Option<ServerError>>;
 
 /// The storage servers of a cluster, as one process sees them.
 pub struct Servers {
@@ -85,7 +85,7 @@ impl Servers {
     }
 
     /// Adds to a failure for want of servers what is wrong with the first that is down.
-    pub fn explain(&self, failure: Failure) -> Failure {
+    pub fn explain(&self, failure: SheafError) -> SheafError {
         match self.peers.iter().find_map(|(id, peer)| Some((id, peer.complaint()?))) {
             Some((id, why)) if failure.status == Status::Unavailable => {
                 failure.status.because(format!("{failure} (server {id} is down: {why})"))
@@ -164,7 +164,7 @@ impl Servers {
         let (quorums, mut holders) = (Quorums::new(&self.cluster, parity), BTreeSet::new());
         let copies = Watched::new(Copies::Few);
         let (asked, mut further) = (request.position, Vec::new());
-        let note = |server, reply: Result<LogPosition, Refusal>| {
+        let note = |server, reply: Result<LogPosition, ServerError>| {
             if let Ok(reached) = reply {
                 further.extend((reached != asked).then_some(reached));
                 holders.insert(server);

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Blob, Entry, Index, Manifest, Part, Root, Segment};
-use sheaf_core::{ByteRange, Failure, ObjectId, Status};
+use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
 use sheaf_format::{Stored, encode_index};
 use sheaf_net::Buffer;
 
@@ -24,10 +24,10 @@ pub trait SegmentReader: Send + Sync {
         entry: &Entry,
         span: ByteRange,
         place: Option<Buffer>,
-    ) -> Result<Vec<Bytes>, Failure>;
+    ) -> Result<Vec<Bytes>, SheafError>;
 
     /// All of an index or a manifest.
-    async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, Failure>;
+    async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError>;
 
     /// The most memory that the chunks of `span` of `blob` take.
     fn footprint(&self, blob: &Blob, span: ByteRange) -> usize;
@@ -39,13 +39,13 @@ pub trait SegmentReader: Send + Sync {
     fn traffic(&self) -> u64;
 
     /// The manifest at `root`.
-    async fn manifest(&self, root: &Root) -> Result<Manifest, Failure> {
+    async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
         Manifest::decode(&self.read_whole(&root.blob).await?)
             .map_err(|error| Status::Corrupt.because(error.to_string()))
     }
 
     /// The entries of `segment`.
-    async fn entries(&self, segment: &Segment) -> Result<Vec<Entry>, Failure> {
+    async fn entries(&self, segment: &Segment) -> Result<Vec<Entry>, SheafError> {
         let entries = match &segment.index {
             Index::Inline(encoded) => Vec::decode(encoded),
             Index::Stored(blob) => Vec::decode(&self.read_whole(blob).await?),
@@ -61,16 +61,16 @@ pub trait SegmentWriter: Send + Sync {
     fn object(&self) -> ObjectId;
 
     /// Stores an index or a manifest.
-    async fn put(&self, bytes: Bytes) -> Result<Blob, Failure>;
+    async fn put(&self, bytes: Bytes) -> Result<Blob, SheafError>;
 
     /// Stores a window, which has the `extents` of the file back to back.
-    async fn put_window(&self, _extents: &Extents, bytes: Bytes) -> Result<Blob, Failure> {
+    async fn put_window(&self, _extents: &Extents, bytes: Bytes) -> Result<Blob, SheafError> {
         self.put(bytes).await
     }
 
     /// Ends the writing, and gives every part that was written to. In a folder their bytes are now
     /// durable. On servers they are not until the coordinator has had them sealed.
-    async fn close(&self) -> Result<Vec<Part>, Failure>;
+    async fn close(&self) -> Result<Vec<Part>, SheafError>;
 
     /// The bytes in a stripe, by which limits on memory are scaled.
     fn stripe(&self) -> u64;
@@ -79,7 +79,7 @@ pub trait SegmentWriter: Send + Sync {
     fn traffic(&self) -> u64;
 
     /// Stores the index of `entries`, which are in file order and use its own or `older` parts.
-    async fn finish(&self, entries: &[Entry], older: &[Part]) -> Result<Arc<Segment>, Failure> {
+    async fn finish(&self, entries: &[Entry], older: &[Part]) -> Result<Arc<Segment>, SheafError> {
         let encoded = Bytes::from(encode_index(entries));
         let (index, stored) = if encoded.len() as u64 <= self.stripe() / 1024 + 128 {
             (Index::Inline(encoded), Blob::default())
@@ -101,7 +101,7 @@ pub trait SegmentWriter: Send + Sync {
     }
 
     /// Stores a manifest, unless it is one that no reader would accept.
-    async fn root(&self, manifest: &Manifest) -> Result<Root, Failure> {
+    async fn root(&self, manifest: &Manifest) -> Result<Root, SheafError> {
         if !manifest.is_sound() {
             return Err(Status::Corrupt.because("the new manifest would not be readable"));
         }

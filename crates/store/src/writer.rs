@@ -16,9 +16,9 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use sheaf_core::image::{Blob, Group, Part, Stripe};
-use sheaf_core::message::server::{Refusal, Write};
+use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::placement::Ticket;
-use sheaf_core::{Boot, Failure, ObjectId, ServerId, Status};
+use sheaf_core::{Boot, ObjectId, ServerId, SheafError, Status};
 use sheaf_net::Bulk;
 
 use crate::limits::{patience_for_one_stripe, patience_for_stragglers};
@@ -35,7 +35,7 @@ struct Sent {
     bytes: u64,
     boot: Option<Boot>,
     /// Why it gets nothing more, if it does not.
-    refusal: Option<Refusal>,
+    refusal: Option<ServerError>,
 }
 
 impl Sent {
@@ -82,7 +82,7 @@ impl Writer {
     }
 
     /// Stores `bytes`, in groups as wide as the servers that are up allow.
-    pub(crate) async fn put_groups(&self, mut bytes: Bytes) -> Result<Vec<Group>, Failure> {
+    pub(crate) async fn put_groups(&self, mut bytes: Bytes) -> Result<Vec<Group>, SheafError> {
         let (cluster, mut groups) = (&self.servers.cluster, Vec::new());
 
         // Each failure rules a server out, so this is enough unless servers keep coming back.
@@ -123,7 +123,7 @@ impl Writer {
     }
 
     /// Small groups get fewer stripes rather than tiny ones.
-    async fn put_group(&self, data: Bytes, width: usize) -> Result<Option<Group>, Failure> {
+    async fn put_group(&self, data: Bytes, width: usize) -> Result<Option<Group>, SheafError> {
         let stripe = self.servers.cluster.stripe as usize;
         let width = width.min(data.len().div_ceil(stripe / 16));
         let page = if width > 1 { (stripe / 256).max(2) } else { 2 };
@@ -144,7 +144,7 @@ impl Writer {
         &self,
         stripes: &[Summed],
         mut beside: Vec<ServerId>,
-    ) -> Result<Option<Vec<Stripe>>, Failure> {
+    ) -> Result<Option<Vec<Stripe>>, SheafError> {
         let (host, mut writes) = (&self.servers.host, FuturesUnordered::new());
         let (started, patience) = (host.now(), patience_for_one_stripe(&self.servers.cluster));
         let mut hedge_at = (stripes.len() == 1).then_some(started + patience);
@@ -199,7 +199,7 @@ impl Writer {
         &self,
         server: ServerId,
         Summed { bytes, checksum }: Summed,
-    ) -> impl Future<Output = Result<Option<Stripe>, Failure>> {
+    ) -> impl Future<Output = Result<Option<Stripe>, SheafError>> {
         let slot = self.note(server, |sent| {
             sent.slots += 1;
             sent.slots - 1
@@ -220,9 +220,9 @@ impl Writer {
                     return Ok(Some(stripe));
                 }
                 // A server whose cluster file names an old catalog says that of every attempt.
-                Ok((Err(Refusal::Fenced), _)) => {
-                    self.note(server, |sent| sent.refusal = Some(Refusal::Fenced));
-                    if self.refusals(&Refusal::Fenced) > self.parity.into() {
+                Ok((Err(ServerError::Fenced), _)) => {
+                    self.note(server, |sent| sent.refusal = Some(ServerError::Fenced));
+                    if self.refusals(&ServerError::Fenced) > self.parity.into() {
                         let why = format!("server {server} has fenced {object}");
                         return Err(Status::Unavailable.because(why));
                     }
@@ -244,14 +244,14 @@ impl Writer {
 
     /// How many servers have refused a stripe for lack of space.
     fn full(&self) -> usize {
-        self.refusals(&Refusal::NoSpace)
+        self.refusals(&ServerError::NoSpace)
     }
 
-    fn refusals(&self, refusal: &Refusal) -> usize {
+    fn refusals(&self, refusal: &ServerError) -> usize {
         self.sent.lock().values().filter(|sent| sent.refusal.as_ref() == Some(refusal)).count()
     }
 
-    fn shortage(&self) -> Failure {
+    fn shortage(&self) -> SheafError {
         let full = self.full();
         let (all, needed) = (self.servers.cluster.servers.len(), self.parity + 1);
         let status = if full > 0 { Status::NoSpace } else { Status::Unavailable };
@@ -269,11 +269,11 @@ impl SegmentWriter for Writer {
         self.object
     }
 
-    async fn put(&self, bytes: Bytes) -> Result<Blob, Failure> {
+    async fn put(&self, bytes: Bytes) -> Result<Blob, SheafError> {
         self.put_groups(bytes).await.map(Blob::Groups)
     }
 
-    async fn close(&self) -> Result<Vec<Part>, Failure> {
+    async fn close(&self) -> Result<Vec<Part>, SheafError> {
         let part = |(&server, sent): (&ServerId, &Sent)| {
             Some(Part { server, object: self.object, boot: sent.boot?, bytes: sent.bytes })
         };

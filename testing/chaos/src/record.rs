@@ -11,7 +11,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use sheaf_core::{Checkpoint, Failure, Rank};
+use sheaf_core::{Checkpoint, Rank, SheafError};
 use sheaf_local::footprint::RankFootprint;
 
 use crate::layout::Layout;
@@ -38,7 +38,7 @@ pub enum Event {
     /// A rank's first line.
     Started(Who),
     Entered(Ask),
-    Returned(Result<Answer, Failure>),
+    Returned(Result<Answer, SheafError>),
     /// What the library has taken at most, and the most pieces that it has been given.
     Library(RankFootprint),
     /// A rank's last line.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use fastrand::Rng;
-use sheaf::{Checkpoint, Failure, Job, Piece, Rank, Report, Settings, Status};
+use sheaf::{Checkpoint, Job, Piece, Rank, Report, Settings, SheafError, Status};
 use sheaf_core::Cluster;
 use sheaf_core::codec::scramble;
 use sheaf_local::footprint::{RankFootprint, Sizes};
@@ -71,7 +71,7 @@ impl Args {
 
         recorder.note(Event::Entered(Ask::Join))?;
         let joined = Job::join_with(&settings);
-        let answer = joined.as_ref().map(|_| Answer::default()).map_err(Failure::clone);
+        let answer = joined.as_ref().map(|_| Answer::default()).map_err(SheafError::clone);
         recorder.note(Event::Returned(answer))?;
         if let Ok(job) = joined {
             let (buffers, sizes) = (Default::default(), Sizes::now()?);
@@ -142,7 +142,7 @@ impl<'a> Script<'a> {
         Ask::Load { file: self.args.file.clone(), number: number.map(Checkpoint), layout }
     }
 
-    fn learn(&mut self, ask: &Ask, answer: &Result<Answer, Failure>) {
+    fn learn(&mut self, ask: &Ask, answer: &Result<Answer, SheafError>) {
         self.newest = match (ask, answer.as_ref().map_err(|failure| failure.status)) {
             (_, Ok(answer)) => self.newest.max(Some((answer.number.0, answer.size))),
             (Ask::Load { number: None, .. }, Err(Status::NotCommitted)) => Some((0, 0)),
@@ -185,7 +185,7 @@ impl Worker<'_> {
         Ok(())
     }
 
-    fn call(&mut self, ask: &Ask) -> Result<Answer, Failure> {
+    fn call(&mut self, ask: &Ask) -> Result<Answer, SheafError> {
         let pieces = pieces(ask, self.job.rank(), self.job.size());
         self.pieces = self.pieces.max(pieces.len() as u64);
         let length = pieces.iter().map(|piece| piece.length as usize).sum();

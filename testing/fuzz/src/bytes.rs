@@ -83,16 +83,16 @@ macro_rules! decoders {
 }
 
 const DECODERS: &[fn(&[u8])] = decoders! {
-    requests: Identify, Renew, aggregator::Introduce, aggregator::Task,
-        job::Greet, job::Enlist, job::Attach, job::Arrive, job::Describe, job::Enter, job::Stir,
-        job::Survey, job::Mourn, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
+    requests: Identify, Renew, aggregator::Introduce, aggregator::RunTask,
+        job::Greet, job::JoinTree, job::Attach, job::Arrive, job::Describe, job::Enter, job::CallStarted,
+        job::TakeCensus, job::RunLost, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
         job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::Echo,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
         server::Replicate, server::Hello, server::DescribeCopy, server::FetchCopy,
         server::LocateCopy, server::Inventory, server::Delete, server::Probe, Swap,
         watch::ProbeAggregator, watch::ProbeCatalog;
     values: Extents, Manifest, Vec<Entry>, Items, Selector,
-        records::Rendezvous, records::Run, records::OpenAttempt, records::Duty, records::File
+        records::Rendezvous, records::Run, records::OpenAttempt, records::MaintenanceOwner, records::File
 };
 
 /// As [`round_trip`], for a stored value whose header is right.
@@ -114,7 +114,7 @@ const STORED: &[fn(&[u8])] = &[
     stored::<records::Rendezvous>,
     stored::<records::Run>,
     stored::<records::OpenAttempt>,
-    stored::<records::Duty>,
+    stored::<records::MaintenanceOwner>,
     stored::<sheaf_core::last_seen::LastSeen>,
     stored::<records::File>,
 ];

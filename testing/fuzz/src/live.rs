@@ -12,10 +12,10 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use sheaf::{Domains, Member, Memory, Request, Settings};
 use sheaf_catalog::{Ledger, Swap, embedded};
-use sheaf_coordinator::{Context, Keeper};
+use sheaf_coordinator::{Context, Maintenance};
 use sheaf_core::message::{Request as _, aggregator, job, server};
-use sheaf_core::{Checkpoint, Cluster, Failure, FileName, Piece, Rank};
-use sheaf_net::{Host, Task};
+use sheaf_core::{Checkpoint, Cluster, FileName, Piece, Rank, SheafError};
+use sheaf_net::{Host, JoinHandle};
 use sheaf_server::MemoryDisk;
 
 use crate::dice::Dice;
@@ -38,7 +38,7 @@ pub fn exchange(dice: &mut Dice) {
 }
 
 pub fn aggregator(dice: &mut Dice) {
-    live(dice, aggregator::Introduce::KIND..=aggregator::Task::KIND);
+    live(dice, aggregator::Introduce::KIND..=aggregator::RunTask::KIND);
 }
 
 pub fn catalog(dice: &mut Dice) {
@@ -54,7 +54,7 @@ fn live(dice: &mut Dice, kinds: RangeInclusive<u8>) {
 }
 
 /// Runs a storage server on each of `disks`, for as long as its task is kept.
-pub fn start_servers(context: &Context, disks: &[MemoryDisk]) -> Vec<Task<()>> {
+pub fn start_servers(context: &Context, disks: &[MemoryDisk]) -> Vec<JoinHandle<()>> {
     let start = |(server, disk): (&sheaf_core::cluster::Server, &MemoryDisk)| {
         let (Context { host, cluster, ledger, .. }, id, disk) =
             (context.clone(), server.id, disk.mount());
@@ -82,7 +82,7 @@ fn start_catalog_and_aggregators(host: &Host, cluster: Cluster) -> Context {
 }
 
 /// Says whether the ranks read what they had written.
-async fn story(host: &Host, dice: &mut Dice) -> Result<bool, Failure> {
+async fn story(host: &Host, dice: &mut Dice) -> Result<bool, SheafError> {
     let context = start_catalog_and_aggregators(host, small_cluster(1 + dice.byte() % 2));
     let disks: [MemoryDisk; 5] = Default::default();
     let mut servers = start_servers(&context, &disks);
@@ -107,13 +107,13 @@ async fn story(host: &Host, dice: &mut Dice) -> Result<bool, Failure> {
     try_join_all(loads).await?;
     join_all(ranks.into_iter().map(Member::leave)).await;
 
-    let keeper = Keeper::new(host, context.cluster.clone(), context.ledger.clone());
-    keeper.verify(&FileName::new("f")?, |_, _| ()).await?;
-    keeper.reclaim().await?;
+    let maintenance = Maintenance::new(host, context.cluster.clone(), context.ledger.clone());
+    maintenance.verify(&FileName::new("f")?, |_, _| ()).await?;
+    maintenance.reclaim().await?;
     Ok(buffers.iter().all(|buffer| *buffer.0.lock() == image))
 }
 
-async fn join(context: &Context, rank: Rank) -> Result<Member, Failure> {
+async fn join(context: &Context, rank: Rank) -> Result<Member, SheafError> {
     let (job, node, size) = ("job".into(), format!("n{}", rank.0 % 2), RANKS as u32);
     let (silence, lateness) = (Duration::from_secs(5), Duration::from_secs(10));
     let (location, domains) = ("".into(), Domains::Contiguous);
@@ -140,7 +140,7 @@ async fn save(
     number: Checkpoint,
     image: &mut [u8],
     dice: &mut Dice,
-) -> Result<(), Failure> {
+) -> Result<(), SheafError> {
     let mut shares: [(Vec<Piece>, Vec<u8>); RANKS] = Default::default();
     let extents = dice.extents(40, 256 / number.0 as usize);
     for range in extents.iter().take_while(|range| range.end <= SIZE) {

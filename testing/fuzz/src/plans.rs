@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::image::{Index, Manifest, Segment, Slice};
-use sheaf_core::layers::{plan_folds, stack};
+use sheaf_core::layers::{plan_compactions, stack};
 use sheaf_core::listing::NodeLists;
 use sheaf_core::plan::{Census, Domains, Schedule, Sketch, cut, deal, gather, work};
 use sheaf_core::summary::{Demand, Intent};
@@ -93,7 +93,7 @@ pub fn plans(dice: &mut Dice) {
     gather::gather(&small_cluster(1), Domains::Gather, &declared, &census.holdings);
     gather::checks(&small_cluster(1), &declared);
     gather::coarsen(&small_cluster(1), &declared);
-    let folds = plan_folds(&small_cluster(1), &old, &declared);
+    let folds = plan_compactions(&small_cluster(1), &old, &declared);
     let new = stack(&old, &folds, cells.iter().map(|cell| Slice::whole(segment(0, *cell))));
     assert!(Manifest::decode(&new.encode()).is_ok(), "a save would commit {new:?}");
 

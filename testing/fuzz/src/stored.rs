@@ -8,12 +8,12 @@ use sheaf_coordinator::Context;
 use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Index, Lost, Manifest, Root, Segment, Slice};
-use sheaf_core::records::{File, Kept, Purpose};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
-    AttemptId, ByteRange, Call, Checkpoint, Failure, FileName, Report, RunId, ServerId,
+    AttemptId, ByteRange, Call, Checkpoint, FileName, Report, RunId, ServerId, SheafError,
 };
 use sheaf_format::Stored;
-use sheaf_net::{Budget, Host, Task};
+use sheaf_net::{Budget, Host, JoinHandle};
 use sheaf_server::format::record::{self, FOOTER, FORMAT_VERSION};
 use sheaf_server::{Disk, MemoryDisk};
 use sheaf_store::{Image, Reader, SegmentReader, SegmentWriter, Writer, mend};
@@ -28,11 +28,11 @@ const LEASE: Duration = Duration::from_secs(60);
 struct Store {
     context: Context,
     disks: [MemoryDisk; 5],
-    servers: Vec<Task<()>>,
+    servers: Vec<JoinHandle<()>>,
 }
 
 impl Store {
-    async fn start(host: &Host, dice: &mut Dice) -> Result<Self, Failure> {
+    async fn start(host: &Host, dice: &mut Dice) -> Result<Self, SheafError> {
         let (ledger, id) = (Ledger::new(host, Arc::new(Memory::default())), object(0).attempt);
         ledger.start_run("job", id.run, None).await?;
         ledger.open(id, &FileName::new("f")?, Purpose::Save(Checkpoint(1)), LEASE).await?;
@@ -56,7 +56,7 @@ impl Store {
         &self,
         serial: u32,
         dice: &mut Dice,
-    ) -> Result<(Arc<Segment>, Vec<Entry>), Failure> {
+    ) -> Result<(Arc<Segment>, Vec<Entry>), SheafError> {
         let (writer, all, mut entries) = (self.writer(serial), dice.extents(6, 250), Vec::new());
         for half in [ByteRange::new(0, 400), ByteRange::new(400, 4000)] {
             let extents: Extents = all.within(half).collect();
@@ -86,7 +86,7 @@ impl Store {
 }
 
 /// Runs a story in which only honest steps may give an error.
-fn tell(story: impl AsyncFnOnce(&Host) -> Result<(), Failure>) {
+fn tell(story: impl AsyncFnOnce(&Host) -> Result<(), SheafError>) {
     simulate(Vec::new(), story).transpose().expect("what is honest succeeds");
 }
 
@@ -180,7 +180,7 @@ pub fn records(dice: &mut Dice) {
             ledger.renew(id, &[].into()).await;
             let base =
                 holds.ok().and_then(|mut opened| opened.holds.pop()).map(|base| base.attempt);
-            let new = Kept {
+            let new = KeptCheckpoint {
                 number,
                 attempt: id,
                 size: 1,

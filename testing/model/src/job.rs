@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use sheaf_core::image::{Part, Root};
 use sheaf_core::plan::{Grant, Schedule};
-use sheaf_core::records::{File, Kept, Purpose};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
     AttemptId, Boot, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, Report, RunId, ServerId,
     Status,
 };
 use sheaf_format::Stored;
-use sheaf_net::Flaw;
+use sheaf_net::InjectedBug;
 
 use crate::catalog::Store;
 use crate::server::{SERVERS, Server};
@@ -241,7 +241,7 @@ impl Job {
         let lacking = std::mem::take(&mut self.lacking);
         self.manifest.retain(|part| !lacking.contains(&part.object));
         self.manifest.extend((0..).zip(boots).map(part));
-        let in_haste = scenario.is_flawed(Flaw::CommitBeforeSync);
+        let in_haste = scenario.is_flawed(InjectedBug::CommitBeforeSync);
         self.enter(if in_haste { Stage::Committing } else { Stage::Sealing(0) });
         Some(())
     }
@@ -302,7 +302,7 @@ impl Job {
     fn after_confirming(&self, server: usize, scenario: &Scenario) -> Stage {
         if server + 1 < SERVERS {
             Stage::Confirming(server + 1)
-        } else if self.lacking.is_empty() || scenario.is_flawed(Flaw::NoRewrite) {
+        } else if self.lacking.is_empty() || scenario.is_flawed(InjectedBug::NoRewrite) {
             Stage::Committing
         } else {
             Stage::Writing
@@ -328,7 +328,7 @@ impl Job {
     fn commit(&mut self, cluster: &mut Cluster<'_>) {
         let (id, number, name) = (self.id, self.number, file());
         let root = Root { parts: self.manifest.iter().copied().collect(), ..Root::default() };
-        let new = Kept {
+        let new = KeptCheckpoint {
             number,
             attempt: id,
             size: 1,
@@ -367,7 +367,7 @@ impl Job {
     }
 
     fn give_up(&mut self, cluster: &mut Cluster<'_>) {
-        if cluster.scenario.is_flawed(Flaw::RankGuesses) {
+        if cluster.scenario.is_flawed(InjectedBug::RankGuesses) {
             return self.tell(&Err(Status::PeerLost.because("")));
         }
         let id = self.id;

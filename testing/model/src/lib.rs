@@ -14,7 +14,7 @@ mod reclaimer;
 mod server;
 mod world;
 
-use sheaf_net::Flaw;
+use sheaf_net::InjectedBug;
 use stateright::{Checker, Model};
 
 pub use promises::{
@@ -54,7 +54,7 @@ pub struct Faults {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Bug {
     /// One that the real code can be made to have as well.
-    Flaw(Flaw),
+    InjectedBug(InjectedBug),
     /// Work is handed on as soon as the catalog has the fence, while servers still have leases.
     NoLeaseWait,
     /// The coordinator takes the result of a grant that it has revoked.
@@ -86,7 +86,7 @@ impl Scenario {
         self.bug == Some(bug)
     }
 
-    fn is_flawed(&self, flaw: Flaw) -> bool {
-        self.has(Bug::Flaw(flaw))
+    fn is_flawed(&self, flaw: InjectedBug) -> bool {
+        self.has(Bug::InjectedBug(flaw))
     }
 }

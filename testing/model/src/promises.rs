@@ -2,7 +2,7 @@
 
 use sheaf_core::Status;
 use sheaf_core::image::Part;
-use sheaf_core::records::Kept;
+use sheaf_core::records::KeptCheckpoint;
 use stateright::Property;
 
 use crate::Scenario;
@@ -27,7 +27,7 @@ pub const NOTHING_NEEDED: &str = "nothing needed is reclaimed";
 
 type Promise = Property<Scenario>;
 
-pub fn kept(world: &World) -> Vec<Kept> {
+pub fn kept(world: &World) -> Vec<KeptCheckpoint> {
     world.catalog.snapshot().files.into_values().flat_map(|file| file.kept).collect()
 }
 

@@ -9,16 +9,16 @@ use crate::world::{Sight, World};
 use crate::{Bug, Scenario};
 
 #[derive(Debug, Clone, Copy)]
-enum Chore {
+enum PlannedTask {
     List(usize),
     Snapshot,
     Delete(usize),
 }
 
-use Chore::{Delete, List, Snapshot};
+use PlannedTask::{Delete, List, Snapshot};
 
-const ROUND: [Chore; 5] = [List(0), List(1), Snapshot, Delete(0), Delete(1)];
-const BACKWARDS: [Chore; 5] = [Snapshot, List(0), List(1), Delete(0), Delete(1)];
+const ROUND: [PlannedTask; 5] = [List(0), List(1), Snapshot, Delete(0), Delete(1)];
+const BACKWARDS: [PlannedTask; 5] = [Snapshot, List(0), List(1), Delete(0), Delete(1)];
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct Reclaimer {

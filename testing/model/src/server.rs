@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use sheaf_core::image::Part;
 use sheaf_core::{AttemptId, Boot, Epoch, ObjectId};
-use sheaf_net::Flaw;
+use sheaf_net::InjectedBug;
 
 use crate::Scenario;
 use crate::catalog::Store;
@@ -39,7 +39,7 @@ pub struct Server {
 impl Server {
     /// Takes a write, under a lease that it has or now asks for, or refuses it.
     pub fn write(&mut self, id: ObjectId, catalog: &Store, scenario: &Scenario) -> Option<Boot> {
-        if !scenario.is_flawed(Flaw::NoFence) {
+        if !scenario.is_flawed(InjectedBug::NoFence) {
             let ask = || catalog.look(async |ledger| ledger.fences(id.attempt).await);
             let fenced = self.leases.remove(&id.attempt).or_else(ask)?;
             if self.leases.entry(id.attempt).or_insert(fenced).contains(&id.epoch) {
@@ -59,8 +59,8 @@ impl Server {
         let is_open = |object: &&mut Object| !object.sealed && part.boot == self.boot;
         if let Some(object) = self.objects.get_mut(&part.object).filter(is_open) {
             object.sealed = true;
-            object.bytes_synced = !scenario.is_flawed(Flaw::NoDataSync);
-            object.name_synced = !scenario.is_flawed(Flaw::NoFolderSync);
+            object.bytes_synced = !scenario.is_flawed(InjectedBug::NoDataSync);
+            object.name_synced = !scenario.is_flawed(InjectedBug::NoFolderSync);
         }
     }
 

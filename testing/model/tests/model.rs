@@ -4,7 +4,7 @@ use sheaf_model::{
     Bug, DURABLE, FENCED_OBJECTS, FENCED_WRITES, Faults, INVISIBLE, NOTHING_NEEDED, ONE_OUTCOME,
     ONE_WINNER, Scenario,
 };
-use sheaf_net::Flaw;
+use sheaf_net::InjectedBug;
 use stateright::Checker;
 
 const CALM: Faults = Faults { restarts: 0, wipes: 0, strays: 0, doubts: 0 };
@@ -59,19 +59,19 @@ fn promises_hold_under_one_of_each_fault() {
 
 #[test]
 fn every_flaw_of_the_real_code_is_caught() {
-    for flaw in Flaw::ALL {
+    for flaw in InjectedBug::ALL {
         let (scenario, promise) = match flaw {
-            Flaw::NoFence => (STORAGE, FENCED_WRITES),
-            Flaw::NoDataSync | Flaw::NoFolderSync => (STORAGE, DURABLE),
-            Flaw::CommitBeforeSync | Flaw::NoRewrite => (STORAGE, DURABLE),
-            Flaw::RankGuesses => (DOUBT, ONE_OUTCOME),
+            InjectedBug::NoFence => (STORAGE, FENCED_WRITES),
+            InjectedBug::NoDataSync | InjectedBug::NoFolderSync => (STORAGE, DURABLE),
+            InjectedBug::CommitBeforeSync | InjectedBug::NoRewrite => (STORAGE, DURABLE),
+            InjectedBug::RankGuesses => (DOUBT, ONE_OUTCOME),
             // The model's catalog is never lost. The simulator's is, and catches this.
-            Flaw::NoReplication => continue,
+            InjectedBug::NoReplication => continue,
             // The model has no windows. The simulator catches this too.
-            Flaw::EarlySlotReuse => continue,
+            InjectedBug::EarlySlotReuse => continue,
             _ => unreachable!("only a folder shows {flaw:?}"),
         };
-        breaks(Bug::Flaw(flaw), scenario, promise);
+        breaks(Bug::InjectedBug(flaw), scenario, promise);
     }
 }
 

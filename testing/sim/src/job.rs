@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use sheaf::{Domains, Member, Request, Settings};
 use sheaf_coordinator::Context;
 use sheaf_core::summary::Intent;
-use sheaf_core::{Checkpoint, Failure, Rank, Status};
+use sheaf_core::{Checkpoint, Rank, SheafError, Status};
 use sheaf_net::{Host, Watched};
 
 use crate::Promise;
@@ -203,7 +203,7 @@ impl Job {
         self.world.sleep(time).await;
     }
 
-    fn check_joining(&self, failure: Option<&Failure>) {
+    fn check_joining(&self, failure: Option<&SheafError>) {
         tracing::info!("joins: {failure:?}");
         let is_split = self.roll.update(|roll| {
             *(if failure.is_some() { &mut roll.refused } else { &mut roll.joined }) += 1;

@@ -31,7 +31,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use sheaf_core::folder::Format;
-use sheaf_net::Flaw;
+use sheaf_net::InjectedBug;
 use tracing::Level;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
@@ -144,7 +144,12 @@ thread_local! {
 /// Runs one seed, perhaps with a deliberate bug. If there is a `log` level, prints what happens.
 ///
 /// Every third seed has a cluster without aggregators, unless the scenario is about those.
-pub fn simulate(scenario: Scenario, seed: u64, flaw: Option<Flaw>, log: Option<Level>) -> Record {
+pub fn simulate(
+    scenario: Scenario,
+    seed: u64,
+    flaw: Option<InjectedBug>,
+    log: Option<Level>,
+) -> Record {
     notice_panics();
     let dice = Dice::new(seed);
     let mut cluster = world::draw_cluster(&dice);

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use sheaf_net::Flaw;
+use sheaf_net::InjectedBug;
 use sheaf_sim::Scenario;
 use tracing::Level;
 
@@ -32,11 +32,11 @@ struct Options {
     log: Level,
     /// Put in a deliberate bug, such as NoFence.
     #[arg(long, value_parser = parse_flaw)]
-    flaw: Option<Flaw>,
+    flaw: Option<InjectedBug>,
 }
 
-fn parse_flaw(name: &str) -> Result<Flaw, String> {
-    let all = [&Flaw::ALL[..], &Flaw::IN_FOLDER].concat();
+fn parse_flaw(name: &str) -> Result<InjectedBug, String> {
+    let all = [&InjectedBug::ALL[..], &InjectedBug::IN_FOLDER].concat();
     let found = all.iter().copied().find(|flaw| format!("{flaw:?}") == name);
     found.ok_or_else(|| format!("expected one of {all:?}"))
 }

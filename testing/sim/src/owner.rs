@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use sheaf_coordinator::{Draft, Keeper, Opening};
-use sheaf_core::Failure;
+use sheaf_coordinator::{Draft, Maintenance, Opening};
+use sheaf_core::SheafError;
 use sheaf_net::Host;
 
 use crate::Promise;
@@ -80,9 +80,9 @@ impl Program {
     async fn begin(&self, opening: Opening) -> Option<Draft> {
         let Self { world, host, file, .. } = self;
         let (since, span) = (world.history.present(file), Span { is_join: true, ..self.span() });
-        let keeper = Keeper::new(host, world.cluster.clone(), world.ledger(host));
-        let result = keeper.draft(&file.key(), opening).await;
-        let owner = result.as_ref().map(Draft::owner).map_err(Failure::clone);
+        let maintenance = Maintenance::new(host, world.cluster.clone(), world.ledger(host));
+        let result = maintenance.draft(&file.key(), opening).await;
+        let owner = result.as_ref().map(Draft::owner).map_err(SheafError::clone);
         tracing::info!("a draft of {}, {opening:?}, begins: {owner:?}", file.name);
         let verdict = world.history.draft_began(world, (file, opening), (since, span), owner);
         self.report("begin", span, &result, verdict);
@@ -124,7 +124,7 @@ impl Program {
         &self,
         call: &str,
         span: Span,
-        result: &Result<T, Failure>,
+        result: &Result<T, SheafError>,
         verdict: Result<(), (Promise, String)>,
     ) {
         let (world, status) = (&self.world, result.as_ref().map(drop).map_err(|why| why.status));

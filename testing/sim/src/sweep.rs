@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use sheaf_net::Flaw;
+use sheaf_net::InjectedBug;
 
 use crate::{Scenario, Violation, simulate};
 
@@ -21,7 +21,12 @@ pub struct Sweep {
 }
 
 /// Runs `seeds` in order, but begins no more once `enough` have broken a promise.
-pub fn sweep(scenario: Scenario, seeds: Range<u64>, flaw: Option<Flaw>, enough: usize) -> Sweep {
+pub fn sweep(
+    scenario: Scenario,
+    seeds: Range<u64>,
+    flaw: Option<InjectedBug>,
+    enough: usize,
+) -> Sweep {
     let (seeds, sweep) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
     let next = || seeds.lock().next().filter(|_| sweep.lock().violations.len() < enough);
     let work = || {

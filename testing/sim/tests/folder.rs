@@ -1,6 +1,6 @@
 //! The promises hold in a shared folder, and the checks can fail.
 
-use sheaf_net::{Flaw, Step};
+use sheaf_net::{InjectedBug, Step};
 use sheaf_sim::Scenario::{self, Flat, Segments};
 use sheaf_sim::{Promise, simulate, sweep};
 
@@ -44,13 +44,13 @@ fn every_promise_holds_for_flat_files() {
 
 #[test]
 fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
-    for flaw in Flaw::IN_FOLDER {
+    for flaw in InjectedBug::IN_FOLDER {
         let (scenarios, promise): (&[_], _) = match flaw {
-            Flaw::UnsyncedRename => (&[Flat], Promise::Durable),
-            Flaw::LateRename => (&[Flat], Promise::NoMixing),
-            Flaw::UnsyncedEntry => (&[Segments], Promise::Durable),
-            Flaw::StaleOutcome => (&[Segments], Promise::Progress),
-            Flaw::ReusedLogNumber => (&[Segments], Promise::SameOutcome),
+            InjectedBug::UnsyncedRename => (&[Flat], Promise::Durable),
+            InjectedBug::LateRename => (&[Flat], Promise::NoMixing),
+            InjectedBug::UnsyncedEntry => (&[Segments], Promise::Durable),
+            InjectedBug::StaleOutcome => (&[Segments], Promise::Progress),
+            InjectedBug::ReusedLogNumber => (&[Segments], Promise::SameOutcome),
             _ => (&[Segments, Flat], Promise::Durable),
         };
         for &scenario in scenarios {

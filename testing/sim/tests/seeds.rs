@@ -1,6 +1,6 @@
 //! The promises hold, the checks can fail, and a seed replays.
 
-use sheaf_net::{Flaw, Step};
+use sheaf_net::{InjectedBug, Step};
 use sheaf_sim::Scenario::{
     self, Bystander, Drafts, Jobs, LostServer, NoCatalog, NoQuorum, OldDisk, Outages, Partition,
     Recovery, Relapse, Relay, Retiring, SilentNode, Stampede, Straggler, Wide,
@@ -140,20 +140,21 @@ fn a_death_has_an_outcome_without_a_quorum_whenever_one_can_be_known() {
 
 #[test]
 fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
-    for flaw in Flaw::ALL {
+    for flaw in InjectedBug::ALL {
         let scenario = match flaw {
-            Flaw::NoReplication => Recovery,
-            Flaw::EarlySlotReuse => Straggler,
+            InjectedBug::NoReplication => Recovery,
+            InjectedBug::EarlySlotReuse => Straggler,
             _ => Jobs,
         };
         let promise = match flaw {
-            Flaw::NoReplication => Promise::Recoverable,
-            Flaw::EarlySlotReuse => Promise::Durable,
-            Flaw::NoFence => Promise::Fenced,
-            Flaw::RankGuesses => Promise::SameOutcome,
-            Flaw::NoDataSync | Flaw::NoFolderSync | Flaw::CommitBeforeSync | Flaw::NoRewrite => {
-                Promise::Durable
-            }
+            InjectedBug::NoReplication => Promise::Recoverable,
+            InjectedBug::EarlySlotReuse => Promise::Durable,
+            InjectedBug::NoFence => Promise::Fenced,
+            InjectedBug::RankGuesses => Promise::SameOutcome,
+            InjectedBug::NoDataSync
+            | InjectedBug::NoFolderSync
+            | InjectedBug::CommitBeforeSync
+            | InjectedBug::NoRewrite => Promise::Durable,
             _ => unreachable!("only a folder shows {flaw:?}"),
         };
         let caught = sweep(scenario, 0..SEEDS, Some(flaw), 8).violations;

@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::Refusal;
+use sheaf_core::message::server::ServerError;
 use sheaf_core::records::Purpose;
 use sheaf_core::{Checkpoint, FileName, ObjectId, Report, RunId};
 use sheaf_local::Client;
-use sheaf_net::Task;
+use sheaf_net::JoinHandle;
 
 use super::{object, require_synced};
 use crate::observer::Observer;
@@ -25,7 +25,7 @@ pub struct Attempts {
     run: RunId,
     file: FileName,
     /// The open attempt's shared file, and the task that renews its lease.
-    open: Option<(ObjectId, Task<()>)>,
+    open: Option<(ObjectId, JoinHandle<()>)>,
 }
 
 impl Attempts {
@@ -62,7 +62,7 @@ impl Attempts {
         let started = Instant::now();
         let mut lacking = observer.client.runtime.block_on(observer.servers.seal(parts));
         // A small file leaves servers out. One that has lost its part fails the reading.
-        lacking.retain(|_, why| *why != Some(Refusal::Missing));
+        lacking.retain(|_, why| *why != Some(ServerError::Missing));
         require_synced(lacking).map(|()| started.elapsed())
     }
 

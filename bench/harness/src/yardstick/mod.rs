@@ -14,7 +14,7 @@ use std::thread::available_parallelism;
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, Cluster, Epoch, ObjectId, Piece, RunId};
-use sheaf_local::Share;
+use sheaf_local::NodeRanks;
 use sheaf_net::os::{Runtime, Site};
 use sheaf_net::retain_buffers;
 use sheaf_store::{Lacking, Servers};
@@ -45,13 +45,13 @@ pub fn note(method: Method, in_folder: bool) -> Option<&'static str> {
 }
 
 /// The processes that a method needs: the ranks, or just one on each node.
-pub fn writers(method: Method, share: &Share) -> Share {
+pub fn writers(method: Method, share: &NodeRanks) -> NodeRanks {
     if matches!(method, Method::TwoPhase | Method::Independent) {
         return share.clone();
     }
     let scale = |ranks: u32| ranks / share.ranks.len() as u32 * share.nodes.len() as u32;
     let ranks = scale(share.ranks.start)..scale(share.ranks.end);
-    Share { size: scale(share.size), ranks, ..share.clone() }
+    NodeRanks { size: scale(share.size), ranks, ..share.clone() }
 }
 
 fn object(run: RunId, checkpoint: Checkpoint, serial: u32) -> ObjectId {

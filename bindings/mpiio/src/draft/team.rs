@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf::drafts::{Batch, DraftAccess, Holder, Place, RunId, Span};
-use sheaf::{Failure, Member, Memory, Piece, Rank, Status};
+use sheaf::{Member, Memory, Piece, Rank, SheafError, Status};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::pending::Pending;
@@ -189,7 +189,7 @@ impl Team {
     }
 
     /// All ranks have the same failure, so only the first keeps its message.
-    fn told_once<T>(&mut self, outcome: Result<T, Failure>) -> Result<T> {
+    fn told_once<T>(&mut self, outcome: Result<T, SheafError>) -> Result<T> {
         // A lost job fails every call, so it must not be passed on to another file.
         let is_lost = outcome.as_ref().is_err_and(|failure| failure.status == Status::PeerLost);
         leave(self.member.take_if(|_| is_lost && self.comm.size == 1));

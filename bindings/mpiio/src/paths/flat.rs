@@ -15,8 +15,8 @@ use sheaf::drafts::{CheckedImage, FileName, FlatAttempt, Session};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::folder::OPEN_DIR;
 use sheaf_core::image::{Root, Segment};
-use sheaf_core::records::Kept;
-use sheaf_core::{AttemptId, ByteRange, Call, Failure, RunId};
+use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::{AttemptId, ByteRange, Call, RunId, SheafError};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::data::DataFile;
@@ -47,12 +47,12 @@ fn store() -> &'static Path {
 }
 
 /// Carries a failure of the store's through code that deals in those of the file system.
-fn wrapped(failure: Failure) -> io::Error {
+fn wrapped(failure: SheafError) -> io::Error {
     io::Error::other(failure)
 }
 
 /// What stands for the inode of a checkpoint, or of none.
-pub fn version_of(checkpoint: Option<&Kept>) -> u64 {
+pub fn version_of(checkpoint: Option<&KeptCheckpoint>) -> u64 {
     checkpoint.map_or(0, |kept| xxh3_64(&encode(&kept.attempt)).max(1))
 }
 
@@ -63,7 +63,9 @@ pub fn flat_location(comm: Comm, name: &FileName, mode: Mode) -> Result<Option<L
     let target = store.join(OPEN_DIR).join(format!("{:032x}", xxh3_128(name.as_str().as_bytes())));
     let location = Location { given: name.as_str().into(), target, flat: Some(Flat(name.clone())) };
     let is_hidden = comm.lead(|| {
-        let Some(newest) = session.wait(session.keeper().flat_newest(name))? else { return Ok(0) };
+        let Some(newest) = session.wait(session.maintenance().flat_newest(name))? else {
+            return Ok(0);
+        };
         newest.inspect(|newest| Flat(name.clone()).warn_if_changed(newest));
         // Where caches may be stale, writes are collected as segments, and copied at the close.
         Ok(u8::from(is_coherent(store) && (mode.writes || is_being_written(&location))))
@@ -73,12 +75,13 @@ pub fn flat_location(comm: Comm, name: &FileName, mode: Mode) -> Result<Option<L
 
 impl Flat {
     pub fn newest_version(&self) -> io::Result<u64> {
-        let newest = session().wait(session().keeper().flat_newest(&self.0)).map_err(wrapped)?;
+        let newest =
+            session().wait(session().maintenance().flat_newest(&self.0)).map_err(wrapped)?;
         Ok(version_of(newest.flatten().as_ref()))
     }
 
     /// A change within the file fails its checksums. Other changes would go unnoticed.
-    fn warn_if_changed(&self, newest: &Kept) {
+    fn warn_if_changed(&self, newest: &KeptCheckpoint) {
         let (shown, image) =
             (store().join(self.0.as_str()), FlatAttempt::image_path(newest.attempt));
         let (Ok(found), Ok(image)) = (fs::metadata(&shown), fs::metadata(store().join(image)))
@@ -101,7 +104,8 @@ impl Flat {
 
     /// Begins an attempt, which holds the newest checkpoint.
     pub fn begin(&self) -> io::Result<HeldAttempt> {
-        let attempt = session().wait(session().keeper().begin_flat(&self.0)).map_err(wrapped)?;
+        let attempt =
+            session().wait(session().maintenance().begin_flat(&self.0)).map_err(wrapped)?;
         let held = HeldAttempt(Some(attempt.into()));
         let open_dir = store().join(OPEN_DIR);
         match super::hidden::make_dir_like(&open_dir, &fs::metadata(store())?) {
@@ -184,10 +188,10 @@ fn index(
     draft: &mut DataFile,
     mut range: Range<u64>,
 ) -> io::Result<Segments> {
-    let (keeper, mut window) = (session().keeper(), Mapped::default());
+    let (maintenance, mut window) = (session().maintenance(), Mapped::default());
     let (mut segments, mut entries) = (Vec::new(), Vec::new());
     let mut finish = |entries: Vec<_>| {
-        let stored = keeper.flat_segment(attempt, (rank, segments.len() as u32), &entries);
+        let stored = maintenance.flat_segment(attempt, (rank, segments.len() as u32), &entries);
         session().wait(stored).map(|segment| segments.push(segment)).map_err(wrapped)
     };
     while let Some(data) = draft.next_data(range.clone()) {
@@ -197,7 +201,7 @@ fn index(
             if draft.read(offset, &mut window)? < window.len() {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
-            entries.push(keeper.flat_entry(attempt, offset, &window));
+            entries.push(maintenance.flat_entry(attempt, offset, &window));
             if entries.len() == WINDOWS_A_SEGMENT {
                 finish(std::mem::take(&mut entries))?;
             }
@@ -223,9 +227,9 @@ impl OldCheckpoint {
     fn image(&mut self) -> io::Result<&CheckedImage> {
         let image = match self.image.take() {
             Some(image) => image,
-            None => {
-                session().wait(session().keeper().checked_image(&self.root)).map_err(wrapped)?
-            }
+            None => session()
+                .wait(session().maintenance().checked_image(&self.root))
+                .map_err(wrapped)?,
         };
         Ok(self.image.insert(image))
     }

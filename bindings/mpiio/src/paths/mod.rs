@@ -262,7 +262,7 @@ impl Location {
     /// What the program is told when the layer could not `verb` this file.
     fn failure<'a>(&'a self, verb: &'a str) -> impl Fn(io::Error) -> Error + 'a {
         move |error| {
-            let error = match error.downcast::<sheaf::Failure>() {
+            let error = match error.downcast::<sheaf::SheafError>() {
                 Ok(failure) => return failure.into(),
                 Err(error) => error,
             };

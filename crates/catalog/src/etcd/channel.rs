@@ -13,7 +13,7 @@ use h2::client::{ResponseFuture, SendRequest};
 use http::HeaderMap;
 use parking_lot::Mutex;
 use sheaf_net::os::{Keys, Site, explain_shortage};
-use sheaf_net::{Host, Task};
+use sheaf_net::{Host, JoinHandle};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -73,11 +73,11 @@ pub struct Channel {
 }
 
 type Stream = TlsStream<TcpStream>;
-type Dial = Shared<Task<Result<Arc<Connection>, Fault>>>;
+type Dial = Shared<JoinHandle<Result<Arc<Connection>, Fault>>>;
 
 struct Connection {
     requests: SendRequest<Bytes>,
-    _driver: Task<Result<(), h2::Error>>,
+    _driver: JoinHandle<Result<(), h2::Error>>,
 }
 
 impl Channel {

@@ -16,14 +16,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use sheaf_core::cluster::CatalogMember;
 use sheaf_core::message::Identity;
-use sheaf_core::{Failure, Status};
+use sheaf_core::{SheafError, Status};
 use sheaf_net::os::{Keys, Site, listening_place};
 use sheaf_net::{Address, Backoff, Host};
 
 use super::channel::{Channel, Fault};
 use super::data::Data;
 use super::messages::{AddMember, ListMembers, RemoveMember};
-use super::muster::{Muster, Standing, Start, peer_address};
+use super::startup_check::{Standing, Start, StartupCheck, peer_address};
 use crate::member::cannot_listen;
 use crate::member_folder::Folder;
 
@@ -59,7 +59,7 @@ pub async fn run(
     site: &Site,
     member: &CatalogMember,
     folder: &Folder,
-) -> Result<Infallible, Failure> {
+) -> Result<Infallible, SheafError> {
     // Found out now, before any data is discarded.
     etcd().arg("--version").output().map_err(cannot_run)?;
     let lock = claim(folder)?;
@@ -85,7 +85,7 @@ pub async fn identify(host: &Host, site: &Site, address: &str) -> Option<Identit
 }
 
 /// Locks the folder, lest a member that is running be taken for one that is starting.
-fn claim(folder: &Folder) -> Result<File, Failure> {
+fn claim(folder: &Folder) -> Result<File, SheafError> {
     let failure = |error| folder.failure(error);
     let lock = folder.create().and_then(|()| File::open(&folder.path)).map_err(failure)?;
     lock.try_lock().map_err(|error| match error {
@@ -109,14 +109,14 @@ struct Launch<'a> {
 
 impl Launch<'_> {
     /// Readies the disk and the membership for etcd to start.
-    async fn prepare(&self) -> Result<Start, Failure> {
+    async fn prepare(&self) -> Result<Start, SheafError> {
         let Self { host, site, member, others, folder, data } = self;
         let failure = |error| folder.failure(error);
         let address = peer_address(member);
         let listener = host.listen(&Address::Network(address.to_owned()));
         let listener = listener.map_err(|error| cannot_listen(address, &error))?;
         let standing = Standing { position: data.position().map_err(failure)?, member: member.id };
-        let start = Muster { host, site, others, standing }.decide(listener).await;
+        let start = StartupCheck { host, site, others, standing }.decide(listener).await;
         tracing::info!(?start, ?standing.position, "starting etcd");
         if start == Start::Anew {
             data.discard().map_err(failure)?;
@@ -195,7 +195,7 @@ fn etcd() -> Command {
     command
 }
 
-fn cannot_run(error: io::Error) -> Failure {
+fn cannot_run(error: io::Error) -> SheafError {
     Status::Invalid.because(format!("cannot run etcd (on Debian, install etcd-server): {error}"))
 }
 

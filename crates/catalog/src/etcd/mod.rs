@@ -1,14 +1,14 @@
 //! The catalog as three etcd members.
 //!
 //! `client` is the catalog, over a `channel` to each member, in the terms of `messages`. `launch`
-//! starts a member, once `muster` has decided from everyone's `data` whether it may keep its own.
+//! starts a member, once `startup_check` has decided from everyone's `data` whether it may keep its own.
 
 mod channel;
 mod client;
 mod data;
 mod launch;
 mod messages;
-mod muster;
+mod startup_check;
 
 pub(crate) use client::Client;
 pub(crate) use data::Data;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::folder::{JOBS_DIR, OWN_DIR};
-use sheaf_core::{Failure, RunId, Status};
+use sheaf_core::{RunId, SheafError, Status};
 use sheaf_net::{FileSystem, Host, Secret, file_failure, if_present, is_full};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -35,7 +35,7 @@ pub struct JobFile {
     /// What its leaders show each other.
     pub secret: Secret,
     /// Why the catalog has no record of the run, if it has none.
-    pub refusal: Option<Failure>,
+    pub refusal: Option<SheafError>,
 }
 
 /// The files of the jobs that have one name.
@@ -63,14 +63,14 @@ impl JobFiles {
     }
 
     /// Fails if the folder is missing, or is no directory. Other errors may pass, and are ignored.
-    pub async fn check_folder(&self) -> Result<(), Failure> {
+    pub async fn check_folder(&self) -> Result<(), SheafError> {
         let Err(error) = self.files.kind("").await else { return Ok(()) };
         let failure = sheaf_net::folder_failure(&self.folder(), &error);
         if failure.status == Status::Unavailable { Ok(()) } else { Err(failure) }
     }
 
     /// Writes `file`, and gives the name by which to withdraw it.
-    pub async fn publish(&self, file: &JobFile) -> Result<String, Failure> {
+    pub async fn publish(&self, file: &JobFile) -> Result<String, SheafError> {
         loop {
             match self.link_new(&self.job, encode(file)).await {
                 Err(error) if is_full(&error) && self.reserve.release().await => {}
@@ -90,7 +90,7 @@ impl JobFiles {
     }
 
     /// Fails as [`Self::publish`] would, so that a leader can tell why no root has appeared.
-    pub async fn probe(&self) -> Result<(), Failure> {
+    pub async fn probe(&self) -> Result<(), SheafError> {
         match self.link_new(TEMPORARY, vec![1]).await {
             Ok(name) => self.withdraw(&name).await,
             Err(error) if is_full(&error) && self.reserve.is_left().await => {}
@@ -139,7 +139,7 @@ impl JobFiles {
     }
 
     /// It names no file, so that it is the same on every node.
-    fn failure(&self, error: &io::Error) -> Failure {
+    fn failure(&self, error: &io::Error) -> SheafError {
         let failure = file_failure("write to", &self.files.show(OWN_DIR), error);
         match failure.status {
             // Somebody has removed a directory meanwhile.

@@ -28,7 +28,7 @@ use futures::future::{join, join_all};
 use sheaf_core::Status;
 use sheaf_core::folder::{CATALOG_DIR, DATA_DIR};
 use sheaf_format::folder::{FolderLogEntry, KeyWrite};
-use sheaf_net::{Backoff, FileSystem, Flaw, Host, Step, file_failure, if_present, is_full};
+use sheaf_net::{Backoff, FileSystem, Host, InjectedBug, Step, file_failure, if_present, is_full};
 use tokio::sync::Mutex;
 
 pub use self::job_files::{JobFile, JobFiles};
@@ -221,7 +221,7 @@ impl FolderCatalog {
             replica.prepared = Some((number, fresh));
         }
         let staged_in = match replica.staging.first() {
-            Some(_) if self.host.flawed(Flaw::ReusedLogNumber) => CATALOG_DIR.to_owned(),
+            Some(_) if self.host.flawed(InjectedBug::ReusedLogNumber) => CATALOG_DIR.to_owned(),
             Some(&nonce) => staging_dir(number - 1, nonce),
             None => staging_dir(0, entry.staging[0]),
         };
@@ -263,7 +263,7 @@ impl FolderCatalog {
                 return Ok(false);
             }
             self.host.step(Step::EntryLinked).await;
-            if !self.host.flawed(Flaw::UnsyncedEntry) {
+            if !self.host.flawed(InjectedBug::UnsyncedEntry) {
                 self.sync_entries().await?;
             }
             Ok(true)

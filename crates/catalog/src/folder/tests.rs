@@ -98,7 +98,7 @@ fn a_damaged_entry_is_reported_and_not_skipped() {
         let mut file = fs::read(&path).unwrap();
         file[10] ^= 1;
         fs::write(&path, file).unwrap();
-        let failure = sheaf_core::Failure::from(client().read(&[]).await.unwrap_err());
+        let failure = sheaf_core::SheafError::from(client().read(&[]).await.unwrap_err());
         assert_eq!(failure.status, Status::Corrupt, "{failure}");
     });
 }

@@ -5,7 +5,7 @@
 
 use sheaf_core::last_seen::LastSeen;
 use sheaf_core::records::OpenAttempt;
-use sheaf_core::{Failure, RunId};
+use sheaf_core::{RunId, SheafError};
 
 use super::Ledger;
 use super::transaction::{Key, Transaction};
@@ -46,7 +46,7 @@ impl Ledger {
     }
 
     /// Makes a run's attempt fail. If the run is alive after all, it may go on to its next call.
-    pub async fn abort_silent(&self, sighting: &Sighting, why: &Failure) -> Result<(), Unknown> {
+    pub async fn abort_silent(&self, sighting: &Sighting, why: &SheafError) -> Result<(), Unknown> {
         let Some(OpenAttempt { id, .. }) = sighting.open else { return Ok(()) };
         let abort = |it: &mut Transaction| Self::settle(it, id, || Err(why.clone())).map(drop);
         self.if_unchanged(sighting, abort).await

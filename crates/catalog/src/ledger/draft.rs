@@ -5,8 +5,8 @@
 
 use sheaf_core::draft::{DraftRecord, FIRST_REVISION, JobDraft, MAX_MEMBERS, Member, Revision};
 use sheaf_core::quorum::Copies;
-use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{AttemptId, Checkpoint, Failure, FileName, Outcome, RunId, Status};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
+use sheaf_core::{AttemptId, Checkpoint, FileName, Outcome, RunId, SheafError, Status};
 
 use super::transaction::{Key, Transaction};
 use super::{Ledger, interrupted};
@@ -30,14 +30,14 @@ pub struct DraftStart<'a> {
     /// What the application asked for.
     pub opening: Opening,
     /// The real file's newest checkpoint when the attempt was opened.
-    pub held: Option<&'a Kept>,
+    pub held: Option<&'a KeptCheckpoint>,
     /// An empty image, if the draft may have to start as one.
-    pub blank: Option<&'a Kept>,
+    pub blank: Option<&'a KeptCheckpoint>,
     /// Absent if the draft is shared with no other open.
     pub job: Option<JobDraft>,
 }
 
-fn given_up(owner: AttemptId) -> Failure {
+fn given_up(owner: AttemptId) -> SheafError {
     Status::PeerLost.because(format!(
         "the writes of open {owner} are gone: it was silent for too long, or another open of the \
          file in this job has failed"
@@ -60,7 +60,7 @@ impl DraftStart<'_> {
         real: &File,
         mut shared: File,
         now: u64,
-    ) -> Result<(RunId, File), Failure> {
+    ) -> Result<(RunId, File), SheafError> {
         let member = Member { owner, overlay: 0 };
         let current = self.job.filter(|job| shared.is_current_draft(*job, real));
         if let Some((job, record)) = current.filter(|job| job.writes).zip(shared.draft.as_mut()) {
@@ -72,7 +72,7 @@ impl DraftStart<'_> {
             return Ok((job.id, shared));
         }
         // Another open of the job may have committed since the attempt was opened.
-        let is_base = |kept: &&Kept| {
+        let is_base = |kept: &&KeptCheckpoint| {
             self.job.is_some() || self.held.is_some_and(|held| held.attempt == kept.attempt)
         };
         let base = real.kept.iter().rfind(is_base).or(self.held);
@@ -90,11 +90,11 @@ impl DraftStart<'_> {
         };
         let is_free = |job: &JobDraft| shared.draft.as_ref().is_none_or(|it| it.began < job.since);
         let id = self.job.filter(|job| job.writes && is_free(job)).map_or(owner, |job| job.id);
-        let kept = vec![Kept { number: FIRST_REVISION, ..first.clone() }];
+        let kept = vec![KeptCheckpoint { number: FIRST_REVISION, ..first.clone() }];
         Ok((id, File { kept, draft: Some(record), ..File::default() }))
     }
 
-    fn check(&self, exists: bool) -> Result<(), Failure> {
+    fn check(&self, exists: bool) -> Result<(), SheafError> {
         let file = self.real;
         match self.opening {
             Opening { create: false, .. } if !exists => {
@@ -119,7 +119,7 @@ impl Ledger {
         &self,
         owner: AttemptId,
         start: &DraftStart<'_>,
-    ) -> Result<Revision, Failure> {
+    ) -> Result<Revision, SheafError> {
         let (shared, now) = (start.job.map_or(owner.run, |job| job.id), self.host.date());
         let mut keys = Self::draft_keys(owner, owner.run);
         keys.push(Key::file(start.real).into());
@@ -150,7 +150,7 @@ impl Ledger {
         (owner, draft): (AttemptId, RunId),
         more_keys: &[Selector],
         rule: impl Fn(&mut Transaction, &mut File) -> Result<(), Unknown>,
-    ) -> Result<Revision, Failure> {
+    ) -> Result<Revision, SheafError> {
         self.change(&[&Self::draft_keys(owner, draft), more_keys].concat(), |transaction| {
             transaction.needs = Some(Copies::Quorum);
             let mut record = record_of(transaction, draft)?;
@@ -170,7 +170,7 @@ impl Ledger {
         owner: AttemptId,
         draft: RunId,
         syncs: bool,
-    ) -> Result<Revision, Failure> {
+    ) -> Result<Revision, SheafError> {
         let rule = |_: &mut Transaction, file: &mut File| {
             file.draft.iter_mut().for_each(|record| record.is_synced |= syncs);
             Ok(())
@@ -186,7 +186,7 @@ impl Ledger {
         old: &Revision,
         new: &Revision,
         syncs: bool,
-    ) -> Result<Revision, Failure> {
+    ) -> Result<Revision, SheafError> {
         let rule = |_: &mut Transaction, file: &mut File| {
             if let Some(record) = &mut file.draft
                 && file.kept.last() == Some(&old.kept)
@@ -208,7 +208,7 @@ impl Ledger {
         owner: AttemptId,
         real: &FileName,
         job: JobDraft,
-    ) -> Result<Revision, Failure> {
+    ) -> Result<Revision, SheafError> {
         let keys = [Key::file(real).into(), key_of(job.id).into()];
         let rule = |transaction: &mut Transaction, own: &mut File| {
             let real = transaction.get(&Key::file(real))?.unwrap_or_default();
@@ -221,7 +221,7 @@ impl Ledger {
                 && new.root != old.root
             {
                 record.committed = Checkpoint(old.number.0 + 1);
-                *old = Kept { number: record.committed, ..new.clone() };
+                *old = KeptCheckpoint { number: record.committed, ..new.clone() };
             }
             Ok(())
         };
@@ -230,7 +230,7 @@ impl Ledger {
 
     /// As [`Self::draft`], and adds it to what `owner` holds, since a repair may yet replace it.
     /// The draft is removed instead if a member was given up, for it may have half of its writes.
-    pub async fn hold_draft(&self, owner: AttemptId, draft: RunId) -> Result<Revision, Failure> {
+    pub async fn hold_draft(&self, owner: AttemptId, draft: RunId) -> Result<Revision, SheafError> {
         let rule = |transaction: &mut Transaction, file: &mut File| {
             let all = transaction.open()?;
             if file.members().any(|member| all.iter().all(|open| open.id.run != member)) {

@@ -8,7 +8,7 @@
 //! | `seen/<run>` | [`LastSeen`](sheaf_core::last_seen::LastSeen), in a folder | |
 //! | `files/<name>` | [`File`] | yes |
 //! | `head`, `log/<index>` | the [log of changes](sheaf_core::catalog_log) | its nonces |
-//! | `duty` | [`Duty`] | |
+//! | `duty` | [`MaintenanceOwner`] | |
 //!
 //! A method that returns [`Unknown`] tries once. The others wait, logging why, until the catalog
 //! has answered: not knowing is never turned into an outcome. An answer counts only once the
@@ -30,8 +30,10 @@ use std::time::Duration;
 use sheaf_core::catalog_log::{Head, Policy};
 use sheaf_core::folder::FilePolicy;
 use sheaf_core::quorum::Copies;
-use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
-use sheaf_core::{AttemptId, Call, Epoch, Failure, FileName, Outcome, RunId, ServerId, Status};
+use sheaf_core::records::{
+    File, KeptCheckpoint, MaintenanceOwner, OpenAttempt, Purpose, Rendezvous, Run, RunOutcomes,
+};
+use sheaf_core::{AttemptId, Call, Epoch, FileName, Outcome, RunId, ServerId, SheafError, Status};
 use sheaf_net::Host;
 
 pub use self::dead_runs::Sighting;
@@ -58,7 +60,7 @@ pub struct Ledger {
 #[derive(Debug, Clone)]
 pub struct Opened {
     /// The checkpoints that it now holds.
-    pub holds: Vec<Kept>,
+    pub holds: Vec<KeptCheckpoint>,
     /// The cluster's policy, unless no server has started yet.
     pub policy: Option<Policy>,
     /// The file's own policy, if it is in a folder and exists.
@@ -150,7 +152,7 @@ impl Ledger {
         file: &FileName,
         purpose: Purpose,
         lease: Duration,
-    ) -> Result<Opened, Failure> {
+    ) -> Result<Opened, SheafError> {
         // A draft is being written meanwhile, so a stale record of it would give wrong bytes.
         if matches!(purpose, Purpose::Save(_) | Purpose::Draft) || file.draft_owner().is_some() {
             self.leave_memory(id.run).await?;
@@ -221,7 +223,12 @@ impl Ledger {
 
     /// Has an open attempt hold a checkpoint as it is now, which repair may have changed, and gives
     /// that. Gives nothing, and changes nothing, if the checkpoint is no longer kept.
-    pub async fn hold_anew(&self, id: AttemptId, file: &FileName, held: &Kept) -> Option<Kept> {
+    pub async fn hold_anew(
+        &self,
+        id: AttemptId,
+        file: &FileName,
+        held: &KeptCheckpoint,
+    ) -> Option<KeptCheckpoint> {
         self.change(&[Key::open(id.run).into(), Key::file(file).into()], |transaction| {
             let open = transaction.attempt(id)?;
             let now = transaction.as_kept_now(file, held)?;
@@ -326,7 +333,7 @@ impl Ledger {
 
     /// Declares a run lost, which aborts its open attempt if that has not won its commit. `id` is
     /// the call whose outcome the caller is going to take from the result.
-    pub async fn give_up(&self, id: AttemptId, reason: &str) -> Result<Fate, Unknown> {
+    pub async fn give_up(&self, id: AttemptId, reason: &str) -> Result<RunOutcomes, Unknown> {
         // A commit that is durable already need not wait for copies of this change.
         let most =
             if self.has_durable_commit(id).await? { Copies::Quorum } else { Copies::Durable };
@@ -345,7 +352,12 @@ impl Ledger {
 
     /// As [`Self::give_up`], for the run's own coordinator, which `knows` every outcome so far and
     /// has proposed none since. No catalog can then have a later success, so no copies are needed.
-    pub async fn end_run(&self, run: RunId, knows: &Fate, reason: &str) -> Result<Fate, Unknown> {
+    pub async fn end_run(
+        &self,
+        run: RunId,
+        knows: &RunOutcomes,
+        reason: &str,
+    ) -> Result<RunOutcomes, Unknown> {
         self.try_change(&Self::keys_of(run, None), |transaction| {
             let mut record = transaction.run(run)?;
             (record.fate.decided, record.ended_by_coordinator) = (knows.decided.clone(), true);
@@ -358,13 +370,13 @@ impl Ledger {
     }
 
     /// The fate of a run that its coordinator has ended. No server need vouch for that.
-    pub async fn fate_if_ended(&self, run: RunId) -> Result<Option<Fate>, Unknown> {
+    pub async fn fate_if_ended(&self, run: RunId) -> Result<Option<RunOutcomes>, Unknown> {
         let record = self.look(&[Key::run(run).into()]).await?.get(&Key::run(run))?;
         Ok(record.filter(|record| record.ended_by_coordinator).map(|record| record.fate))
     }
 
     /// Makes another run's attempt fail, if it is still open. That run may go on to its next call.
-    pub async fn abort(&self, id: AttemptId, failure: &Failure) -> Result<(), Unknown> {
+    pub async fn abort(&self, id: AttemptId, failure: &SheafError) -> Result<(), Unknown> {
         self.try_change(&Self::keys_of(id.run, None), |transaction| {
             if transaction.attempt(id)?.is_some() {
                 Self::settle(transaction, id, || Err(failure.clone()))?.ok();
@@ -455,15 +467,16 @@ impl Ledger {
     /// Takes or renews the keeper's duty, if it is free, is ours, or is still as `lapsed`.
     pub async fn claim_duty(
         &self,
-        keeper: ServerId,
-        lapsed: Option<Duty>,
-    ) -> Result<Duty, Unknown> {
+        server: ServerId,
+        lapsed: Option<MaintenanceOwner>,
+    ) -> Result<MaintenanceOwner, Unknown> {
         self.try_change(&[Key::duty().into()], |transaction| {
             let duty = match transaction.get(&Key::duty())? {
-                Some(duty) if duty.keeper != keeper && Some(duty) != lapsed => duty,
-                duty => {
-                    Duty { keeper, renewals: duty.map_or(0, |duty| duty.renewals.wrapping_add(1)) }
-                }
+                Some(duty) if duty.server != server && Some(duty) != lapsed => duty,
+                duty => MaintenanceOwner {
+                    server,
+                    renewals: duty.map_or(0, |duty| duty.renewals.wrapping_add(1)),
+                },
             };
             transaction.put(&Key::duty(), &duty);
             Ok(duty)

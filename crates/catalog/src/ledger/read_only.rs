@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sheaf_core::{Failure, RunId, Status};
+use sheaf_core::{RunId, SheafError, Status};
 
 use super::Ledger;
 use super::transaction::{FILES, Key};
@@ -20,12 +20,12 @@ use crate::{Catalog, Item, Memory, Selector, Swap, Unknown};
 /// The folder's catalog, until it is told why that cannot be written.
 pub(super) struct Fallback {
     folder: Arc<dyn Catalog>,
-    refusal: Mutex<Option<Failure>>,
+    refusal: Mutex<Option<SheafError>>,
     memory: Memory,
 }
 
 impl Fallback {
-    fn refusal(&self) -> Option<Failure> {
+    fn refusal(&self) -> Option<SheafError> {
         self.refusal.lock().clone()
     }
 }
@@ -75,7 +75,7 @@ impl Catalog for Fallback {
 }
 
 /// Whether a folder whose catalog refuses a write with `failure` may well be fit to read.
-pub fn allows_reading(failure: &Failure) -> bool {
+pub fn allows_reading(failure: &SheafError) -> bool {
     matches!(failure.status, Status::Denied | Status::NoSpace | Status::Invalid)
 }
 
@@ -91,7 +91,7 @@ impl Ledger {
         Self { catalog: fallback.clone(), fallback: Some(fallback), ..self.clone() }
     }
 
-    fn set_refusal(&self, refusal: Option<Failure>) {
+    fn set_refusal(&self, refusal: Option<SheafError>) {
         if let Some(fallback) = &self.fallback {
             *fallback.refusal.lock() = refusal;
         }
@@ -107,14 +107,14 @@ impl Ledger {
     }
 
     /// Starts a run that the folder has refused to record. The ledger must have a fallback.
-    pub async fn run_in_memory(&self, job: &str, run: RunId, refusal: Failure) {
+    pub async fn run_in_memory(&self, job: &str, run: RunId, refusal: SheafError) {
         self.set_refusal(Some(refusal));
         self.insist(|| self.start_run(job, run, None)).await;
     }
 
     /// Fails if `run` is in memory, unless that was for lack of space and it can be recorded now.
     /// Such a run must have only one rank, and that rank must ask the folder if it loses its leader.
-    pub(super) async fn leave_memory(&self, run: RunId) -> Result<(), Failure> {
+    pub(super) async fn leave_memory(&self, run: RunId) -> Result<(), SheafError> {
         let (Some(fallback), Some(refusal)) = (&self.fallback, self.refusal()) else {
             return Ok(());
         };
@@ -144,14 +144,14 @@ impl Ledger {
     }
 
     /// A ledger of the same folder that only reads, and answers any change with `refusal`.
-    fn read_only(&self, refusal: Failure) -> Self {
+    fn read_only(&self, refusal: SheafError) -> Self {
         let ledger = self.with_fallback();
         ledger.set_refusal(Some(refusal));
         ledger
     }
 
     /// Why this ledger only reads, if it does.
-    pub fn refusal(&self) -> Option<Failure> {
+    pub fn refusal(&self) -> Option<SheafError> {
         self.fallback.as_ref()?.refusal()
     }
 }

@@ -14,7 +14,7 @@ use sheaf_core::AttemptId;
 use sheaf_core::catalog_log::{Head, KEPT_CHANGES, LogEntry, LogPosition};
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
-use sheaf_net::Flaw;
+use sheaf_net::InjectedBug;
 
 use super::transaction::Key;
 use super::{Ledger, copies_for};
@@ -56,7 +56,8 @@ impl Ledger {
         keys: Vec<String>,
         needed: Copies,
     ) -> Result<Copies, Unknown> {
-        let replicas = self.replicas.as_ref().filter(|_| !self.host.flawed(Flaw::NoReplication));
+        let replicas =
+            self.replicas.as_ref().filter(|_| !self.host.flawed(InjectedBug::NoReplication));
         let Some((replicas, limit)) = replicas else { return Ok(Copies::Durable) };
         head.require_cluster(replicas.cluster()).map_err(Unknown::Foreign)?;
         let (position, parity) = (head.position, head.policy.as_ref().map(|policy| policy.parity));

@@ -7,10 +7,12 @@ use std::time::Duration;
 use sheaf_core::catalog_log::{Head, LogEntry, LogPosition};
 use sheaf_core::last_seen::LastSeen;
 use sheaf_core::quorum::Copies;
-use sheaf_core::records::{Duty, Fate, File, Kept, OpenAttempt, Purpose, Rendezvous, Run};
-use sheaf_core::{AttemptId, Failure, FileName, RunId};
+use sheaf_core::records::{
+    File, KeptCheckpoint, MaintenanceOwner, OpenAttempt, Purpose, Rendezvous, Run, RunOutcomes,
+};
+use sheaf_core::{AttemptId, FileName, RunId, SheafError};
 use sheaf_format::Stored;
-use sheaf_net::{Backoff, Flaw};
+use sheaf_net::{Backoff, InjectedBug};
 
 use super::Ledger;
 use crate::kv::PATIENCE;
@@ -104,7 +106,7 @@ impl Key<LogEntry> {
     }
 }
 
-impl Key<Duty> {
+impl Key<MaintenanceOwner> {
     pub fn duty() -> Self {
         Self("duty".into(), PhantomData)
     }
@@ -211,7 +213,7 @@ impl Transaction {
     pub fn run(&mut self, run: RunId) -> Result<Run, Unknown> {
         let record = self.get(&Key::run(run))?.unwrap_or_else(|| {
             let lost = "the catalog was restored or recovered, and has no record of the job";
-            Run { fate: Fate { decided: None, lost: Some(lost.into()) }, ..Run::new("") }
+            Run { fate: RunOutcomes { decided: None, lost: Some(lost.into()) }, ..Run::new("") }
         });
         // No job has an empty name, so this also holds if an earlier try has stored that record.
         self.misses_run |= record.job.is_empty();
@@ -224,7 +226,11 @@ impl Transaction {
     }
 
     /// A checkpoint that was `held`, with any repair since, if it is still kept.
-    pub fn as_kept_now(&self, file: &FileName, held: &Kept) -> Result<Option<Kept>, Unknown> {
+    pub fn as_kept_now(
+        &self,
+        file: &FileName,
+        held: &KeptCheckpoint,
+    ) -> Result<Option<KeptCheckpoint>, Unknown> {
         let kept = self.get(&Key::file(file))?.unwrap_or_default().kept;
         Ok(kept.into_iter().find(|kept| kept.attempt == held.attempt))
     }
@@ -358,7 +364,7 @@ impl Ledger {
         is_told: bool,
     ) -> Result<bool, Unknown> {
         transaction.date_runs(self.host.date());
-        let is_final = transaction.is_final || self.host.flawed(Flaw::StaleOutcome);
+        let is_final = transaction.is_final || self.host.flawed(InjectedBug::StaleOutcome);
         match (transaction.changed.is_empty(), is_told, is_final) {
             (true, false, _) => Ok(true),
             // Thousands of ranks may ask for the same final outcome at once.
@@ -391,7 +397,7 @@ impl Ledger {
         &self,
         patience: Duration,
         ask: impl Fn() -> F,
-    ) -> Result<T, Failure> {
+    ) -> Result<T, SheafError> {
         self.ask_while(
             patience,
             |unknown| matches!(unknown, Unknown::Unreachable(_) | Unknown::NoQuorum),
@@ -407,7 +413,7 @@ impl Ledger {
         &self,
         patience: Duration,
         ask: impl Fn() -> F,
-    ) -> Result<T, Failure> {
+    ) -> Result<T, SheafError> {
         let may_pass = |unknown: &Unknown| {
             !matches!(unknown, Unknown::Denied | Unknown::Foreign(_) | Unknown::Refused(_))
         };
@@ -422,7 +428,7 @@ impl Ledger {
         patience: Duration,
         may_pass: fn(&Unknown) -> bool,
         ask: impl Fn() -> F,
-    ) -> Result<T, Failure> {
+    ) -> Result<T, SheafError> {
         let (mut waited, mut last_mark) = (Duration::ZERO, None);
         let mut backoff = Backoff::up_to(Duration::from_millis(500));
         loop {

@@ -9,15 +9,19 @@ use sheaf_catalog::{Catalog, Item, Ledger, Memory, Replicas, Selector, Swap, Unk
 use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
-use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{AttemptId, Call, Checkpoint, Failure, FileName, Report, RunId, Status};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
+use sheaf_core::{AttemptId, Call, Checkpoint, FileName, Report, RunId, SheafError, Status};
 use sheaf_net::Watched;
 
 use crate::rig::Rig;
 
 const RUN: RunId = RunId(1);
 
-async fn open(ledger: &Ledger, call: u64, purpose: Purpose) -> Result<Vec<Kept>, Failure> {
+async fn open(
+    ledger: &Ledger,
+    call: u64,
+    purpose: Purpose,
+) -> Result<Vec<KeptCheckpoint>, SheafError> {
     let (id, file) = (AttemptId { run: RUN, call: Call(call) }, FileName::new("f")?);
     ledger.open(id, &file, purpose, Duration::from_secs(30)).await.map(|opened| opened.holds)
 }
@@ -142,10 +146,10 @@ pub async fn a_commit_that_may_not_be_durable_is_not_read_without_a_quorum(rig: 
     assert_eq!(read().await.unwrap().holds, [kept]);
 }
 
-fn first_checkpoint(attempt: AttemptId) -> Kept {
+fn first_checkpoint(attempt: AttemptId) -> KeptCheckpoint {
     let (size, declared, time, root, arrays) = Default::default();
     let report = Report { saved_by: Some(attempt), ..Report::default() };
-    Kept { number: Checkpoint(1), attempt, size, declared, time, report, root, arrays }
+    KeptCheckpoint { number: Checkpoint(1), attempt, size, declared, time, report, root, arrays }
 }
 
 /// A catalog that remembers its swaps, so that they can be applied again.

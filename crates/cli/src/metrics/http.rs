@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use sheaf_net::{Host, Task};
+use sheaf_net::{Host, JoinHandle};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
@@ -30,7 +30,7 @@ pub async fn serve(
     tls: TlsAcceptor,
     subject: Arc<Subject>,
 ) -> Infallible {
-    let mut open = VecDeque::<Task<_>>::new();
+    let mut open = VecDeque::<JoinHandle<_>>::new();
     loop {
         let Ok((socket, _)) = listener.accept().await else {
             host.sleep(PAUSE_AFTER_ERROR).await;

@@ -5,8 +5,10 @@ use std::time::Duration;
 use sheaf_catalog::Ledger;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{Health, Probe};
-use sheaf_core::message::watch::{Activity, Labour, ProbeAggregator, ProbeCatalog, Totals, Usage};
-use sheaf_core::records::Kept;
+use sheaf_core::message::watch::{
+    Activity, ProbeAggregator, ProbeCatalog, TaskKind, Totals, Usage,
+};
+use sheaf_core::records::KeptCheckpoint;
 use sheaf_local::{Process, Role};
 use sheaf_net::os::Site;
 use sheaf_net::{Host, Peer};
@@ -94,7 +96,7 @@ impl Subject {
         };
         page.gauge("open_attempts", "Calls and repairs in progress", snapshot.open.len() as u64);
         let files = newest(&snapshot.files, MAX_FILES);
-        let mut gauges = |name, help, value: fn(&Kept) -> f64| {
+        let mut gauges = |name, help, value: fn(&KeptCheckpoint) -> f64| {
             let series =
                 files.iter().map(|(file, kept)| (vec![("file", file.to_string())], value(kept)));
             page.gauges(name, help, series);
@@ -134,7 +136,7 @@ fn server(page: &mut Page, health: &Health) {
 
 fn aggregator(page: &mut Page, activity: &Activity) {
     let label = |labour| vec![("work", name_of(labour).to_owned())];
-    let each = || Labour::ALL.into_iter().map(label).zip(activity.totals);
+    let each = || TaskKind::ALL.into_iter().map(label).zip(activity.totals);
     let bytes = each().map(|(labels, totals)| (labels, totals.bytes));
     page.counters("aggregator_moved_bytes", "Bytes saved, loaded and mended", bytes);
     let running = each().map(|(labels, totals)| (labels, totals.running as f64));

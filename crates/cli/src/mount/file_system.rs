@@ -17,7 +17,7 @@ use fuser::{
 };
 use nix::unistd::{getgid, getuid};
 use parking_lot::Mutex;
-use sheaf_core::{ByteRange, Failure, Status};
+use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::Host;
 
 use super::holes::{next_data, next_hole};
@@ -85,7 +85,7 @@ impl FileSystem {
     async fn wait_for<T>(
         &self,
         request: &RequestContext,
-        work: impl Future<Output = std::result::Result<T, Failure>>,
+        work: impl Future<Output = std::result::Result<T, SheafError>>,
     ) -> Result<T> {
         let mut work = pin!(work);
         let result = match self.host.timeout(UNINTERRUPTIBLE, &mut work).await {
@@ -102,7 +102,7 @@ impl FileSystem {
         })
     }
 
-    fn log_error(&self, request: &RequestContext, failure: &Failure) {
+    fn log_error(&self, request: &RequestContext, failure: &SheafError) {
         let (now, mut next_log) = (self.host.now(), self.next_log.lock());
         if now >= *next_log {
             *next_log = now + LOG_EVERY;

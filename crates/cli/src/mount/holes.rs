@@ -1,7 +1,7 @@
 //! `SEEK_DATA` and `SEEK_HOLE`, with which `cp` and `tar` pass over what was never written.
 
 use sheaf_coordinator::OpenCheckpoint;
-use sheaf_core::{ByteRange, Failure};
+use sheaf_core::{ByteRange, SheafError};
 
 /// A shorter hole is reported as data, since reading it costs less than asking where it ends.
 const SHORTEST_HOLE: u64 = 64 << 10;
@@ -10,7 +10,7 @@ const FIRST_BATCH: usize = 16;
 const LARGEST_BATCH: usize = 1 << 14;
 
 /// The first byte of data at or after `offset`.
-pub async fn next_data(file: &OpenCheckpoint, mut offset: u64) -> Result<Option<u64>, Failure> {
+pub async fn next_data(file: &OpenCheckpoint, mut offset: u64) -> Result<Option<u64>, SheafError> {
     while offset < file.size() {
         let (until, data) = file.list(ByteRange::new(offset, file.size()), FIRST_BATCH).await?;
         if let Some(first) = data.first() {
@@ -22,7 +22,7 @@ pub async fn next_data(file: &OpenCheckpoint, mut offset: u64) -> Result<Option<
 }
 
 /// The first byte of a hole at or after `offset`. The end of the file counts as one.
-pub async fn next_hole(file: &OpenCheckpoint, offset: u64) -> Result<Option<u64>, Failure> {
+pub async fn next_hole(file: &OpenCheckpoint, offset: u64) -> Result<Option<u64>, SheafError> {
     let (size, mut batch) = (file.size(), FIRST_BATCH);
     let (mut listed, mut data_end) = (offset, offset);
     while listed < size {

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use fuser::INodeNo;
 use parking_lot::Mutex;
-use sheaf_core::records::Kept;
+use sheaf_core::records::KeptCheckpoint;
 use sheaf_core::{AttemptId, Checkpoint, FileName};
 
 /// What an inode is.
@@ -30,8 +30,8 @@ pub struct Saved {
 }
 
 impl Saved {
-    pub fn new(file: &FileName, kept: &Kept) -> Self {
-        let Kept { number, attempt, size, declared, time, .. } = *kept;
+    pub fn new(file: &FileName, kept: &KeptCheckpoint) -> Self {
+        let KeptCheckpoint { number, attempt, size, declared, time, .. } = *kept;
         Self { file: file.clone(), number, attempt, size, declared, time }
     }
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use sheaf_coordinator::OpenCheckpoint;
-use sheaf_core::{ByteRange, Failure, Status};
+use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::Host;
 
 use super::inodes::{Inodes, Node, Saved};
@@ -53,7 +53,7 @@ impl OpenFiles {
     }
 
     /// Counts one more handle of the inode of `saved`.
-    pub async fn open(&self, inode: INodeNo, saved: &Saved, thread: u32) -> Result<(), Failure> {
+    pub async fn open(&self, inode: INodeNo, saved: &Saved, thread: u32) -> Result<(), SheafError> {
         self.races.lock().remove(&thread);
         if let Some(open) = self.open.lock().get_mut(&inode) {
             open.handles += 1;
@@ -78,7 +78,11 @@ impl OpenFiles {
     }
 
     /// What `path` is now. If `thread` has lost a race, the checkpoint is held for a moment.
-    pub async fn find(self: &Arc<Self>, path: &str, thread: u32) -> Result<Option<Node>, Failure> {
+    pub async fn find(
+        self: &Arc<Self>,
+        path: &str,
+        thread: u32,
+    ) -> Result<Option<Node>, SheafError> {
         let file = match self.store.find(path).await? {
             Some(Node::File(saved)) if self.has_lost_race(thread) => saved.file,
             found => return Ok(found),
@@ -111,7 +115,7 @@ impl OpenFiles {
         inode: INodeNo,
         file: &Arc<OpenCheckpoint>,
         range: ByteRange,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<Bytes, SheafError> {
         self.read_ahead.read(inode, file, range).await
     }
 

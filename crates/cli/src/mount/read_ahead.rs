@@ -15,8 +15,8 @@ use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use sheaf_coordinator::OpenCheckpoint;
-use sheaf_core::{ByteRange, Failure};
-use sheaf_net::{Budget, Buffer, Host, Permit, Task};
+use sheaf_core::{ByteRange, SheafError};
+use sheaf_net::{Budget, Buffer, Host, JoinHandle, Permit};
 
 /// As much as an aggregator's window.
 const BLOCK: u64 = 8 << 20;
@@ -38,7 +38,7 @@ const READ_MEMORY: usize = 16 << 20;
 const TRANSIT_MEMORY: usize = 32 << 20;
 
 /// A block that is being fetched, or its bytes. Dropping the last of these stops the fetch.
-type Fetch = Shared<Task<Option<Bytes>>>;
+type Fetch = Shared<JoinHandle<Option<Bytes>>>;
 
 #[derive(Default)]
 struct Block {
@@ -81,7 +81,7 @@ impl ReadAhead {
         inode: INodeNo,
         file: &Arc<OpenCheckpoint>,
         range: ByteRange,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<Bytes, SheafError> {
         let number = range.start / BLOCK;
         let within = range.relative_to(number * BLOCK);
         if let Some(fetch) = self.note_demand(inode, file, number, range.len())

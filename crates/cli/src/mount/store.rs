@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_coordinator::{Keeper, OpenCheckpoint};
-use sheaf_core::{AttemptId, Checkpoint, Failure, FileName, Status};
+use sheaf_coordinator::{Maintenance, OpenCheckpoint};
+use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 use sheaf_net::{Backoff, Host};
 
 use super::inodes::{Node, Saved};
@@ -26,9 +26,9 @@ pub struct Store {
     host: Host,
     pace: Pace,
     /// With the cluster file as it last was.
-    keeper: Mutex<Keeper>,
+    maintenance: Mutex<Maintenance>,
     /// The same, or one that only reads if the folder could not be written, and when it was chosen.
-    chosen: Mutex<Option<(Keeper, Duration)>>,
+    chosen: Mutex<Option<(Maintenance, Duration)>>,
     /// The last list of files, and when it was asked for.
     names: Mutex<Option<(Arc<Names>, Duration)>>,
     /// Lets the requests that wait for a list share the next one.
@@ -36,41 +36,42 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn new(host: &Host, keeper: Keeper) -> Self {
+    pub fn new(host: &Host, maintenance: Maintenance) -> Self {
         let (chosen, names, listing) = Default::default();
         Self {
             host: host.clone(),
             pace: Pace::new(host),
-            keeper: Mutex::new(keeper),
+            maintenance: Mutex::new(maintenance),
             chosen,
             names,
             listing,
         }
     }
 
-    async fn keeper(&self) -> Keeper {
+    async fn maintenance(&self) -> Maintenance {
         let (now, chosen) = (self.host.now(), self.chosen.lock().clone());
-        if let Some((keeper, _)) = chosen.filter(|(_, at)| now < *at + KEEPER_LIFETIME) {
-            return keeper;
+        if let Some((maintenance, _)) = chosen.filter(|(_, at)| now < *at + KEEPER_LIFETIME) {
+            return maintenance;
         }
-        let last = self.keeper.lock().clone();
+        let last = self.maintenance.lock().clone();
         let latest = last.up_to_date().await;
-        *self.keeper.lock() = latest.clone();
-        let keeper = latest.or_read_only().await;
-        self.chosen.lock().insert((keeper, now)).0.clone()
+        *self.maintenance.lock() = latest.clone();
+        let maintenance = latest.or_read_only().await;
+        self.chosen.lock().insert((maintenance, now)).0.clone()
     }
 
     /// Any failure gets a second try, with a keeper that is chosen afresh.
-    async fn ask<T, F: Future<Output = Result<T, Failure>>>(
+    async fn ask<T, F: Future<Output = Result<T, SheafError>>>(
         &self,
-        question: impl Fn(Keeper) -> F,
-    ) -> Result<T, Failure> {
+        question: impl Fn(Maintenance) -> F,
+    ) -> Result<T, SheafError> {
         let (mut backoff, mut deadline) = (Backoff::up_to(Duration::from_secs(1)), None);
         loop {
-            let failure = match self.pace.run(async { question(self.keeper().await).await }).await {
-                Err(failure) if failure.status != Status::Expired => failure,
-                result => return result,
-            };
+            let failure =
+                match self.pace.run(async { question(self.maintenance().await).await }).await {
+                    Err(failure) if failure.status != Status::Expired => failure,
+                    result => return result,
+                };
             let (now, may_pass) = (self.host.now(), failure.status == Status::Unavailable);
             if deadline.is_some_and(|deadline| !may_pass || now > deadline) {
                 return Err(failure);
@@ -82,7 +83,7 @@ impl Store {
     }
 
     /// A list of files that was asked for no earlier than `earliest`.
-    async fn names_since(&self, earliest: Duration) -> Result<Arc<Names>, Failure> {
+    async fn names_since(&self, earliest: Duration) -> Result<Arc<Names>, SheafError> {
         let cached = || self.names.lock().clone().filter(|(_, asked)| *asked >= earliest);
         if let Some((names, _)) = cached() {
             return Ok(names);
@@ -92,19 +93,19 @@ impl Store {
             return Ok(names);
         }
         let asked = self.host.now();
-        let mut files = self.ask(|keeper| async move { keeper.files().await }).await?;
+        let mut files = self.ask(|maintenance| async move { maintenance.files().await }).await?;
         files.retain(|_, file| !file.kept.is_empty());
         let names = Arc::new(Names::new(files.into_keys()));
         *self.names.lock() = Some((names.clone(), asked));
         Ok(names)
     }
 
-    pub async fn fresh_names(&self) -> Result<Arc<Names>, Failure> {
+    pub async fn fresh_names(&self) -> Result<Arc<Names>, SheafError> {
         self.names_since(self.host.now()).await
     }
 
     /// What `path` is now.
-    pub async fn find(&self, path: &str) -> Result<Option<Node>, Failure> {
+    pub async fn find(&self, path: &str) -> Result<Option<Node>, SheafError> {
         let now = self.host.now();
         for earliest in [now.saturating_sub(NAMES_LIFETIME), now] {
             match self.names_since(earliest).await?.find(path) {
@@ -120,18 +121,18 @@ impl Store {
         Ok(None)
     }
 
-    async fn newest(&self, name: &FileName) -> Result<Option<Saved>, Failure> {
-        let file = self.ask(|keeper| async move { keeper.file(name).await }).await?;
+    async fn newest(&self, name: &FileName) -> Result<Option<Saved>, SheafError> {
+        let file = self.ask(|maintenance| async move { maintenance.file(name).await }).await?;
         Ok(file.kept.last().map(|kept| Saved::new(name, kept)))
     }
 
-    /// See [`Keeper::open`].
+    /// See [`Maintenance::open`].
     pub async fn open(
         &self,
         file: &FileName,
         wanted: Option<(Checkpoint, AttemptId)>,
-    ) -> Result<OpenCheckpoint, Failure> {
-        self.ask(|keeper| async move { keeper.open(file, wanted).await }).await
+    ) -> Result<OpenCheckpoint, SheafError> {
+        self.ask(|maintenance| async move { maintenance.open(file, wanted).await }).await
     }
 
     pub async fn close(&self, checkpoint: &OpenCheckpoint) {

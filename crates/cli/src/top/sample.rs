@@ -10,7 +10,7 @@ use sheaf_catalog::{Ledger, Snapshot, Unknown};
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{Health, Probe};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::records::{File, Kept, OpenAttempt};
+use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt};
 use sheaf_core::{Cluster, FileName};
 use sheaf_net::os::Site;
 use sheaf_net::{Host, Peer};
@@ -34,7 +34,7 @@ pub struct Sample {
 #[derive(Clone)]
 pub struct Records {
     pub open: Vec<OpenAttempt>,
-    pub recent: Vec<(FileName, Kept)>,
+    pub recent: Vec<(FileName, KeptCheckpoint)>,
 }
 
 pub struct Sampler {
@@ -111,7 +111,7 @@ impl Sampler {
 }
 
 /// The newest checkpoint of each of the `most` files that were saved last, the latest first.
-pub fn newest(files: &BTreeMap<FileName, File>, most: usize) -> Vec<(FileName, Kept)> {
+pub fn newest(files: &BTreeMap<FileName, File>, most: usize) -> Vec<(FileName, KeptCheckpoint)> {
     let real = files.iter().filter(|(name, _)| name.draft_owner().is_none());
     let mut newest: Vec<_> =
         real.filter_map(|(name, file)| Some((name, file.kept.last()?))).collect();

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use sheaf_core::message::server::Health;
-use sheaf_core::message::watch::{Activity, Effort, Labour};
-use sheaf_core::records::{Kept, OpenAttempt, Purpose};
+use sheaf_core::message::watch::{Activity, AttemptActivity, TaskKind};
+use sheaf_core::records::{KeptCheckpoint, OpenAttempt, Purpose};
 use sheaf_core::{AggregatorId, Checkpoint, Cluster, FileName, Phases, ServerId};
 
 use super::sample::{Reading, Sample};
@@ -85,16 +85,16 @@ pub struct Saved {
     pub committed: u64,
 }
 
-pub fn name_of(labour: Labour) -> &'static str {
+pub fn name_of(labour: TaskKind) -> &'static str {
     match labour {
-        Labour::Save => "save",
-        Labour::Load => "load",
-        Labour::Mend => "mend",
+        TaskKind::Save => "save",
+        TaskKind::Load => "load",
+        TaskKind::Rebuild => "mend",
     }
 }
 
 /// How long a checkpoint took to save.
-pub fn seconds_of(kept: &Kept) -> f64 {
+pub fn seconds_of(kept: &KeptCheckpoint) -> f64 {
     let Phases { plan, transfer, sync } = kept.report.phases;
     (plan + transfer + sync).as_secs_f64()
 }
@@ -103,7 +103,7 @@ impl View {
     pub fn between(cluster: &Cluster, before: &Sample, now: &Sample) -> Self {
         let servers = Server::all(cluster, before, now);
         let moved = |labour| total_rate(before, now, |it| it.totals[labour as usize].bytes);
-        let [save, load, mend] = Labour::ALL.map(moved);
+        let [save, load, mend] = TaskKind::ALL.map(moved);
         let server_write = servers.iter().map(|server| server.write_rate).sum();
         let server_read = servers.iter().map(|server| server.read_rate).sum();
         let aggregators = cluster.aggregators.iter().zip(&now.aggregators);
@@ -136,10 +136,12 @@ impl View {
 impl Call {
     fn of(open: &OpenAttempt, cluster: &Cluster, before: &Sample, now: &Sample) -> Self {
         let (purpose, labour, checkpoint) = match open.purpose {
-            Purpose::Save(number) => ("save", Labour::Save, Some(number)),
-            Purpose::Load(_) => ("load", Labour::Load, open.holds.first().map(|kept| kept.number)),
-            Purpose::Repair => ("repair", Labour::Mend, None),
-            Purpose::Draft => ("draft", Labour::Mend, None),
+            Purpose::Save(number) => ("save", TaskKind::Save, Some(number)),
+            Purpose::Load(_) => {
+                ("load", TaskKind::Load, open.holds.first().map(|kept| kept.number))
+            }
+            Purpose::Repair => ("repair", TaskKind::Rebuild, None),
+            Purpose::Draft => ("draft", TaskKind::Rebuild, None),
         };
         let effort = |activity: &Activity, labour| {
             activity.efforts.iter().copied().find(|it| (it.attempt, it.labour) == (open.id, labour))
@@ -154,13 +156,13 @@ impl Call {
         let total_bytes = efforts(labour).map(|(_, effort)| effort.goal).max().unwrap_or(0);
         let bytes = domains.iter().map(|domain| domain.bytes).sum::<u64>().min(total_bytes);
         let phase = match labour {
-            _ if is_at(Labour::Mend) => "mend",
+            _ if is_at(TaskKind::Rebuild) => "mend",
             _ if is_at(labour) => "transfer",
             _ if open.purpose == Purpose::Draft => "open",
-            Labour::Mend => "check",
+            TaskKind::Rebuild => "check",
             _ if domains.is_empty() => "plan",
-            Labour::Save => "sync",
-            Labour::Load => "transfer",
+            TaskKind::Save => "sync",
+            TaskKind::Load => "transfer",
         };
         let rate = total_rate(before, now, |it| effort(it, labour).map_or(0, |it| it.bytes));
         let (attempt, file) = (open.id.to_string(), open.file.clone());
@@ -169,8 +171,8 @@ impl Call {
 }
 
 impl Domain {
-    fn of((who, effort): (&sheaf_core::cluster::Aggregator, Effort)) -> Self {
-        let Effort { bytes, running: tasks, busy, .. } = effort;
+    fn of((who, effort): (&sheaf_core::cluster::Aggregator, AttemptActivity)) -> Self {
+        let AttemptActivity { bytes, running: tasks, busy, .. } = effort;
         let mean_rate = per_second(bytes, busy);
         Self { aggregator: who.id, node: who.node.clone(), bytes, mean_rate, tasks }
     }
@@ -193,8 +195,8 @@ impl Server {
 }
 
 impl Saved {
-    fn of((file, kept): &(FileName, Kept)) -> Self {
-        let Kept { number: checkpoint, declared: bytes, time: committed, .. } = *kept;
+    fn of((file, kept): &(FileName, KeptCheckpoint)) -> Self {
+        let KeptCheckpoint { number: checkpoint, declared: bytes, time: committed, .. } = *kept;
         Self { file: file.clone(), checkpoint, bytes, seconds: seconds_of(kept), committed }
     }
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::block::{Block, Rows};
 pub use self::metadata::{ArrayMetadata, Attributes, Metadata, Value};
 use crate::codec::{at_most, checked, encode};
-use crate::{Failure, MAX_FILE_SIZE, Status};
+use crate::{MAX_FILE_SIZE, SheafError, Status};
 
 /// The most axes that an array may have.
 pub const MAX_AXES: usize = 8;
@@ -202,7 +202,7 @@ impl Contents {
     }
 
     /// Refuses a list that is too long for a file's record to have `keep` like it.
-    pub fn check_room(&self, keep: u32) -> Result<(), Failure> {
+    pub fn check_room(&self, keep: u32) -> Result<(), SheafError> {
         let bytes = self.listed_bytes() + self.metadata().listed_bytes();
         let room = MAX_KEPT_LIST_BYTES / keep.max(1) as usize;
         if *self == Self::default() || bytes <= room {

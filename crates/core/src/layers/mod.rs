@@ -38,7 +38,7 @@ const MAX_JOINED: usize = 12;
 
 /// A range that a save writes, and what it does with the old layers there.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Fold {
+pub struct Compaction {
     /// The range.
     pub range: ByteRange,
     /// Every node that has pieces in it, and about how much they hold.
@@ -93,7 +93,7 @@ impl Stack {
         }
     }
 
-    fn into_fold(mut self, cells: &[(ByteRange, Tally)]) -> Fold {
+    fn into_fold(mut self, cells: &[(ByteRange, Tally)]) -> Compaction {
         self.layers.truncate(self.depth);
         let (dropped, mut layers): (_, Vec<_>) = self.layers.into_iter().unzip();
         let is_whole = |(cell, tally): &(ByteRange, Tally)| {
@@ -103,13 +103,17 @@ impl Stack {
             layers.clear();
         }
         let tally = tally_of(cells, self.range);
-        Fold { range: self.range, tally, absorbed: Manifest { layers }, dropped }
+        Compaction { range: self.range, tally, absorbed: Manifest { layers }, dropped }
     }
 }
 
 /// Decides what a save writes, given its `cells` and what the ranks hold of each. The folds are in
 /// file order, are disjoint, and cover every cell that has pieces.
-pub fn plan_folds(cluster: &Cluster, old: &Manifest, cells: &[(ByteRange, Tally)]) -> Vec<Fold> {
+pub fn plan_compactions(
+    cluster: &Cluster,
+    old: &Manifest,
+    cells: &[(ByteRange, Tally)],
+) -> Vec<Compaction> {
     let touched = cells.iter().filter(|(_, tally)| tally.bytes > 0);
     let (heavy, light): (Vec<_>, Vec<_>) = touched
         .map(|(range, tally)| (Stack::new(old, *range), tally))
@@ -228,7 +232,11 @@ fn ranges_of(stacks: &[Stack]) -> Vec<ByteRange> {
 }
 
 /// The image after a save. `folds` and `written` are both in file order.
-pub fn stack(old: &Manifest, folds: &[Fold], written: impl Iterator<Item = Slice>) -> Manifest {
+pub fn stack(
+    old: &Manifest,
+    folds: &[Compaction],
+    written: impl Iterator<Item = Slice>,
+) -> Manifest {
     let mut removed = vec![Vec::new(); old.layers.len()];
     for fold in folds {
         fold.dropped.iter().for_each(|layer| removed[*layer].push(fold.range));

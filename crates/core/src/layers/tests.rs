@@ -35,13 +35,13 @@ impl Series {
     /// Saves `millionths` of `region`, scattered. Gives the old bytes that had to be read.
     fn save(&mut self, region: ByteRange, millionths: u64) -> u64 {
         let cells = self.cells(region, millionths);
-        let folds = plan_folds(&cluster(10, 8), &self.image, &cells);
+        let folds = plan_compactions(&cluster(10, 8), &self.image, &cells);
         let ranges: Vec<_> = folds.iter().map(|fold| fold.range).collect();
         assert!(ranges.windows(2).all(|pair| pair[0].end <= pair[1].start));
         let mut touched = cells.iter().filter(|(_, tally)| tally.bytes > 0);
         assert!(touched.all(|(cell, _)| cell.without(&ranges).next().is_none()));
 
-        let written = folds.iter().map(|Fold { range, tally, absorbed, .. }| {
+        let written = folds.iter().map(|Compaction { range, tally, absorbed, .. }| {
             self.segments += 1;
             let bytes = (absorbed.estimated_bytes() + tally.bytes).min(range.len());
             Slice::whole(segment(self.segments, *range, bytes))
@@ -102,7 +102,7 @@ fn a_thin_layer_has_few_segments() {
 fn neighbours_in_different_layers_are_not_stale() {
     let half = |number| segment(number, ByteRange::at(u64::from(number) * MIB, MIB), MIB);
     let image = Manifest { layers: [0, 1].map(|number| vec![Slice::whole(half(number))]).into() };
-    assert_eq!(plan_folds(&cluster(10, 8), &image, &[]), []);
+    assert_eq!(plan_compactions(&cluster(10, 8), &image, &[]), []);
 }
 
 #[test]
@@ -114,13 +114,13 @@ fn a_band_whose_nodes_lie_unevenly_is_not_stale() {
         owner: Some(Fingerprint([number as u8; 16])),
     };
     let image = Manifest { layers: vec![[(0, 32 * MIB), (1, 64 * MIB)].map(slice).into()] };
-    assert_eq!(plan_folds(&cluster(10, 8), &image, &[]), []);
+    assert_eq!(plan_compactions(&cluster(10, 8), &image, &[]), []);
 }
 
 #[test]
 fn a_sliver_does_not_pin_a_segment() {
     let mut sliver = Slice::whole(segment(0, ByteRange::at(0, MIB), MIB));
     sliver.range.end = 100;
-    let folds = plan_folds(&cluster(10, 8), &Manifest { layers: vec![vec![sliver]] }, &[]);
+    let folds = plan_compactions(&cluster(10, 8), &Manifest { layers: vec![vec![sliver]] }, &[]);
     assert_eq!(folds[0].absorbed.estimated_bytes(), 100);
 }

@@ -15,7 +15,7 @@ use crate::image::{Lost, Manifest, Segment};
 use crate::plan::NodeSet;
 use crate::table::MAX_BUFFER;
 use crate::{
-    AttemptId, ByteRange, Epoch, Failure, NodeId, ObjectId, ServerId, Status, Traffic, requests,
+    AttemptId, ByteRange, Epoch, NodeId, ObjectId, ServerId, SheafError, Status, Traffic, requests,
 };
 
 /// The most nodes that a run may have.
@@ -28,7 +28,7 @@ pub struct Introduce(#[serde(deserialize_with = "at_most::<MAX_NODES, _, _>")] p
 /// A grant of work. Withdrawing the request stops it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(remote = "Self")]
-pub struct Task {
+pub struct RunTask {
     /// The attempt that it is for.
     pub attempt: AttemptId,
     /// The grant.
@@ -43,17 +43,17 @@ pub struct Task {
     /// How it writes, if it writes to a folder.
     pub format: Format,
     /// The work.
-    pub work: Arc<Work>,
+    pub work: Arc<Task>,
     /// The bytes that the attempt has for work of this kind, in all. Only ever shown.
     pub goal: u64,
 }
 
 checked! {
     /// Its parity is one that a group can have.
-    task: Task => matches!(task.parity, 1 | 2)
+    task: RunTask => matches!(task.parity, 1 | 2)
 }
 
-impl Task {
+impl RunTask {
     /// The name of one of the segments that it writes.
     pub fn object(&self, serial: u32) -> ObjectId {
         ObjectId { attempt: self.attempt, epoch: self.epoch, serial }
@@ -62,7 +62,7 @@ impl Task {
 
 /// Something that any aggregator can do, any number of times.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Work {
+pub enum Task {
     /// Write what the ranks hold of a cell, over what the cell's image holds, as new segments.
     Save(Cell),
     /// Give the ranks what they ask for of a cell.
@@ -70,15 +70,15 @@ pub enum Work {
     /// Only look for pieces in a cell that overlap.
     Check(Cell),
     /// Make a segment with the same bytes and full redundancy, that uses no lost part.
-    Mend(Arc<Segment>, Lost),
+    Rebuild(Arc<Segment>, Lost),
 }
 
-impl Work {
+impl Task {
     /// Whether it cannot be done without `node`.
     pub fn needs(&self, node: NodeId) -> bool {
         match self {
             Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => cell.nodes.contains(node),
-            Self::Mend(..) => false,
+            Self::Rebuild(..) => false,
         }
     }
 }
@@ -113,13 +113,13 @@ checked! {
 
 /// Why a task failed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Trouble {
+pub enum AggregatorError {
     /// The aggregator could not get what it needed from a node.
     #[error("{0}")]
     Node(String),
     /// Anything else. Only [`Status::Unavailable`] and [`Status::NoSpace`] may pass with time.
     #[error(transparent)]
-    Failed(#[from] Failure),
+    Failed(#[from] SheafError),
     /// The run's nodes were not answering, and another job needed the memory.
     #[error("its nodes stalled, so it made way for another job")]
     Preempted,
@@ -128,9 +128,9 @@ pub enum Trouble {
     Unreachable(NodeId, String),
 }
 
-impl Trouble {
+impl AggregatorError {
     /// What the ranks are told if it does not pass.
-    pub fn into_failure(self) -> Failure {
+    pub fn into_failure(self) -> SheafError {
         match self {
             Self::Node(message) | Self::Unreachable(_, message) => {
                 Status::Unavailable.because(message)
@@ -143,5 +143,5 @@ impl Trouble {
 
 requests! {
     64: Introduce => ();
-    65: Task => Result<Done, Trouble>;
+    65: RunTask => Result<Done, AggregatorError>;
 }

@@ -12,9 +12,11 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{at_most, checked};
 use crate::extents::Extents;
 use crate::plan::Census;
-use crate::records::Fate;
+use crate::records::RunOutcomes;
 use crate::summary::Summary;
-use crate::{AttemptId, ByteRange, Call, Cluster, Failure, NodeId, Outcome, Rank, RunId, requests};
+use crate::{
+    AttemptId, ByteRange, Call, Cluster, NodeId, Outcome, Rank, RunId, SheafError, requests,
+};
 
 /// The most leaders that one leader has as children. Seats are filled level by level.
 pub const FAN_IN: u32 = 32;
@@ -31,12 +33,12 @@ pub struct Welcome {
     /// The run.
     pub run: RunId,
     /// Why the catalog has no record of the run, if it has none. The run can then only read.
-    pub refusal: Option<Failure>,
+    pub refusal: Option<SheafError>,
 }
 
 /// A node's leader asks the root for a place in the tree.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Enlist {
+pub struct JoinTree {
     /// The run that it read of in the catalog.
     pub run: RunId,
     /// The node.
@@ -56,7 +58,7 @@ pub struct Node {
 
 /// A place in the tree.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Seat {
+pub struct TreePosition {
     /// The node's number.
     pub node: NodeId,
     /// Where it can attach to its parent.
@@ -121,15 +123,15 @@ pub struct Enter {
 
 /// Some rank has entered a call, so from now on silence anywhere matters. Spreads to all leaders.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Stir(pub Call);
+pub struct CallStarted(pub Call);
 
 /// Asks a leader for the census of these cells, over all the nodes below it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Survey(pub Vec<ByteRange>);
+pub struct TakeCensus(pub Vec<ByteRange>);
 
 /// The run is lost, and this is what the catalog says of it. Spreads to all leaders.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Mourn(pub Fate);
+pub struct RunLost(pub RunOutcomes);
 
 /// Every rank below the asker has left the job.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -145,12 +147,12 @@ pub struct List {
     /// About how many pieces it has room for.
     pub limit: u32,
     /// The edition of which it has the answer already, if any.
-    pub known: Option<Edition>,
+    pub known: Option<ListVersion>,
 }
 
 /// How often the piece lists of one node have changed in one run. They do not during a call.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Edition(pub u64);
+pub struct ListVersion(pub u64);
 
 /// A node's answer to [`List`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -158,7 +160,7 @@ pub enum Listed {
     /// Its lists are still of the known edition.
     Unchanged,
     /// They are of this edition, and start like this.
-    Anew(Edition, Listing),
+    Anew(ListVersion, Listing),
 }
 
 /// All that a node's ranks hold, from where they were asked up to some offset.
@@ -187,7 +189,7 @@ impl Listing {
 
 /// All that one rank holds in a range.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
+pub struct RankRanges {
     /// The rank.
     pub rank: Rank,
     /// The range.
@@ -204,7 +206,7 @@ pub struct Pull {
     pub attempt: AttemptId,
     /// Which bytes: one share for each rank that has any, in the order of the ranks.
     #[serde(deserialize_with = "at_most::<MAX_NODE_RANKS, _, _>")]
-    pub shares: Vec<Share>,
+    pub shares: Vec<RankRanges>,
 }
 
 checked! {
@@ -228,7 +230,7 @@ pub struct Deliver(pub Pull);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Placement {
     /// The bytes.
-    pub share: Share,
+    pub share: RankRanges,
     /// Their positions in the window, in the same order.
     pub places: Arc<Extents>,
 }
@@ -322,15 +324,15 @@ pub struct PingRanks;
 pub struct Stale;
 
 requests! {
-    32: Greet => Result<Welcome, Failure>;
-    33: Enlist => Option<Seat>;
+    32: Greet => Result<Welcome, SheafError>;
+    33: JoinTree => Option<TreePosition>;
     34: Attach => bool;
     35: Arrive => bool;
     36: Describe => ();
     37: Enter => Outcome;
-    38: Stir => ();
-    39: Survey => Result<Census, Stale>;
-    40: Mourn => ();
+    38: CallStarted => ();
+    39: TakeCensus => Result<Census, Stale>;
+    40: RunLost => ();
     41: Leave => ();
     42: Reattach => bool;
     43: Echo => ();

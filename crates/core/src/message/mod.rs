@@ -21,7 +21,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
-/// Gives requests their kinds and replies: `16: Write => Result<Boot, Refusal>;`
+/// Gives requests their kinds and replies: `16: Write => Result<Boot, ServerError>;`
 #[macro_export]
 macro_rules! requests {
     ($($kind:literal: $request:ty => $reply:ty;)*) => {$(

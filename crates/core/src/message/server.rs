@@ -224,7 +224,7 @@ pub struct Counters {
 
 /// Why a server did not do as it was asked.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
+pub enum ServerError {
     /// The epoch has been revoked, or the attempt is not open.
     #[error("the writer has been fenced")]
     Fenced,
@@ -248,22 +248,22 @@ pub enum Refusal {
 /// Those of a batch of objects that a server does not vouch for, and why.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Refused(
-    #[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<(ObjectId, Refusal)>,
+    #[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<(ObjectId, ServerError)>,
 );
 
 requests! {
-    16: Write => Result<Boot, Refusal>;
-    17: Read => Result<(), Refusal>;
+    16: Write => Result<Boot, ServerError>;
+    17: Read => Result<(), ServerError>;
     18: Seal => Refused;
     19: Confirm => Refused;
     20: Scrub => Refused;
     21: Fence => ();
-    22: Replicate => Result<LogPosition, Refusal>;
-    23: Inventory => Result<Vec<ObjectId>, Refusal>;
-    24: Delete => Result<(), Refusal>;
+    22: Replicate => Result<LogPosition, ServerError>;
+    23: Inventory => Result<Vec<ObjectId>, ServerError>;
+    24: Delete => Result<(), ServerError>;
     25: Probe => Health;
     26: Hello => Result<(), String>;
-    27: DescribeCopy => Result<CopyDescription, Refusal>;
-    28: FetchCopy => Result<CopyPage, Refusal>;
+    27: DescribeCopy => Result<CopyDescription, ServerError>;
+    28: FetchCopy => Result<CopyPage, ServerError>;
     29: LocateCopy => CopyPosition;
 }

@@ -19,27 +19,27 @@ pub struct ProbeAggregator;
 /// What an aggregator has done since it started, and for whom most lately.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
-    /// The totals of each [`Labour`], in the order of [`Labour::ALL`].
+    /// The totals of each [`TaskKind`], in the order of [`TaskKind::ALL`].
     pub totals: [Totals; 3],
     /// Some may be for attempts that are over.
     #[serde(deserialize_with = "at_most::<MAX_EFFORTS, _, _>")]
-    pub efforts: Vec<Effort>,
+    pub efforts: Vec<AttemptActivity>,
 }
 
 /// The kinds of work.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Labour {
+pub enum TaskKind {
     /// From ranks to servers.
     Save,
     /// From servers to ranks.
     Load,
     /// From servers to other servers.
-    Mend,
+    Rebuild,
 }
 
-impl Labour {
+impl TaskKind {
     /// Every kind.
-    pub const ALL: [Self; 3] = [Self::Save, Self::Load, Self::Mend];
+    pub const ALL: [Self; 3] = [Self::Save, Self::Load, Self::Rebuild];
 }
 
 /// An aggregator's tasks of one kind.
@@ -59,11 +59,11 @@ pub struct Totals {
 
 /// One aggregator's part in one kind of work for one attempt.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Effort {
+pub struct AttemptActivity {
     /// The attempt.
     pub attempt: AttemptId,
     /// The kind of work.
-    pub labour: Labour,
+    pub labour: TaskKind,
     /// The bytes that all the aggregators together are to move.
     pub goal: u64,
     /// The bytes of this one's tasks that are done or in hand.

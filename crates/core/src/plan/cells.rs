@@ -15,7 +15,7 @@ const MAX_CELLS: u64 = 1 << 14;
 const MAX_SLICES: u64 = 48;
 
 enum Landmark {
-    Work(u64),
+    Task(u64),
     OldSlice { bytes: u64 },
 }
 
@@ -33,7 +33,7 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
         let bytes = band.iter().map(Slice::estimated_bytes).sum();
         (band[0].range.start, Landmark::OldSlice { bytes })
     });
-    let points = sketch.points().map(|(offset, work)| (offset, Landmark::Work(work)));
+    let points = sketch.points().map(|(offset, work)| (offset, Landmark::Task(work)));
     let mut landmarks: Vec<_> = slices.chain(points).filter(|(at, _)| *at < file_size).collect();
     landmarks.sort_by_key(|(offset, _)| *offset);
 
@@ -41,7 +41,7 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
     let (mut work, mut old_bytes, mut old_slices) = (0u64, 0u64, 0);
     for (offset, landmark) in landmarks {
         let end = match landmark {
-            Landmark::Work(_) if work >= forced => align(cluster, start, offset),
+            Landmark::Task(_) if work >= forced => align(cluster, start, offset),
             Landmark::OldSlice { .. }
                 if work >= target / 2
                     || old_bytes >= old_target * 3 / 2
@@ -57,8 +57,8 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
         }
         match landmark {
             // The cut may have been rounded up past this point.
-            Landmark::Work(_) if offset < start => {}
-            Landmark::Work(more) => work = work.saturating_add(more),
+            Landmark::Task(_) if offset < start => {}
+            Landmark::Task(more) => work = work.saturating_add(more),
             Landmark::OldSlice { bytes } => {
                 (old_bytes, old_slices) = (old_bytes + bytes, old_slices + 1)
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Holder, Window};
 use crate::extents::Extents;
-use crate::message::job::{Placement, Share};
+use crate::message::job::{Placement, RankRanges};
 use crate::{ByteRange, Cluster};
 
 /// A list of places is sent to its rank, which pays only if the mean piece is at least this part of
@@ -25,7 +25,7 @@ impl Window {
 
     fn placement(&self, holder: &Holder, places: &Arc<Extents>) -> Placement {
         let range = self.extents.unpack(places.unpack(ByteRange::at(0, places.bytes())));
-        let share = Share { rank: holder.rank, range, bytes: places.bytes() as u32 };
+        let share = RankRanges { rank: holder.rank, range, bytes: places.bytes() as u32 };
         Placement { share, places: places.clone() }
     }
 

@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::listing::NodeLists;
 use crate::table::Overlaps;
-use crate::{Failure, MAX_FILE_SIZE};
+use crate::{MAX_FILE_SIZE, SheafError};
 
 const NODES: usize = 3;
 
@@ -75,7 +75,7 @@ impl Scene {
         offsets.range(self.cell.start..self.cell.end).copied().collect()
     }
 
-    fn walk(&self, overlaps: Overlaps) -> Result<Vec<Window>, Failure> {
+    fn walk(&self, overlaps: Overlaps) -> Result<Vec<Window>, SheafError> {
         // The layer is listed like a fourth node.
         let mut lists = vec![NodeLists::default(); NODES + 1];
         let placed = (0..NODES).cycle().zip(&self.ranks).chain([(NODES, &self.layer)]);

@@ -11,7 +11,7 @@ use super::{Fragment, Holder, Limits, Window};
 use crate::extents::Extents;
 use crate::message::job::Listing;
 use crate::table::Overlaps;
-use crate::{ByteRange, Failure, Rank, Status};
+use crate::{ByteRange, Rank, SheafError, Status};
 
 /// What to do next.
 #[derive(Debug)]
@@ -100,7 +100,7 @@ impl Walk {
     }
 
     /// The next step. Fails if two ranks write the same byte.
-    pub fn step(&mut self) -> Result<Next, Failure> {
+    pub fn step(&mut self) -> Result<Next, SheafError> {
         if self.merged.is_empty() {
             self.raise_horizon()?;
         }
@@ -122,7 +122,7 @@ impl Walk {
         }
     }
 
-    fn raise_horizon(&mut self) -> Result<(), Failure> {
+    fn raise_horizon(&mut self) -> Result<(), SheafError> {
         let listed = self.sources.iter().map(|source| source.listed_until);
         let known = ByteRange::new(self.unmerged.start, listed.min().unwrap_or(self.unmerged.end));
         let mut fragments = Vec::from(std::mem::take(&mut self.merged));
@@ -138,7 +138,7 @@ impl Walk {
         Ok(())
     }
 
-    fn refuse_overlaps(&self, fragments: &[Fragment]) -> Result<(), Failure> {
+    fn refuse_overlaps(&self, fragments: &[Fragment]) -> Result<(), SheafError> {
         let mut last = Fragment::default();
         for &fragment in fragments.iter().filter(|fragment| fragment.holder.is_some()) {
             if fragment.range.start < last.range.end {

@@ -4,7 +4,7 @@ use prost::Message;
 use sheaf_core::codec::Malformed;
 use sheaf_core::draft::{DraftRecord, MAX_MEMBERS, Member};
 use sheaf_core::folder::{FilePolicy, Format};
-use sheaf_core::records::{File, Kept, MAX_KEPT, MAX_SERIES, Series};
+use sheaf_core::records::{File, KeptCheckpoint, MAX_KEPT, MAX_SERIES, Series};
 use sheaf_core::{Checkpoint, RunId};
 
 use crate::Stored;
@@ -179,7 +179,7 @@ struct CheckpointSchema {
 }
 
 /// A list of [`CheckpointSchema`].
-pub fn encode_checkpoints(checkpoints: &[Kept]) -> Vec<u8> {
+pub fn encode_checkpoints(checkpoints: &[KeptCheckpoint]) -> Vec<u8> {
     encode_list(checkpoints.iter().map(|kept| CheckpointSchema {
         number: kept.number.0,
         attempt: Some(kept.attempt.into()),
@@ -193,9 +193,9 @@ pub fn encode_checkpoints(checkpoints: &[Kept]) -> Vec<u8> {
     }))
 }
 
-pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<Kept>, Malformed> {
+pub fn decode_checkpoints(list: &[u8]) -> Result<Vec<KeptCheckpoint>, Malformed> {
     decode_list(list, MAX_KEPT, |checkpoint: CheckpointSchema| {
-        Ok(Kept {
+        Ok(KeptCheckpoint {
             number: Checkpoint(checkpoint.number),
             attempt: required(checkpoint.attempt, "attempt")?,
             size: checkpoint.file_size,

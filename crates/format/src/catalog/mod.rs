@@ -7,7 +7,7 @@ mod log;
 use prost::Message;
 use sheaf_core::RunId;
 use sheaf_core::codec::Malformed;
-use sheaf_core::records::{Duty, Fate, Rendezvous, Run};
+use sheaf_core::records::{MaintenanceOwner, Rendezvous, Run, RunOutcomes};
 
 use crate::Stored;
 use crate::fields::optional;
@@ -63,7 +63,8 @@ impl Stored for Run {
     }
 
     fn from_schema(run: RunSchema) -> Result<Self, Malformed> {
-        let fate = Fate { decided: optional(run.decided, "outcome")?, lost: run.lost_because };
+        let fate =
+            RunOutcomes { decided: optional(run.decided, "outcome")?, lost: run.lost_because };
         Ok(Self { job: run.job, fate, ended_by_coordinator: run.ended_by_coordinator })
     }
 }
@@ -76,16 +77,16 @@ pub struct DutySchema {
     renewals: u64,
 }
 
-impl Stored for Duty {
+impl Stored for MaintenanceOwner {
     const NAME: &str = "duty record";
     const KIND: u8 = b'D';
     type Schema = DutySchema;
 
     fn to_schema(&self) -> DutySchema {
-        DutySchema { server: self.keeper.0.into(), renewals: self.renewals }
+        DutySchema { server: self.server.0.into(), renewals: self.renewals }
     }
 
     fn from_schema(duty: DutySchema) -> Result<Self, Malformed> {
-        Ok(Self { keeper: server_id(duty.server)?, renewals: duty.renewals })
+        Ok(Self { server: server_id(duty.server)?, renewals: duty.renewals })
     }
 }

@@ -10,7 +10,7 @@ use std::{env, fs};
 use sheaf_core::catalog_log::{Changes, Head, History, LogEntry, LogPosition, Policy};
 use sheaf_core::folder::Format;
 use sheaf_core::last_seen::LastSeen;
-use sheaf_core::records::{Duty, Purpose, Rendezvous};
+use sheaf_core::records::{MaintenanceOwner, Purpose, Rendezvous};
 use sheaf_core::{Checkpoint, Report, RunId, ServerId, Status};
 use sheaf_format::folder::FolderLogEntry;
 use sheaf_format::server::{CopyRecord, Stamp, Trailer, record};
@@ -152,7 +152,7 @@ fn every_golden_file_is_read_and_written_as_it_always_was() {
     golden.check("file", samples::file());
     golden.check("file-with-metadata", samples::described_file());
     golden.check("job", Rendezvous { run: RunId(u64::MAX - 1), address: "n0:7000".into() });
-    golden.check("duty", Duty { keeper: ServerId(300), renewals: 1 << 33 });
+    golden.check("duty", MaintenanceOwner { server: ServerId(300), renewals: 1 << 33 });
     golden.check_log();
     golden.check_runs();
     golden.check_attempts();

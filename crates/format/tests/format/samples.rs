@@ -12,7 +12,7 @@ use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{
     Blob, Entry, FileSpan, Group, Index, Manifest, Part, Root, Segment, Slice, Stripe,
 };
-use sheaf_core::records::{Fate, File, Kept, OpenAttempt, Purpose, Run, Series};
+use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes, Series};
 use sheaf_core::{
     AttemptId, Boot, ByteRange, Call, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId,
     Outcome, Phases, Report, RunId, ServerId, Traffic,
@@ -104,7 +104,10 @@ pub fn described_arrays() -> Contents {
 }
 
 pub fn described_file() -> File {
-    File { kept: vec![Kept { arrays: described_arrays(), ..kept(60) }], ..File::default() }
+    File {
+        kept: vec![KeptCheckpoint { arrays: described_arrays(), ..kept(60) }],
+        ..File::default()
+    }
 }
 
 pub fn report() -> Report {
@@ -127,8 +130,8 @@ pub fn report() -> Report {
     }
 }
 
-pub fn kept(number: u64) -> Kept {
-    Kept {
+pub fn kept(number: u64) -> KeptCheckpoint {
+    KeptCheckpoint {
         number: Checkpoint(number),
         attempt: attempt(number + 1),
         size: 1 << 42,
@@ -147,7 +150,7 @@ pub fn kept(number: u64) -> Kept {
 pub fn file() -> File {
     File {
         draft: None,
-        kept: vec![kept(50), Kept { arrays: arrays(), ..kept(60) }],
+        kept: vec![kept(50), KeptCheckpoint { arrays: arrays(), ..kept(60) }],
         expired: vec![
             Series { first: 10, last: 30, step: 5 },
             Series { first: 31, last: 33, step: 2 },
@@ -173,7 +176,7 @@ pub fn open_attempt(purpose: Purpose) -> OpenAttempt {
 
 pub fn run(outcome: Option<Outcome>, lost: Option<&str>) -> Run {
     let decided = outcome.map(|outcome| (Call(7), outcome));
-    Run { fate: Fate { decided, lost: lost.map(str::to_owned) }, ..Run::new("ocean") }
+    Run { fate: RunOutcomes { decided, lost: lost.map(str::to_owned) }, ..Run::new("ocean") }
 }
 
 pub fn stamp() -> Stamp {
@@ -211,7 +214,12 @@ pub fn folder_file(format: Format) -> File {
     let (blob, parts) = (span(4, Some(0), 900), vec![Part::in_folder(object(4), 900)]);
     let root = Root { blob, parts, attempts: [attempt(7)].into() };
     let policy = Some(FilePolicy { format, keep: 300.try_into().unwrap() });
-    File { kept: vec![Kept { root, ..kept(50) }], expired: Vec::new(), policy, draft: None }
+    File {
+        kept: vec![KeptCheckpoint { root, ..kept(50) }],
+        expired: Vec::new(),
+        policy,
+        draft: None,
+    }
 }
 
 pub fn draft_file() -> File {

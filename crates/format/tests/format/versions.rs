@@ -4,7 +4,7 @@ use std::fs;
 
 use prost::Message;
 use sheaf_core::image::{Entry, Manifest};
-use sheaf_core::records::{Duty, File, Run};
+use sheaf_core::records::{File, MaintenanceOwner, Run};
 use sheaf_core::{Checkpoint, Report};
 use sheaf_format::server::{Stamp, Unreadable};
 use sheaf_format::{FormatError, Stored};
@@ -61,5 +61,8 @@ fn what_0_2_stored_is_refused_with_advice() {
 
 #[test]
 fn one_kind_of_value_is_not_taken_for_another() {
-    assert!(matches!(Duty::decode(&File::default().encode()), Err(FormatError::Damaged(..))));
+    assert!(matches!(
+        MaintenanceOwner::decode(&File::default().encode()),
+        Err(FormatError::Damaged(..))
+    ));
 }

@@ -30,7 +30,7 @@ use tokio::sync::{Notify, oneshot};
 
 use self::label::Label;
 use self::sending::Outgoing;
-pub use self::silence::Vigil;
+pub use self::silence::KeepAlive;
 use crate::{Address, Buffer, Bulk, Frame, Host, Pipe, Service, Watched};
 
 /// Why a request got no reply. The other end may or may not have acted on it.
@@ -86,7 +86,7 @@ struct State {
     /// Their requests that have no reply yet, and the bytes of head that those came with.
     answering: BTreeMap<u64, AbortHandle>,
     answering_bytes: usize,
-    /// How many [`Vigil`]s there are.
+    /// How many [`KeepAlive`]s there are.
     vigils: usize,
     /// Whether anything was sent since the last tick.
     spoke: bool,
@@ -157,7 +157,7 @@ impl Link {
         request: &R,
         bulk: impl Into<Bulk>,
     ) -> Result<(R::Reply, Bytes), LinkError> {
-        let _vigil = self.vigil();
+        let _vigil = self.keep_alive();
         let mut bulk: Bulk = bulk.into();
         let (id, receiver) = self.expect_reply(bulk.reply_into.take());
         let _withdraw = Withdraw { link: self, id };

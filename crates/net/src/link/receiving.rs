@@ -35,7 +35,7 @@ impl Link {
             let label = Label::detach(&mut head)?;
             let mut bulk = Bytes::new();
             if length > 0 {
-                let _vigil = self.vigil();
+                let _vigil = self.keep_alive();
                 let mut buffer = self.admit(label, length, &service).await;
                 receiver.bulk(&mut buffer).await?;
                 bulk = buffer.freeze();
@@ -51,11 +51,11 @@ impl Link {
         receiver: &mut dyn Receiver,
         progress: &AtomicU64,
     ) -> io::Result<(Vec<u8>, usize)> {
-        let (before, mut head, mut vigil) = (progress.load(Relaxed), receiver.head(), None);
+        let (before, mut head, mut keep_alive) = (progress.load(Relaxed), receiver.head(), None);
         poll_fn(|context| {
             let head = head.poll_unpin(context);
             if head.is_pending() && progress.load(Relaxed) != before {
-                vigil.get_or_insert_with(|| self.vigil());
+                keep_alive.get_or_insert_with(|| self.keep_alive());
             }
             head
         })
@@ -112,9 +112,9 @@ impl Link {
 
     fn start_answer(&self, id: u64, bytes: usize, answer: Answering) -> Result<(), Malformed> {
         let cancellation = self.count_request(id, bytes)?;
-        let (link, vigil) = (self.clone(), self.vigil());
+        let (link, keep_alive) = (self.clone(), self.keep_alive());
         let answering = async move {
-            let _vigil = vigil;
+            let _vigil = keep_alive;
             match unless_it_panics(answer).await {
                 Ok((frame, permit)) => link.post(Label::Reply { id }, frame, permit),
                 Err(error) => link.fail(error),

@@ -17,9 +17,9 @@ const LEAST_TICKS: u32 = 8;
 const LONGEST_TICK: Duration = Duration::from_millis(500);
 
 /// Keeps a link engaged until it is dropped.
-pub struct Vigil(Link);
+pub struct KeepAlive(Link);
 
-impl Drop for Vigil {
+impl Drop for KeepAlive {
     fn drop(&mut self) {
         self.0.0.state.lock().vigils -= 1;
     }
@@ -27,13 +27,13 @@ impl Drop for Vigil {
 
 impl Link {
     /// Keeps the link engaged, so that it closes if the other end falls silent.
-    pub fn vigil(&self) -> Vigil {
+    pub fn keep_alive(&self) -> KeepAlive {
         let mut state = self.0.state.lock();
         state.vigils += 1;
         if state.vigils == 1 {
             self.0.engaged.notify_waiters();
         }
-        Vigil(self.clone())
+        KeepAlive(self.clone())
     }
 
     pub(super) async fn watch_for_silence(

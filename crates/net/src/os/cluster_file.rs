@@ -7,7 +7,7 @@ use std::fs;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf_core::{Cluster, Failure, Status};
+use sheaf_core::{Cluster, SheafError, Status};
 
 use super::Site;
 
@@ -37,7 +37,7 @@ impl ClusterFile {
 }
 
 /// Every other setting stays as it was when the process started.
-fn revise(first: &Cluster, text: &str) -> Result<Cluster, Failure> {
+fn revise(first: &Cluster, text: &str) -> Result<Cluster, SheafError> {
     let Cluster { id, servers, aggregators, .. } = Cluster::parse(text)?;
     if id != first.id {
         return Err(Status::Invalid.because(format!("it now describes another cluster, {id}")));

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use sheaf_core::folder::FolderOptions;
-use sheaf_core::{Failure, Status};
+use sheaf_core::{SheafError, Status};
 
 /// What `SHEAF_CLUSTER` or `SHEAF_STORE` names. A path converts to a cluster file.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -32,14 +32,14 @@ pub fn environment(name: &str) -> Option<String> {
 pub fn parse_variable<T: FromStr<Err: Display>>(
     variable: &dyn Fn(&str) -> Option<String>,
     name: &str,
-) -> Result<Option<T>, Failure> {
+) -> Result<Option<T>, SheafError> {
     let invalid = |text, error| Status::Invalid.because(format!("{name}={text}: {error}"));
     variable(name).map(|text| text.trim().parse().map_err(|why| invalid(text, why))).transpose()
 }
 
 impl Location {
     /// The location that the variables name. Exactly one of the two must be set.
-    pub fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, Failure> {
+    pub fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, SheafError> {
         let advice = "set SHEAF_STORE to a shared folder, or SHEAF_CLUSTER to a cluster file";
         match (variable("SHEAF_STORE"), variable("SHEAF_CLUSTER")) {
             (Some(folder), None) => Self::folder(folder.into(), variable),
@@ -50,7 +50,7 @@ impl Location {
     }
 
     /// A folder or a cluster file, whichever is at `path`. Without one, what the environment names.
-    pub fn at_or_from_env(path: Option<PathBuf>) -> Result<Self, Failure> {
+    pub fn at_or_from_env(path: Option<PathBuf>) -> Result<Self, SheafError> {
         match path {
             Some(folder) if folder.is_dir() => Self::folder(folder, &environment),
             Some(cluster_file) => Ok(cluster_file.into()),
@@ -62,7 +62,7 @@ impl Location {
     pub fn folder(
         path: PathBuf,
         variable: &dyn Fn(&str) -> Option<String>,
-    ) -> Result<Self, Failure> {
+    ) -> Result<Self, SheafError> {
         let format = parse_variable(variable, "SHEAF_FORMAT")?.unwrap_or_default();
         let keep = parse_variable(variable, "SHEAF_KEEP")?;
         Ok(Self::Folder(path, FolderOptions { format, keep }))

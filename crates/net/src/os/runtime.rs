@@ -252,7 +252,7 @@ impl Machine for Os {
     }
 
     #[cfg(debug_assertions)]
-    fn has_flaw(&self, flaw: crate::Flaw) -> bool {
+    fn has_flaw(&self, flaw: crate::InjectedBug) -> bool {
         super::traps::has_flaw(flaw)
     }
 }

@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use nix::unistd::geteuid;
 use sheaf_core::folder::FolderOptions;
-use sheaf_core::{Cluster, Failure, Status};
+use sheaf_core::{Cluster, SheafError, Status};
 
 use super::{Keys, Location};
 use crate::{Secret, folder_failure};
@@ -27,7 +27,7 @@ pub struct Site {
 
 impl Site {
     /// Loads a cluster file, or checks that a folder exists.
-    pub fn open(location: &Location) -> Result<Self, Failure> {
+    pub fn open(location: &Location) -> Result<Self, SheafError> {
         let site = Self::for_rank(location)?;
         if site.cluster.folder.is_some() {
             // With the final slash, anything but a directory is an error.
@@ -38,7 +38,7 @@ impl Site {
     }
 
     /// As [`Self::open`], but a folder is not touched. That is left to each node's leader.
-    pub fn for_rank(location: &Location) -> Result<Self, Failure> {
+    pub fn for_rank(location: &Location) -> Result<Self, SheafError> {
         match location {
             Location::Cluster(path) => Self::load(path),
             Location::Folder(path, options) => Self::in_folder(path, *options),
@@ -61,7 +61,7 @@ impl Site {
         }
     }
 
-    fn in_folder(path: &Path, options: FolderOptions) -> Result<Self, Failure> {
+    fn in_folder(path: &Path, options: FolderOptions) -> Result<Self, SheafError> {
         let unusable = |error| folder_failure(&path.display().to_string(), &error);
         let path = std::path::absolute(path).map_err(unusable)?.components().collect();
         let keys = Keys::from_secret(&Secret([0; 4]));
@@ -70,7 +70,7 @@ impl Site {
     }
 
     /// Fails with `Invalid` if the cluster file is bad, and with `Denied` if the key is.
-    pub fn load(path: &Path) -> Result<Self, Failure> {
+    pub fn load(path: &Path) -> Result<Self, SheafError> {
         let unreadable = |error: io::Error| {
             let message = format!("cannot read the cluster file {}: {error}", path.display());
             Status::Invalid.because(message)

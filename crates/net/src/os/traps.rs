@@ -9,15 +9,16 @@ use std::{env, fs, process};
 
 use nix::sys::signal::{Signal, raise};
 
-use crate::{Flaw, Step};
+use crate::{InjectedBug, Step};
 
-static FLAWS: LazyLock<Vec<Flaw>> = LazyLock::new(|| {
+static FLAWS: LazyLock<Vec<InjectedBug>> = LazyLock::new(|| {
     let names = env::var("SHEAF_FLAW").unwrap_or_default();
-    let is_named = |flaw: &Flaw| names.split(',').any(|name| name.trim() == format!("{flaw:?}"));
-    Flaw::ALL.into_iter().chain(Flaw::IN_FOLDER).filter(is_named).collect()
+    let is_named =
+        |flaw: &InjectedBug| names.split(',').any(|name| name.trim() == format!("{flaw:?}"));
+    InjectedBug::ALL.into_iter().chain(InjectedBug::IN_FOLDER).filter(is_named).collect()
 });
 
-pub fn has_flaw(flaw: Flaw) -> bool {
+pub fn has_flaw(flaw: InjectedBug) -> bool {
     FLAWS.contains(&flaw)
 }
 

@@ -10,8 +10,8 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use sheaf_core::message::Identify;
 use sheaf_net::{
-    Address, Answer, Budget, Frame, Host, Incoming, Link, LinkError, MAX_BULK, Peer, Router,
-    Service, Task, Watched, serve,
+    Address, Answer, Budget, Frame, Host, Incoming, JoinHandle, Link, LinkError, MAX_BULK, Peer,
+    Router, Service, Watched, serve,
 };
 
 use crate::relay::relay;
@@ -75,7 +75,7 @@ fn router(hanging: &Hanging) -> Router<Watched<usize>> {
 struct Server {
     address: Address,
     hanging: Hanging,
-    _serving: Task<Infallible>,
+    _serving: JoinHandle<Infallible>,
 }
 
 impl Server {
@@ -101,7 +101,7 @@ async fn dial(rig: &Rig, address: &Address) -> Link {
     Link::dial(&rig.host, address, service, SILENCE).await.unwrap()
 }
 
-fn hang(rig: &Rig, link: &Link, bulk: usize) -> Task<Result<((), Bytes), LinkError>> {
+fn hang(rig: &Rig, link: &Link, bulk: usize) -> JoinHandle<Result<((), Bytes), LinkError>> {
     let link = link.clone();
     rig.host.task(async move { link.exchange(&Hang, vec![noise(0, bulk)]).await })
 }

@@ -200,14 +200,14 @@ fn an_idle_connection_holds_little_memory_even_after_a_large_frame() {
 fn a_trap_springs_at_its_step() {
     use std::os::unix::process::ExitStatusExt;
 
-    use sheaf_net::{Flaw, Step};
+    use sheaf_net::{InjectedBug, Step};
 
     let folder = tempfile::TempDir::new().unwrap();
     let variables = [("SHEAF_TRAPS", folder.path().to_str().unwrap()), ("SHEAF_FLAW", "NoFence")];
     let status = run_child(&variables, || {
         let traps = std::path::PathBuf::from(env::var("SHEAF_TRAPS").unwrap());
         let rig = Rig::new("");
-        assert!(rig.host.flawed(Flaw::NoFence) && !rig.host.flawed(Flaw::NoRewrite));
+        assert!(rig.host.flawed(InjectedBug::NoFence) && !rig.host.flawed(InjectedBug::NoRewrite));
         fs::write(traps.join(format!("{}.Sealed", rig.host.identity().pid)), "kill\n").unwrap();
         rig.run(rig.host.step(Step::Written));
         // Killed, this process will not clean up after itself.

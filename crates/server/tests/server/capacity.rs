@@ -1,7 +1,7 @@
 //! A server takes more than it can keep track of in memory.
 
 use futures::future::join_all;
-use sheaf_core::message::server::{Confirm, MAX_BATCH, Refusal, Scrub, Seal};
+use sheaf_core::message::server::{Confirm, MAX_BATCH, Scrub, Seal, ServerError};
 use sheaf_server::format::Kind;
 use tokio::time::sleep;
 
@@ -42,7 +42,7 @@ async fn an_object_that_is_not_in_memory_is_found_on_the_disk() {
     for _life in 0..2 {
         assert!(rig.put(0, 0, 1).await.is_err(), "a sealed object was begun again");
         rig.get(0, 0, STRIPE).await.unwrap();
-        assert_eq!(rig.ask(Confirm(parts.clone())).await.0, [(object(1), Refusal::Damaged)]);
+        assert_eq!(rig.ask(Confirm(parts.clone())).await.0, [(object(1), ServerError::Damaged)]);
         assert_eq!(rig.inventory().await.len(), parts.len());
         rig = rig.restart().await;
     }

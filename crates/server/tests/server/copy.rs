@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use sheaf_catalog::Unknown;
-use sheaf_core::message::server::{Delete, DescribeCopy, FetchCopy, Hello, Refusal};
+use sheaf_core::message::server::{Delete, DescribeCopy, FetchCopy, Hello, ServerError};
 use sheaf_core::{RunId, ServerId};
 use tokio::time::{sleep, timeout};
 
@@ -124,7 +124,7 @@ async fn another_history_is_marked_outdated_and_gets_nothing_deleted() {
     drop(rig);
     let life = site.start().await;
     let delete = Delete { objects: vec![object(0)], position: theirs.position };
-    assert_eq!(life.ask(theirs).await, Err(Refusal::OutOfTouch));
+    assert_eq!(life.ask(theirs).await, Err(ServerError::OutOfTouch));
     assert!(life.ask(delete).await.is_err());
     assert_eq!(
         (life.inventory().await, life.health().await.position),

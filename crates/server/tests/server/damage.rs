@@ -1,6 +1,6 @@
 //! Files that rot, or are changed behind the server's back.
 
-use sheaf_core::message::server::{Confirm, Read, Refusal, Scrub, Seal, Write};
+use sheaf_core::message::server::{Confirm, Read, Scrub, Seal, ServerError, Write};
 use sheaf_server::format::Kind;
 
 use crate::rig::{Rig, STRIPE, Site, content, object, seconds};
@@ -21,7 +21,10 @@ async fn a_scrub_finds_a_flipped_bit_anywhere() {
             }
             assert_eq!(rig.ask(Scrub(vec![object(0)])).await.0, []);
             rig.flip(&sealed(0), start, at);
-            assert_eq!(rig.ask(Scrub(vec![object(0)])).await.0, [(object(0), Refusal::Damaged)]);
+            assert_eq!(
+                rig.ask(Scrub(vec![object(0)])).await.0,
+                [(object(0), ServerError::Damaged)]
+            );
         }
     }
 }
@@ -29,11 +32,11 @@ async fn a_scrub_finds_a_flipped_bit_anywhere() {
 #[tokio::test(start_paused = true)]
 async fn damage_is_counted_once_and_remembered_and_spares_good_stripes() {
     let rig = Rig::new().await;
-    let (part, damaged) = (rig.store(0, &[STRIPE; 2]).await, [(object(0), Refusal::Damaged)]);
+    let (part, damaged) = (rig.store(0, &[STRIPE; 2]).await, [(object(0), ServerError::Damaged)]);
     rig.flip(&sealed(0), 0, 40);
     assert_eq!(rig.read_at(0, 0, 32).await, Ok(content(0, 0, 32)));
     for _ in 0..2 {
-        assert_eq!(rig.read_at(0, 33, 1).await, Err(Refusal::Damaged));
+        assert_eq!(rig.read_at(0, 33, 1).await, Err(ServerError::Damaged));
         assert_eq!(rig.health().await.damage_found, 1);
     }
     assert_eq!(rig.ask(Seal(vec![part])).await.0, damaged);
@@ -54,8 +57,8 @@ async fn without_its_trailer_a_stripe_is_given_only_to_one_who_knows_its_checksu
     rig.flip(&sealed(0), STRIPE, 3);
     let rig = rig.restart().await;
     assert_eq!(rig.get(0, 0, STRIPE).await, Ok(()));
-    assert_eq!(rig.get(0, 1, STRIPE).await, Err(Refusal::Damaged));
-    assert_eq!(rig.read_at(0, 0, STRIPE).await, Err(Refusal::Damaged));
+    assert_eq!(rig.get(0, 1, STRIPE).await, Err(ServerError::Damaged));
+    assert_eq!(rig.read_at(0, 0, STRIPE).await, Err(ServerError::Damaged));
     assert_eq!(rig.health().await.damage_found, 1);
 }
 
@@ -64,7 +67,7 @@ async fn a_stripe_that_is_not_the_one_its_reader_knows_is_refused() {
     let rig = Rig::new().await;
     rig.store(0, &[STRIPE]).await;
     let read = Read { object: object(0), offset: 5, length: 5, checksum: Some(7) };
-    assert_eq!(rig.read(read).await, Err(Refusal::Damaged));
+    assert_eq!(rig.read(read).await, Err(ServerError::Damaged));
 }
 
 #[tokio::test(start_paused = true)]
@@ -78,7 +81,8 @@ async fn confirming_looks_at_the_disk_afresh() {
     rig.files.create(&sealed(2)).unwrap();
     rig.flip(&sealed(3), 0, 9);
     rig.files.write(&sealed(4), 0, &content(4, 0, STRIPE)).unwrap();
-    let expected = [Refusal::Missing, Refusal::Damaged, Refusal::Damaged, Refusal::Damaged];
+    let expected =
+        [ServerError::Missing, ServerError::Damaged, ServerError::Damaged, ServerError::Damaged];
     let expected: Vec<_> = (0..).map(object).zip(expected).collect();
     for _ in 0..2 {
         assert_eq!(rig.ask(Confirm(parts.clone())).await.0, expected);
@@ -92,9 +96,9 @@ async fn a_file_under_another_objects_name_gives_no_bytes() {
     rig.store(0, &[STRIPE]).await;
     rig.store(1, &[STRIPE]).await;
     rig.files.rename(&sealed(0), &sealed(1)).unwrap();
-    assert_eq!(rig.read_at(0, 0, 1).await, Err(Refusal::Missing));
-    assert_eq!(rig.read_at(1, 0, 1).await, Err(Refusal::Damaged));
-    assert_eq!(rig.restart().await.read_at(1, 0, 1).await, Err(Refusal::Damaged));
+    assert_eq!(rig.read_at(0, 0, 1).await, Err(ServerError::Missing));
+    assert_eq!(rig.read_at(1, 0, 1).await, Err(ServerError::Damaged));
+    assert_eq!(rig.restart().await.read_at(1, 0, 1).await, Err(ServerError::Damaged));
 }
 
 #[tokio::test(start_paused = true)]
@@ -107,7 +111,7 @@ async fn an_open_object_that_was_tampered_with_is_not_sealed() {
     rig.files.create(&Kind::Open.name(object(1))).unwrap();
     rig.flip(&Kind::Open.name(object(2)), 0, 9);
     let patch = Write { object: object(2), offset: 1, client: 1 };
-    assert_eq!(rig.write(patch, content(2, 0, 1)).await, Err(Refusal::Damaged));
+    assert_eq!(rig.write(patch, content(2, 0, 1)).await, Err(ServerError::Damaged));
     assert_eq!(rig.ask(Seal((0..3).map(|serial| rig.part(serial, 1)).collect())).await.0.len(), 3);
 }
 
@@ -131,5 +135,5 @@ async fn the_patrol_finds_rot_soon_after_a_start_and_then_in_every_period() {
     rig.site.disk.rot((0..).find(rots_it).unwrap());
     assert_eq!(rig.ask(Confirm(vec![part])).await.0, []);
     rig.site.host.sleep(seconds(610.0)).await;
-    assert_eq!(rig.ask(Confirm(vec![part])).await.0, [(object(1), Refusal::Damaged)]);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.0, [(object(1), ServerError::Damaged)]);
 }

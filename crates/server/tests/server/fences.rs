@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use sheaf_core::message::server::{Fence, Refusal, Write};
+use sheaf_core::message::server::{Fence, ServerError, Write};
 use sheaf_core::{AttemptId, Call, Epoch, ObjectId};
 
 use crate::rig::{ATTEMPT, EPOCH, Rig, Site, content, object, seconds};
@@ -14,7 +14,7 @@ async fn fence(rig: &Rig) {
     rig.ask(Fence { attempt: ATTEMPT, epochs: BTreeSet::from([EPOCH]) }).await;
 }
 
-async fn put(rig: &Rig, object: ObjectId) -> Result<(), Refusal> {
+async fn put(rig: &Rig, object: ObjectId) -> Result<(), ServerError> {
     rig.write(Write { object, offset: 0, client: 1 }, content(0, 0, 1)).await.map(drop)
 }
 
@@ -23,13 +23,13 @@ async fn a_fence_holds_at_once_and_across_an_empty_disk() {
     let rig = Rig::new().await;
     rig.put(0, 0, 1).await.unwrap();
     fence(&rig).await;
-    assert_eq!(rig.put(0, 1, 1).await, Err(Refusal::Fenced));
+    assert_eq!(rig.put(0, 1, 1).await, Err(ServerError::Fenced));
     assert_eq!(put(&rig, ObjectId { epoch: Epoch(2), ..object(0) }).await, Ok(()));
     assert_eq!(rig.health().await.counters.fenced_writes, 1);
 
     rig.site.disk.wipe();
     let rig = rig.restart().await;
-    assert_eq!(rig.put(0, 1, 1).await, Err(Refusal::Fenced));
+    assert_eq!(rig.put(0, 1, 1).await, Err(ServerError::Fenced));
     assert_eq!(rig.inventory().await, []);
 }
 
@@ -43,7 +43,7 @@ async fn a_server_that_was_not_told_finds_out_within_a_lease() {
         rig.site.host.sleep(rig.site.cluster.fence_lease()).await;
         rig.put(0, 1, 1).await
     };
-    assert_eq!(tokio::join!(rig.put(0, 0, 1), change), (Ok(rig.boot), Err(Refusal::Fenced)));
+    assert_eq!(tokio::join!(rig.put(0, 0, 1), change), (Ok(rig.boot), Err(ServerError::Fenced)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -56,7 +56,7 @@ async fn a_slow_answer_does_not_undo_a_fence() {
         rig.site.host.sleep(seconds(0.2)).await;
         rig.put(0, 1, 1).await
     };
-    let refused = Err(Refusal::Fenced);
+    let refused = Err(ServerError::Fenced);
     assert_eq!(tokio::join!(rig.put(0, 0, 1), overtake), (refused.clone(), refused));
 }
 
@@ -78,7 +78,7 @@ async fn a_write_that_queued_is_checked_again() {
             rig.site.bench.held.update(Option::take);
         };
         let (written, ()) = tokio::join!(rig.put(0, 0, 1), meanwhile);
-        assert_eq!(written.err(), fenced.then_some(Refusal::Fenced));
+        assert_eq!(written.err(), fenced.then_some(ServerError::Fenced));
         assert_eq!(rig.get(0, 0, 1).await.is_err(), fenced);
     }
 }
@@ -87,12 +87,12 @@ async fn a_write_that_queued_is_checked_again() {
 async fn an_attempt_that_is_not_open_may_not_write() {
     let rig = Rig::new().await;
     let unknown = ObjectId { attempt: AttemptId { call: Call(2), ..ATTEMPT }, ..object(0) };
-    assert_eq!(put(&rig, unknown).await, Err(Refusal::Fenced));
+    assert_eq!(put(&rig, unknown).await, Err(ServerError::Fenced));
     rig.put(0, 0, 1).await.unwrap();
     let Site { catalog, host, .. } = &rig.site;
     catalog.ledger(host).close(ATTEMPT, Ok(Default::default())).await.unwrap();
     rig.ask(catalog.latest(host).await).await.unwrap();
-    assert_eq!(rig.put(0, 1, 1).await, Err(Refusal::Fenced));
+    assert_eq!(rig.put(0, 1, 1).await, Err(ServerError::Fenced));
 }
 
 #[tokio::test(start_paused = true)]
@@ -115,7 +115,7 @@ async fn without_the_catalog_writes_stop_and_reads_go_on() {
     rig.site.catalog.down.store(true, Relaxed);
     assert_eq!(rig.put(0, 1, 1).await, Ok(rig.boot));
     rig.site.host.sleep(rig.site.cluster.fence_lease()).await;
-    assert_eq!(rig.put(0, 2, 1).await, Err(Refusal::OutOfTouch));
+    assert_eq!(rig.put(0, 2, 1).await, Err(ServerError::OutOfTouch));
     assert_eq!(rig.get(0, 1, 1).await, Ok(()));
 
     let comeback = async {
@@ -134,7 +134,7 @@ async fn a_fence_that_was_forgotten_is_learnt_again() {
         let attempt = AttemptId { call: Call(call), ..ATTEMPT };
         rig.ask(Fence { attempt, epochs: BTreeSet::new() }).await;
     }
-    assert_eq!(rig.put(0, 1, 1).await, Err(Refusal::Fenced));
+    assert_eq!(rig.put(0, 1, 1).await, Err(ServerError::Fenced));
     assert_eq!(rig.site.catalog.reads.load(Relaxed), 2);
 }
 
@@ -142,7 +142,7 @@ async fn a_fence_that_was_forgotten_is_learnt_again() {
 #[tokio::test(start_paused = true)]
 async fn the_flaw_lets_a_fenced_write_through() {
     let rig = Rig::new().await;
-    *rig.site.bench.flaw.lock() = Some(sheaf_net::Flaw::NoFence);
+    *rig.site.bench.flaw.lock() = Some(sheaf_net::InjectedBug::NoFence);
     fence(&rig).await;
     assert_eq!(rig.put(0, 0, 1).await, Ok(rig.boot));
 }

@@ -1,6 +1,6 @@
 //! Whose folder it is.
 
-use sheaf_core::message::server::{Confirm, Refusal};
+use sheaf_core::message::server::{Confirm, ServerError};
 use sheaf_core::{ServerId, Status};
 
 use crate::rig::{Life, Rig, STRIPE, Site, object};
@@ -47,5 +47,5 @@ async fn a_life_ends_with_its_disk_and_the_next_claims_only_what_it_has() {
     assert_eq!(life.ask(Confirm(vec![old, new])).await.0.len(), 2);
     assert_eq!(life.serving.await.status, Status::Unavailable);
     let confirmed = site.start().await.ask(Confirm(vec![old, new])).await.0;
-    assert_eq!(confirmed, [(object(1), Refusal::Missing)]);
+    assert_eq!(confirmed, [(object(1), ServerError::Missing)]);
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use sheaf_core::cluster::{Catalog, CatalogMember};
 use sheaf_core::message::Identify;
-use sheaf_core::message::server::{Confirm, Refusal, Scrub, Seal, Write};
+use sheaf_core::message::server::{Confirm, Scrub, Seal, ServerError, Write};
 use sheaf_core::{Cluster, ServerId};
 use sheaf_net::os::{Keys, Runtime, Site};
 use sheaf_server::OsDisk;
@@ -125,9 +125,9 @@ fn files_that_were_changed_cut_or_removed_are_noticed() {
         file(1).write_all_at(b"rot", STRIPE + 100).unwrap();
         file(2).set_len(1000).unwrap();
         fs::remove_file(machine.sealed(3)).unwrap();
-        assert_eq!(life.get(0, 0, STRIPE).await, Err(Refusal::Damaged));
+        assert_eq!(life.get(0, 0, STRIPE).await, Err(ServerError::Damaged));
         assert_eq!(life.ask(Scrub(vec![object(1)])).await.0.len(), 1);
-        assert_eq!(life.get(2, 0, STRIPE).await, Err(Refusal::Damaged));
+        assert_eq!(life.get(2, 0, STRIPE).await, Err(ServerError::Damaged));
         assert_eq!(life.ask(Confirm(parts)).await.0.len(), 4);
         assert_eq!(life.health().await.damage_found, 4);
     });
@@ -165,7 +165,7 @@ fn markers_make_the_disk_fail() {
     machine.live(async |life| {
         life.store(0, &[9]).await;
         mark("fault.full");
-        assert_eq!(life.put(1, 0, 9).await, Err(Refusal::NoSpace));
+        assert_eq!(life.put(1, 0, 9).await, Err(ServerError::NoSpace));
     });
     machine.live(async |life| {
         life.copy_a_change().await.unwrap();

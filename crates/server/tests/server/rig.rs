@@ -14,14 +14,15 @@ use sheaf_core::codec::{checksum, scramble};
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
-    Delete, Health, Inventory, Probe, Read, Refusal, Replicate, Seal, Write,
+    Delete, Health, Inventory, Probe, Read, Replicate, Seal, ServerError, Write,
 };
 use sheaf_core::records::Purpose;
 use sheaf_core::{
-    AttemptId, Boot, Call, Checkpoint, Cluster, Epoch, Failure, FileName, ObjectId, RunId, ServerId,
+    AttemptId, Boot, Call, Checkpoint, Cluster, Epoch, FileName, ObjectId, RunId, ServerId,
+    SheafError,
 };
 use sheaf_net::testing::Bench;
-use sheaf_net::{Host, Link, Service, Task};
+use sheaf_net::{Host, JoinHandle, Link, Service};
 use sheaf_server::{Disk, MemoryDisk, Server};
 
 pub const STRIPE: u64 = 64;
@@ -106,7 +107,7 @@ impl Faraway {
 pub struct Life {
     pub link: Link,
     pub boot: Boot,
-    pub serving: Task<Failure>,
+    pub serving: JoinHandle<SheafError>,
     stripe: u64,
     host: Host,
     catalog: Arc<Faraway>,
@@ -119,7 +120,7 @@ impl Life {
         id: ServerId,
         disk: Arc<dyn Disk>,
         catalog: Arc<Faraway>,
-    ) -> Result<Self, Failure> {
+    ) -> Result<Self, SheafError> {
         let ledger = Ledger::new(host, catalog.clone());
         let server = Server::start(host, Arc::new(cluster.clone()), id, disk, ledger).await?;
         let listener = host.listen_anywhere().unwrap();
@@ -139,12 +140,12 @@ impl Life {
     }
 
     /// Changes the catalog, and has the server copy that.
-    pub async fn copy_a_change(&self) -> Result<LogPosition, Refusal> {
+    pub async fn copy_a_change(&self) -> Result<LogPosition, ServerError> {
         let request = self.catalog.change(&self.host).await;
         self.ask(request.clone()).await.map(|_| request.position)
     }
 
-    pub async fn delete(&self, objects: impl Into<Vec<ObjectId>>) -> Result<(), Refusal> {
+    pub async fn delete(&self, objects: impl Into<Vec<ObjectId>>) -> Result<(), ServerError> {
         self.ask(Delete { objects: objects.into(), position: Default::default() }).await
     }
 
@@ -152,28 +153,33 @@ impl Life {
         self.ask(Inventory::default()).await.unwrap()
     }
 
-    pub async fn write(&self, write: Write, bytes: Bytes) -> Result<Boot, Refusal> {
+    pub async fn write(&self, write: Write, bytes: Bytes) -> Result<Boot, ServerError> {
         self.link.exchange(&write, vec![bytes]).await.unwrap().0
     }
 
     /// Writes a stripe as the library does.
-    pub async fn put(&self, serial: u32, slot: u64, length: u64) -> Result<Boot, Refusal> {
+    pub async fn put(&self, serial: u32, slot: u64, length: u64) -> Result<Boot, ServerError> {
         let write = Write { object: object(serial), offset: slot * self.stripe, client: 1 };
         self.write(write, content(serial, slot, length)).await
     }
 
-    pub async fn read(&self, read: Read) -> Result<Bytes, Refusal> {
+    pub async fn read(&self, read: Read) -> Result<Bytes, ServerError> {
         let (reply, bytes) = self.link.exchange(&read, Vec::new()).await.unwrap();
         reply.map(|()| bytes)
     }
 
-    pub async fn read_at(&self, serial: u32, offset: u64, length: u64) -> Result<Bytes, Refusal> {
+    pub async fn read_at(
+        &self,
+        serial: u32,
+        offset: u64,
+        length: u64,
+    ) -> Result<Bytes, ServerError> {
         let length = length as u32;
         self.read(Read { object: object(serial), offset, length, checksum: None }).await
     }
 
     /// Reads what [`Self::put`] wrote. Any bytes that come must be right.
-    pub async fn get(&self, serial: u32, slot: u64, length: u64) -> Result<(), Refusal> {
+    pub async fn get(&self, serial: u32, slot: u64, length: u64) -> Result<(), ServerError> {
         let (expected, offset) = (content(serial, slot, length), slot * self.stripe);
         let (length, checksum) = (length as u32, Some(checksum(&expected)));
         let bytes = self.read(Read { object: object(serial), offset, length, checksum }).await?;
@@ -219,7 +225,7 @@ impl Site {
         }
     }
 
-    pub async fn start_on(&self, disk: Arc<dyn Disk>) -> Result<Life, Failure> {
+    pub async fn start_on(&self, disk: Arc<dyn Disk>) -> Result<Life, SheafError> {
         Life::begin(&self.host, &self.cluster, ServerId(0), disk, self.catalog.clone()).await
     }
 

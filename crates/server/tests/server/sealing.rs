@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::{Confirm, Inventory, Refusal, Seal};
+use sheaf_core::message::server::{Confirm, Inventory, Seal, ServerError};
 use sheaf_core::{AttemptId, Call};
 use sheaf_server::format::Kind;
 
@@ -15,7 +15,7 @@ async fn sealing_twice_is_harmless_and_a_late_write_is_refused() {
     let rig = Rig::new().await;
     rig.put(0, 0, 9).await.unwrap();
     let part = rig.part(0, 9);
-    assert_eq!(rig.ask(Confirm(vec![part])).await.0, [(object(0), Refusal::Missing)]);
+    assert_eq!(rig.ask(Confirm(vec![part])).await.0, [(object(0), ServerError::Missing)]);
     let twice = tokio::join!(rig.ask(Seal(vec![part, part])), rig.ask(Seal(vec![part])));
     assert_eq!((twice.0.0, twice.1.0), (vec![], vec![]));
     assert!(rig.put(0, 1, 9).await.is_err());
@@ -23,7 +23,7 @@ async fn sealing_twice_is_harmless_and_a_late_write_is_refused() {
 
     let rig = rig.restart().await;
     assert!(rig.put(0, 1, 9).await.is_err());
-    assert_eq!(rig.ask(Seal(vec![part])).await.0, [(object(0), Refusal::Missing)]);
+    assert_eq!(rig.ask(Seal(vec![part])).await.0, [(object(0), ServerError::Missing)]);
     assert_eq!(rig.ask(Confirm(vec![part])).await.0, []);
 }
 
@@ -31,7 +31,7 @@ async fn sealing_twice_is_harmless_and_a_late_write_is_refused() {
 async fn a_life_vouches_only_for_the_writes_that_it_took() {
     let rig = Rig::new().await;
     rig.put(0, 0, STRIPE).await.unwrap();
-    let (earlier, missing) = (rig.part(0, STRIPE), [(object(0), Refusal::Missing)]);
+    let (earlier, missing) = (rig.part(0, STRIPE), [(object(0), ServerError::Missing)]);
 
     let rig = rig.restart().await;
     assert_eq!(rig.inventory().await, []);
@@ -116,7 +116,7 @@ async fn a_failed_sync_is_never_retried() {
     rig.site.disk.fail_syncs(1);
     for _ in 0..2 {
         let refused = rig.ask(Seal(vec![rig.part(0, STRIPE)])).await.0;
-        assert!(matches!(refused[..], [(_, Refusal::Failed(_))]));
+        assert!(matches!(refused[..], [(_, ServerError::Failed(_))]));
         assert!(rig.put(0, 0, STRIPE).await.is_err());
     }
     rig.store(1, &[STRIPE]).await;
@@ -152,7 +152,7 @@ async fn a_failed_write_drops_its_object_for_good() {
     let empty = rig.site.disk.used();
     rig.put(0, 0, STRIPE).await.unwrap();
     rig.site.disk.fail_writes(1);
-    assert!(matches!(rig.put(0, 1, STRIPE).await, Err(Refusal::Failed(_))));
+    assert!(matches!(rig.put(0, 1, STRIPE).await, Err(ServerError::Failed(_))));
     assert_eq!(rig.site.disk.used(), empty);
     assert!(rig.put(0, 1, STRIPE).await.is_err());
     assert_eq!(rig.ask(Seal(vec![rig.part(0, STRIPE)])).await.0.len(), 1);
@@ -167,8 +167,8 @@ async fn a_full_disk_can_start_copy_the_catalog_and_delete() {
     rig.store(0, &[STRIPE; 4]).await;
     rig.put(1, 0, 1).await.unwrap();
     rig.site.disk.limit(Some(rig.site.disk.used()));
-    assert_eq!(rig.put(2, 0, 1).await, Err(Refusal::NoSpace));
-    assert_eq!(rig.ask(Seal(vec![rig.part(1, 1)])).await.0, [(object(1), Refusal::NoSpace)]);
+    assert_eq!(rig.put(2, 0, 1).await, Err(ServerError::NoSpace));
+    assert_eq!(rig.ask(Seal(vec![rig.part(1, 1)])).await.0, [(object(1), ServerError::NoSpace)]);
 
     rig.site.disk.limit(Some(rig.site.disk.used()));
     let rig = rig.restart().await;
@@ -187,7 +187,7 @@ async fn stripes_leave_a_reserve_in_which_their_object_is_sealed() {
     rig.put(0, 0, STRIPE).await.unwrap();
     let mut others = 1..;
     while rig.put(1, others.next().unwrap(), STRIPE).await.is_ok() {}
-    assert_eq!(rig.put(0, 1, STRIPE).await, Err(Refusal::NoSpace));
+    assert_eq!(rig.put(0, 1, STRIPE).await, Err(ServerError::NoSpace));
     let free = capacity - rig.site.disk.used();
     assert!((capacity / 64..capacity / 64 + STRIPE).contains(&free), "{free}");
     assert_eq!(rig.ask(Seal(vec![rig.part(0, STRIPE)])).await.0, []);
@@ -221,7 +221,7 @@ async fn a_later_life_does_not_finish_a_seal_whose_sync_may_have_failed() {
     rig.files.sync_folder().unwrap_err();
 
     let rig = rig.restart().await;
-    assert_eq!(rig.ask(Seal(vec![part])).await.0, [(part.object, Refusal::Missing)]);
+    assert_eq!(rig.ask(Seal(vec![part])).await.0, [(part.object, ServerError::Missing)]);
     rig.site.disk.crash(0);
     assert!(!rig.site.disk.names().contains(&sealed), "the name was durable after all");
 }

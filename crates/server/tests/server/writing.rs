@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use sheaf_core::cluster::Model;
 use sheaf_core::codec::scramble;
-use sheaf_core::message::server::{Counters, Refusal, Scrub, Seal, Write};
+use sheaf_core::message::server::{Counters, Scrub, Seal, ServerError, Write};
 
 use crate::rig::{Rig, STRIPE, Site, content, object, seconds};
 
@@ -35,7 +35,7 @@ async fn stripes_come_in_any_order_and_length_and_cost_nothing_extra() {
         assert_eq!(rig.get(0, slot, length).await, Ok(()));
         assert!(rig.read_at(0, slot * STRIPE, length + 1).await.is_err());
     }
-    assert_eq!(rig.get(0, 2, 1).await, Err(Refusal::Missing));
+    assert_eq!(rig.get(0, 2, 1).await, Err(ServerError::Missing));
     assert_eq!(rig.health().await.damage_found, 0);
 }
 
@@ -107,7 +107,7 @@ async fn nonsense_is_refused() {
     for (offset, length) in [(0, STRIPE + 1), (u64::MAX, 2), (1 << 40, 1), ((STRIPE << 16) - 1, 2)]
     {
         let refused = rig.write(write(offset, 1), content(0, 0, length)).await;
-        assert!(matches!(refused, Err(Refusal::Failed(_))));
+        assert!(matches!(refused, Err(ServerError::Failed(_))));
         assert!(rig.read_at(0, offset, length).await.is_err());
     }
     assert!(rig.read_at(0, 0, u64::from(u32::MAX)).await.is_err());

@@ -11,11 +11,11 @@ use sheaf_coordinator::DraftAccess;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Part, Segment};
-use sheaf_net::{Buffer, Task};
+use sheaf_net::{Buffer, JoinHandle};
 use sheaf_store::SegmentWriter;
 
 use super::{Session, Span};
-use crate::{Failure, Memory};
+use crate::{Memory, SheafError};
 
 /// A segment ends at these sizes of its data and of its index. Its sync then runs behind the writes.
 const SEGMENT_BYTES: u64 = 64 << 20;
@@ -24,7 +24,7 @@ const INDEX_BYTES: usize = 16 << 10;
 const ENTRY_BYTES: usize = 256;
 const EXTENTS_A_WINDOW: usize = 1 << 15;
 
-type Storing<T> = Task<Result<T, Failure>>;
+type Storing<T> = JoinHandle<Result<T, SheafError>>;
 
 /// The segments that one rank has written to one draft, and has yet to hand over.
 pub struct Appender {
@@ -33,7 +33,7 @@ pub struct Appender {
     open: Option<OpenSegment>,
     finishing: Vec<Storing<Arc<Segment>>>,
     /// The first failure to store a window. It stops later writes, which would each wait as long.
-    failure: Arc<OnceLock<Failure>>,
+    failure: Arc<OnceLock<SheafError>>,
     /// From the first byte that they have to the last.
     hull: Option<ByteRange>,
 }
@@ -114,7 +114,7 @@ impl Appender {
         spans: impl Iterator<Item = Span>,
         mut length: u64,
         memory: &dyn Memory,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         let mut filling: Option<Window> = None;
         for (piece, mut position) in spans {
             let mut rest = ByteRange::at(piece.offset, piece.length);
@@ -139,7 +139,7 @@ impl Appender {
         Window { ranges: Joined::default(), buffer, filled: 0 }
     }
 
-    fn store(&mut self, Window { ranges, buffer, filled }: Window) -> Result<(), Failure> {
+    fn store(&mut self, Window { ranges, buffer, filled }: Window) -> Result<(), SheafError> {
         let (extents, bytes) = (ranges.finish(), buffer.freeze().slice(..filled));
         let hull = extents.hull();
         self.hull = Some(self.hull.map_or(hull, |all| all.cover(hull)));
@@ -173,7 +173,7 @@ impl Appender {
     }
 
     /// Waits until all its segments are durable, and hands them over, the oldest first.
-    pub fn finish(&mut self) -> Result<Vec<Arc<Segment>>, Failure> {
+    pub fn finish(&mut self) -> Result<Vec<Arc<Segment>>, SheafError> {
         self.end_segment();
         let (finishing, _) = (std::mem::take(&mut self.finishing), self.hull.take());
         self.session.wait(try_join_all(finishing))

@@ -15,7 +15,7 @@ use sheaf_core::{ByteRange, ObjectId, ServerId};
 use sheaf_net::Buffer;
 use sheaf_store::SegmentReader;
 
-use crate::Failure;
+use crate::SheafError;
 
 /// The least that is fetched, which is what one checksum covers, and the most that is read ahead.
 const BLOCK: u64 = 64 << 10;
@@ -118,7 +118,7 @@ impl SegmentReader for CachingReader {
         entry: &Entry,
         mut wanted: ByteRange,
         place: Option<Buffer>,
-    ) -> Result<Vec<Bytes>, Failure> {
+    ) -> Result<Vec<Bytes>, SheafError> {
         let Some(key) = key_of(entry).filter(|_| wanted.len() < LARGE) else {
             return self.inner.read_entry(entry, wanted, place).await;
         };
@@ -143,7 +143,7 @@ impl SegmentReader for CachingReader {
         Ok(found)
     }
 
-    async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, Failure> {
+    async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError> {
         self.inner.read_whole(blob).await
     }
 

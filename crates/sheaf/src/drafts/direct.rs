@@ -10,7 +10,7 @@ use sheaf_coordinator::DraftAccess;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Index, Manifest, Slice, bands};
-use sheaf_core::records::Kept;
+use sheaf_core::records::KeptCheckpoint;
 use sheaf_net::{Budget, Buffer};
 use sheaf_store::Image;
 
@@ -18,7 +18,7 @@ use super::append::Joined;
 use super::cache::CachingReader;
 use super::stream::{Pattern, Stream};
 use super::{Session, Span};
-use crate::{Failure, Memory};
+use crate::{Memory, SheafError};
 
 /// The largest manifest that every rank may hold, and the most that the indexes of one read take.
 const MANIFEST_BYTES: u64 = 256 << 10;
@@ -69,8 +69,8 @@ impl DirectReader {
     pub fn open(
         session: &'static Session,
         access: &DraftAccess,
-        kept: &Kept,
-    ) -> Result<Option<Self>, Failure> {
+        kept: &KeptCheckpoint,
+    ) -> Result<Option<Self>, SheafError> {
         let manifest = match kept.root.blob.length() {
             _ if kept.size == 0 => Manifest::default(),
             ..=MANIFEST_BYTES => session.wait(access.manifest(&kept.root))?.without_parts(),
@@ -97,7 +97,7 @@ impl DirectReader {
         &self,
         spans: impl Iterator<Item = Span> + Send,
         memory: &dyn Memory,
-    ) -> Result<u64, Failure> {
+    ) -> Result<u64, SheafError> {
         let (size, mut moved) = (self.size, 0);
         let cut = |(piece, position): Span| {
             let range =
@@ -133,7 +133,7 @@ impl DirectReader {
         range: ByteRange,
         position: u64,
         memory: &dyn Memory,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         let (start, mut blocks) = (range.start / BLOCK * BLOCK, self.blocks.lock());
         let kept = blocks.iter().position(|(offset, _)| *offset == start);
         if kept.is_none() {
@@ -163,7 +163,7 @@ impl DirectReader {
         is_read
     }
 
-    async fn read_window(&self, window: Window, memory: &dyn Memory) -> Result<(), Failure> {
+    async fn read_window(&self, window: Window, memory: &dyn Memory) -> Result<(), SheafError> {
         let wanted = window.ranges.finish();
         self.session.make_way_for(wanted.bytes() as usize);
         let chunks = self.access.retrying(|| fetch(&self.image, &wanted)).await?;
@@ -184,7 +184,7 @@ impl DirectReader {
 }
 
 /// The `wanted` bytes, in order.
-pub(super) async fn fetch(image: &Image, wanted: &Extents) -> Result<Vec<Bytes>, Failure> {
+pub(super) async fn fetch(image: &Image, wanted: &Extents) -> Result<Vec<Bytes>, SheafError> {
     let budget = Budget::new(WINDOW as usize);
     if let Some((chunks, _)) = image.read_runs(wanted, None, &budget).await? {
         return Ok(chunks);

@@ -24,7 +24,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 pub use sheaf_coordinator::{Change, Draft, DraftAccess, DraftTicket, Opening};
 pub use sheaf_coordinator::{CheckedImage, FlatAttempt};
-use sheaf_coordinator::{Context, Keeper};
+use sheaf_coordinator::{Context, Maintenance};
 pub use sheaf_core::codec::{decode, encode};
 pub use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 pub use sheaf_core::image::Segment;
@@ -33,7 +33,7 @@ use sheaf_core::summary::Intent;
 use sheaf_core::table::Table;
 pub use sheaf_core::{ByteRange, FileName, MAX_FILE_SIZE, RunId};
 use sheaf_net::os::{Runtime, Site};
-use sheaf_net::{Backoff, Task};
+use sheaf_net::{Backoff, JoinHandle};
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::allowance::Allowance;
@@ -46,7 +46,7 @@ use self::places::Places;
 pub use self::places::{Holder, Place};
 use self::stream::Stream;
 use crate::exiting::{block_on, on_a_live_thread};
-use crate::{Checkpoint, Failure, Member, Memory, Outcome, Piece, Rank, Request, Settings};
+use crate::{Checkpoint, Member, Memory, Outcome, Piece, Rank, Request, Settings, SheafError};
 
 /// A piece, and its position in a [`Memory`].
 pub type Span = (Piece, u64);
@@ -56,14 +56,14 @@ const MAX_CLOSING: usize = 2;
 
 /// A process's connection to a cluster, which any number of jobs and drafts share.
 pub struct Session {
-    keeper: Keeper,
+    maintenance: Maintenance,
     context: Context,
     places: Places,
     allowance: Allowance,
     cache: Arc<Cache>,
     stream: Mutex<Option<Stream>>,
     /// What is still being done for files that have been closed, the oldest first.
-    closing: Mutex<VecDeque<Task<()>>>,
+    closing: Mutex<VecDeque<JoinHandle<()>>>,
     launch: Option<Launch>,
     site: Site,
     settings: Settings,
@@ -74,11 +74,12 @@ pub struct Session {
 impl Session {
     /// Connects to the cluster that the environment names, and logs to standard error unless the
     /// program has a subscriber. The environment's rank and size are not used.
-    pub fn from_env() -> Result<Self, Failure> {
+    pub fn from_env() -> Result<Self, SheafError> {
         crate::log_to_stderr();
         let settings = Settings::alone()?;
         let (site, runtime, context) = crate::job::connect(&settings.location)?;
-        let keeper = Keeper::new(&context.host, site.cluster.clone(), context.ledger.clone());
+        let maintenance =
+            Maintenance::new(&context.host, site.cluster.clone(), context.ledger.clone());
         // If the launcher names its run, other runs on this node have places of their own.
         let run = Settings::from_env().ok().map(|launched| launched.job);
         let name = xxh3_128(&encode(&(site.scope(), run, &settings.node)));
@@ -88,7 +89,7 @@ impl Session {
         let (allowance, launch) = (Allowance::from_env(), Launch::from_env());
         let cache = Arc::new(Cache::new(allowance.window));
         Ok(Self {
-            keeper,
+            maintenance,
             context,
             places,
             allowance,
@@ -110,7 +111,7 @@ impl Session {
     fn spawn<T: Send + 'static>(
         &self,
         future: impl Future<Output = T> + Send + 'static,
-    ) -> Task<T> {
+    ) -> JoinHandle<T> {
         on_a_live_thread(|| self.context.host.task(future))
     }
 
@@ -152,8 +153,8 @@ impl Session {
     }
 
     /// What begins drafts, and removes files.
-    pub fn keeper(&self) -> Keeper {
-        self.wait(self.keeper.up_to_date())
+    pub fn maintenance(&self) -> Maintenance {
+        self.wait(self.maintenance.up_to_date())
     }
 
     /// A number for [`Self::join`] that no other job has.
@@ -162,7 +163,7 @@ impl Session {
     }
 
     /// Joins a job, and waits for all its other ranks.
-    pub fn join(&self, job: u64, rank: Rank, size: u32) -> Result<Member, Failure> {
+    pub fn join(&self, job: u64, rank: Rank, size: u32) -> Result<Member, SheafError> {
         let settings = Settings { job: format!("{job:016x}"), rank, size, ..self.settings.clone() };
         // Every rank of a node may lead a job of one, and a leader's threads take a megabyte.
         let host = if size == 1 { self.runtime.narrow_host() } else { self.runtime.host() };

@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::select_ok;
-use sheaf_net::{Address, Backoff, Host, Listener, Task, Watched};
+use sheaf_net::{Address, Backoff, Host, JoinHandle, Listener, Watched};
 
 /// How many places a node has. That many leaders fit in its 128 MB, and that many small
 /// aggregators in the 256 MB of one.
@@ -45,7 +45,7 @@ pub enum Holder {
 #[must_use = "a place is given up when it is dropped"]
 pub struct Place {
     /// The task that answers for the place, and what tells whether it still does.
-    answering: Option<(Task<()>, Weak<()>)>,
+    answering: Option<(JoinHandle<()>, Weak<()>)>,
 }
 
 impl Place {
@@ -91,7 +91,7 @@ impl Places {
         }
     }
 
-    fn hold(&self, listener: Box<dyn Listener>, holder: Holder) -> (Task<()>, Weak<()>) {
+    fn hold(&self, listener: Box<dyn Listener>, holder: Holder) -> (JoinHandle<()>, Weak<()>) {
         let (held, stall) = (Arc::new(()), self.stall());
         let witness = Arc::downgrade(&held);
         let task = self.host.task(async move {

@@ -10,13 +10,13 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
-use sheaf_net::{Budget, Task};
+use sheaf_net::{Budget, JoinHandle};
 use sheaf_store::Image;
 
 use super::Session;
 use super::append::Joined;
 use super::direct::{WINDOW, fetch};
-use crate::{Failure, Memory};
+use crate::{Memory, SheafError};
 
 /// Shorter reads are left to the cache.
 const LEAST_LENGTH: u64 = 8 << 10;
@@ -48,7 +48,7 @@ pub struct Stream {
     rest: ByteRange,
     unfetched: Pattern,
     window: u64,
-    fetching: VecDeque<Task<Result<Vec<Bytes>, Failure>>>,
+    fetching: VecDeque<JoinHandle<Result<Vec<Bytes>, SheafError>>>,
     arrived: VecDeque<Bytes>,
     /// The read that the next bytes belong to.
     next: ByteRange,
@@ -72,7 +72,7 @@ impl Stream {
         session: &Session,
         memory: &dyn Memory,
         mut position: u64,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         let end = position + self.next.len();
         while position < end {
             let Some(chunk) = self.arrived.front_mut() else {
@@ -124,7 +124,7 @@ impl Stream {
 
 /// Fetches `wanted` at once if it is stored back to back. Otherwise each range is fetched by itself,
 /// since what lies between them would be fetched too.
-async fn fetch_apart(image: &Image, wanted: Extents) -> Result<Vec<Bytes>, Failure> {
+async fn fetch_apart(image: &Image, wanted: Extents) -> Result<Vec<Bytes>, SheafError> {
     if let Some((chunks, _)) = image.read_runs(&wanted, None, &Budget::new(WINDOW as usize)).await?
     {
         return Ok(chunks);

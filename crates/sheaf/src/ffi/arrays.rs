@@ -6,7 +6,7 @@ use std::ffi::{c_char, c_int, c_void};
 
 use sheaf_core::arrays::{Block, Element, MAX_AXES, Order};
 use sheaf_core::table::MAX_BUFFER;
-use sheaf_core::{Checkpoint, Failure, Piece, Status};
+use sheaf_core::{Checkpoint, Piece, SheafError, Status};
 
 use super::metadata::{CMetadata, copy_metadata};
 use super::{guarded, list, text, the_job};
@@ -246,7 +246,7 @@ unsafe extern "C" fn sheaf_begin_write(
     }
 }
 
-unsafe fn last_save<'a>(job: *mut Job) -> Result<&'a Saving, Failure> {
+unsafe fn last_save<'a>(job: *mut Job) -> Result<&'a Saving, SheafError> {
     // SAFETY: the header's requirements are passed on.
     let last = unsafe { the_job(job) }?.background.last.as_ref();
     last.ok_or_else(|| Status::Invalid.because("no save has begun"))

@@ -5,7 +5,7 @@
 use std::ffi::{c_char, c_int, c_void};
 
 use sheaf_core::arrays::{ArrayMetadata, Element, MAX_AXES, Metadata, Value};
-use sheaf_core::{Failure, Status};
+use sheaf_core::{SheafError, Status};
 
 use super::arrays::element;
 use super::{guarded, list, text, the_job};
@@ -101,12 +101,12 @@ pub(super) unsafe fn copy_metadata(described: *const CMetadata) -> Result<Metada
     Ok(metadata)
 }
 
-fn invalid(why: impl Into<String>) -> Failure {
+fn invalid(why: impl Into<String>) -> SheafError {
     Status::Invalid.because(why)
 }
 
 /// The metadata of the checkpoint that was loaded last.
-unsafe fn loaded<'a>(job: *mut Job) -> Result<&'a Metadata, Failure> {
+unsafe fn loaded<'a>(job: *mut Job) -> Result<&'a Metadata, SheafError> {
     // SAFETY: the header's requirements are passed on.
     let loaded = unsafe { the_job(job) }?.loaded_metadata();
     loaded.ok_or_else(|| invalid("no load of arrays has succeeded, or the last one failed"))
@@ -117,7 +117,7 @@ unsafe fn copy_out<T: Copy>(
     items: &[T],
     into: *mut c_void,
     count: *mut usize,
-) -> Result<(), Failure> {
+) -> Result<(), SheafError> {
     // SAFETY: the header requires a number there, if anything.
     let count = unsafe { count.as_mut() }.ok_or_else(|| invalid("the count is null"))?;
     let room = std::mem::replace(count, items.len());

@@ -13,7 +13,7 @@ use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use sheaf_core::{Checkpoint, Failure, Outcome, Piece, Rank, Status};
+use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
 
 use crate::exiting::on_a_live_thread;
 use crate::job::internal_error;
@@ -46,14 +46,14 @@ struct Body<F>(F);
 // SAFETY: the pointers are valid on any thread, and the caller waits while another runs the body.
 unsafe impl<F> Send for Body<F> {}
 
-impl<F: FnOnce() -> Result<(), Failure>> Body<F> {
-    fn run(self) -> Result<(), Failure> {
+impl<F: FnOnce() -> Result<(), SheafError>> Body<F> {
+    fn run(self) -> Result<(), SheafError> {
         self.0()
     }
 }
 
 /// Runs `body`, keeps its message for `sheaf_last_error`, and gives its status.
-fn guarded(body: impl FnOnce() -> Result<(), Failure>) -> c_int {
+fn guarded(body: impl FnOnce() -> Result<(), SheafError>) -> c_int {
     let body = Body(body);
     let result = catch_unwind(AssertUnwindSafe(|| on_a_live_thread(move || body.run())))
         .unwrap_or_else(|_| Err(internal_error()));
@@ -62,7 +62,7 @@ fn guarded(body: impl FnOnce() -> Result<(), Failure>) -> c_int {
     result.map_or_else(|failure| failure.status as c_int, |()| 0)
 }
 
-unsafe fn the_job<'a>(job: *mut Job) -> Result<&'a mut Job, Failure> {
+unsafe fn the_job<'a>(job: *mut Job) -> Result<&'a mut Job, SheafError> {
     // SAFETY: the header requires a job from `sheaf_join`, used by one thread at a time.
     unsafe { job.as_mut() }.ok_or_else(|| Status::Invalid.because("the job is null"))
 }
@@ -108,7 +108,10 @@ unsafe fn collective<'a>(
 }
 
 /// Joins with what `settings` gives, and stores the job at `job`.
-unsafe fn join(job: *mut *mut Job, settings: impl FnOnce() -> Result<Settings, Failure>) -> c_int {
+unsafe fn join(
+    job: *mut *mut Job,
+    settings: impl FnOnce() -> Result<Settings, SheafError>,
+) -> c_int {
     guarded(|| {
         log_to_stderr();
         // SAFETY: the header requires a place for the job, if anything.

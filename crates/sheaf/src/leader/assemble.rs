@@ -17,10 +17,10 @@ use sheaf_coordinator::Context;
 use sheaf_core::codec::encode;
 use sheaf_core::message::aggregator::MAX_NODES;
 use sheaf_core::message::job::{
-    Arrive, Enlist, FAN_IN, Greet, MAX_NODE_RANKS, Node, Seat, Welcome,
+    Arrive, FAN_IN, Greet, JoinTree, MAX_NODE_RANKS, Node, TreePosition, Welcome,
 };
-use sheaf_core::records::{Fate, Rendezvous};
-use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
+use sheaf_core::records::{Rendezvous, RunOutcomes};
+use sheaf_core::{Call, NodeId, Rank, RunId, SheafError, Status};
 use sheaf_net::{Backoff, Incoming, MAX_HEAD, Peer};
 
 use super::{Leader, State, Subtree};
@@ -39,7 +39,7 @@ pub struct Roll {
     nodes: Vec<(Node, String)>,
     /// Each with the ticket of the first process to arrive as that rank.
     arrived: BTreeMap<Rank, u64>,
-    flaw: Option<Failure>,
+    flaw: Option<SheafError>,
     /// The generation of the catalog in which the root last left its address.
     generation: u64,
 }
@@ -50,13 +50,13 @@ impl Roll {
     }
 
     /// Asking twice gets the same seat.
-    fn seat(&mut self, node: Node, tree_address: String) -> Seat {
+    fn seat(&mut self, node: Node, tree_address: String) -> TreePosition {
         let number =
             self.nodes.iter().position(|(_, known)| *known == tree_address).unwrap_or_else(|| {
                 self.nodes.push((node, tree_address));
                 self.nodes.len() - 1
             });
-        Seat {
+        TreePosition {
             node: NodeId(number as u32),
             parent: self.nodes[number.saturating_sub(1) / FAN_IN as usize].1.clone(),
         }
@@ -83,7 +83,7 @@ impl Roll {
     }
 
     /// The nodes, unless something is wrong or they are more than an aggregator can be told of.
-    fn verdict(&self) -> Result<Vec<Node>, Failure> {
+    fn verdict(&self) -> Result<Vec<Node>, SheafError> {
         let nodes: Vec<_> = self.nodes.iter().map(|(node, _)| node.clone()).collect();
         if nodes.len() > MAX_NODES || encode(&nodes).len() > MAX_NAMES {
             return Err(Status::Invalid.because(format!(
@@ -103,7 +103,7 @@ impl Roll {
 
 impl Leader {
     /// Becomes the root, or gets a seat from it.
-    pub(super) async fn find_seat(&self) -> Result<(RunId, Option<Seat>), Failure> {
+    pub(super) async fn find_seat(&self) -> Result<(RunId, Option<TreePosition>), SheafError> {
         if let Some(files) = &self.job_files {
             // A leader that failed before any rank could greet it would only be started again.
             self.state.wait_until(|state| !state.ranks.is_empty()).await;
@@ -126,7 +126,7 @@ impl Leader {
         }
     }
 
-    async fn found_run(&self) -> Result<RunId, Failure> {
+    async fn found_run(&self) -> Result<RunId, SheafError> {
         let run = RunId(self.context.host.random());
         let nodes = vec![(self.node.clone(), self.tree_address.clone())];
         let roll = Roll {
@@ -165,7 +165,7 @@ impl Leader {
 
     /// Keeps the root's address in the catalog. Ends if the catalog was away for so long that other
     /// nodes may have given up on it, and gives the failure that their ranks got.
-    async fn stay_published(&self, run: RunId) -> Failure {
+    async fn stay_published(&self, run: RunId) -> SheafError {
         if let Some(files) = &self.job_files {
             return self.stay_published_in(files).await;
         }
@@ -179,14 +179,14 @@ impl Leader {
             // Nodes that have not given up may still complete the job.
             ledger.insist(|| self.publish_if_lost(run)).await;
             // All of the outage counts, since the root may have been slower than others to see it.
-            let failure = Failure::from(unknown);
+            let failure = SheafError::from(unknown);
             if failure.status != Status::Unavailable || host.now() - last_answer >= patience {
                 return failure;
             }
         }
     }
 
-    async fn enlist_somewhere(&self) -> Result<(RunId, Seat), Failure> {
+    async fn enlist_somewhere(&self) -> Result<(RunId, TreePosition), SheafError> {
         if let Some(files) = &self.job_files {
             return self.enlist_in(files).await;
         }
@@ -198,7 +198,7 @@ impl Leader {
             if let Some(Rendezvous { run, address }) =
                 self.ask_catalog(|| ledger.rendezvous(&self.settings.job)).await?
             {
-                let request = Enlist {
+                let request = JoinTree {
                     run,
                     node: self.node.clone(),
                     tree_address: self.tree_address.clone(),
@@ -217,12 +217,12 @@ impl Leader {
     pub(super) async fn ask_catalog<T, F: Future<Output = Result<T, Unknown>>>(
         &self,
         ask: impl Fn() -> F,
-    ) -> Result<T, Failure> {
+    ) -> Result<T, SheafError> {
         self.context.ledger.ask_through_recovery(self.settings.link_silence(), ask).await
     }
 
     /// As the root, waits for every rank. Gives the run's nodes, or what is wrong with its ranks.
-    pub(super) async fn call_the_roll(&self, run: RunId) -> Result<Vec<Node>, Failure> {
+    pub(super) async fn call_the_roll(&self, run: RunId) -> Result<Vec<Node>, SheafError> {
         let roll_is =
             |holds: fn(&Roll) -> bool| move |state: &State| state.roll.as_ref().is_some_and(holds);
         let outage = tokio::select! {
@@ -239,14 +239,14 @@ impl Leader {
         self.state.wait_for(|state| state.roll.as_ref().map(Roll::verdict)).await
     }
 
-    pub(super) async fn own_run(&self) -> Result<RunId, Failure> {
+    pub(super) async fn own_run(&self) -> Result<RunId, SheafError> {
         self.state.wait_for(|state| state.seat.clone()).await.map(|(run, _)| run)
     }
 
     pub(super) async fn greet(
         self: Arc<Self>,
         Incoming { request: Greet(rank), link, .. }: Incoming<Greet>,
-    ) -> Result<Welcome, Failure> {
+    ) -> Result<Welcome, SheafError> {
         self.state.update(|state| match state.call {
             Call(0) if state.fate.lost.is_none() => {
                 state.ranks.insert(rank, link.clone());
@@ -261,14 +261,14 @@ impl Leader {
 
     pub(super) async fn enlist(
         self: Arc<Self>,
-        Incoming { request, .. }: Incoming<Enlist>,
-    ) -> Option<Seat> {
+        Incoming { request, .. }: Incoming<JoinTree>,
+    ) -> Option<TreePosition> {
         // An old root's port may now be that of a leader that wants a seat, even the asker's own.
         self.state.read(|state| state.roll.is_some()).then_some(())?;
         self.own_run().await.ok().filter(|run| *run == request.run)?;
         self.state.update(|state| {
             // The leaders of a later run may find this one's address in the catalog.
-            let is_joining = state.fate == Fate::default();
+            let is_joining = state.fate == RunOutcomes::default();
             let roll = state.roll.as_mut().filter(|roll| is_joining && !roll.is_full())?;
             Some(roll.seat(request.node, request.tree_address))
         })

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use sheaf_coordinator::{Context, Coordinator};
-use sheaf_core::message::job::{EdgeId, Enter, Leave, Mourn, Seat, Stir};
+use sheaf_core::message::job::{CallStarted, EdgeId, Enter, Leave, RunLost, TreePosition};
 use sheaf_core::summary::Summary;
 use sheaf_core::{AttemptId, Call, NodeId, Outcome, Report, RunId, Status};
 use sheaf_net::{Incoming, Link, Step};
@@ -57,7 +57,7 @@ impl State {
 impl Leader {
     pub(super) async fn lead(self: &Arc<Self>) {
         let seated = self.find_seat().await;
-        let node = |seat: &Option<Seat>| seat.as_ref().map_or(NodeId(0), |seat| seat.node);
+        let node = |seat: &Option<TreePosition>| seat.as_ref().map_or(NodeId(0), |seat| seat.node);
         let seat = seated.as_ref().map(|(run, seat)| (*run, node(seat))).map_err(Clone::clone);
         self.state.update(|state| state.seat = Some(seat));
         let Ok((run, seat)) = seated else { return self.all_gone().await };
@@ -95,7 +95,7 @@ impl Leader {
     }
 
     /// Conducts calls until the run is lost, and then passes that on to the leaders next to it.
-    async fn take_part(self: &Arc<Self>, run: RunId, seat: Option<Seat>) -> Infallible {
+    async fn take_part(self: &Arc<Self>, run: RunId, seat: Option<TreePosition>) -> Infallible {
         let is_lost = |state: &State| state.fate.lost.is_some();
         let until_lost = async {
             let mut coordinator = None;
@@ -115,7 +115,7 @@ impl Leader {
                 () = until_lost => {}
             }
             let (fate, leaders) =
-                self.state.read(|state| (Mourn(state.fate.clone()), state.leaders()));
+                self.state.read(|state| (RunLost(state.fate.clone()), state.leaders()));
             join_all(leaders.iter().map(|leader| leader.call(&fate))).await;
         };
         tokio::join!(biased; self.keep_parent(run, seat.as_ref()), mourn);
@@ -123,7 +123,7 @@ impl Leader {
     }
 
     /// Attaches to the parent, if there is one, and notes a breach when it is lost.
-    async fn keep_parent(self: &Arc<Self>, run: RunId, seat: Option<&Seat>) {
+    async fn keep_parent(self: &Arc<Self>, run: RunId, seat: Option<&TreePosition>) {
         let Some(seat) = seat else { return };
         let parent = Neighbour::new(EdgeId(self.context.host.random()), seat.parent.clone());
         self.state.update(|state| state.parent = Some(parent.clone()));
@@ -219,9 +219,9 @@ impl Leader {
 
     /// Wakes the rest of the tree, and listens for its ranks' silence. Ends if a rank is too late.
     async fn keep_watch(&self, call: Call) -> String {
-        let vigils = |state: &State| state.ranks.values().map(Link::vigil).collect::<Vec<_>>();
+        let vigils = |state: &State| state.ranks.values().map(Link::keep_alive).collect::<Vec<_>>();
         let (_vigils, leaders) = (self.state.read(vigils), self.state.read(State::leaders));
-        let (lateness, stir) = (self.settings.lateness, Stir(call));
+        let (lateness, stir) = (self.settings.lateness, CallStarted(call));
         let stirred = join_all(leaders.iter().map(|leader| leader.call(&stir)));
         tokio::join!(biased; stirred, self.context.host.sleep(lateness));
         let is_leader = |child: &Child| child.subtree.leader().is_some();
@@ -260,14 +260,14 @@ impl Leader {
 
     pub(super) async fn stir(
         self: Arc<Self>,
-        Incoming { request: Stir(call), .. }: Incoming<Stir>,
+        Incoming { request: CallStarted(call), .. }: Incoming<CallStarted>,
     ) {
         self.state.update(|state| state.stirred = state.stirred.max(call));
     }
 
     pub(super) async fn mourn(
         self: Arc<Self>,
-        Incoming { request: Mourn(fate), .. }: Incoming<Mourn>,
+        Incoming { request: RunLost(fate), .. }: Incoming<RunLost>,
     ) {
         self.state.update(|state| {
             if state.fate.lost.is_none() {

@@ -9,26 +9,26 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
-use sheaf_coordinator::{Proxy, Surveyor};
+use sheaf_coordinator::{CensusSource, Proxy};
 use sheaf_core::message::Renew;
-use sheaf_core::message::job::{Edition, PingRanks, Stale, Survey};
+use sheaf_core::message::job::{ListVersion, PingRanks, Stale, TakeCensus};
 use sheaf_core::plan::Census;
 use sheaf_core::{AttemptId, ByteRange, NodeId};
-use sheaf_net::{Incoming, Task};
+use sheaf_net::{Incoming, JoinHandle};
 
 use super::neighbour::Neighbour;
 use super::{Leader, State, ping_all, unless_breached};
 
 /// This node's part of a census, and all that it depends on.
 pub(super) struct Counted {
-    edition: Edition,
-    survey: Arc<Survey>,
+    edition: ListVersion,
+    survey: Arc<TakeCensus>,
     census: Census,
 }
 
-impl Surveyor for Leader {
+impl CensusSource for Leader {
     fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census> {
-        self.count(Survey(cells)).then(unless_breached).boxed()
+        self.count(TakeCensus(cells)).then(unless_breached).boxed()
     }
 
     fn ping(&self) -> BoxFuture<'_, ()> {
@@ -60,13 +60,13 @@ impl Leader {
 
     pub(super) async fn survey(
         self: Arc<Self>,
-        incoming: Incoming<Survey>,
+        incoming: Incoming<TakeCensus>,
     ) -> Result<Census, Stale> {
         self.count(incoming.request).await
     }
 
     /// The census of this node and of all below it.
-    async fn count(&self, survey: Survey) -> Result<Census, Stale> {
+    async fn count(&self, survey: TakeCensus) -> Result<Census, Stale> {
         let (seat, below) = self.state.read(|state| (state.seat.clone(), state.leaders_below()));
         let (_, node) = seat.and_then(Result::ok).ok_or(Stale)?;
         let (survey, total) = (Arc::new(survey), Mutex::new(Census::default()));
@@ -84,7 +84,7 @@ impl Leader {
     }
 
     /// Starts to count this node's pieces, unless they and the cells are the same as last time.
-    fn count_own(&self, node: NodeId, survey: Arc<Survey>) -> Task<Arc<Counted>> {
+    fn count_own(&self, node: NodeId, survey: Arc<TakeCensus>) -> JoinHandle<Arc<Counted>> {
         let (lists, last) = self.state.read(|state| (state.lists.clone(), state.counted.clone()));
         let stripe = self.context.cluster.stripe;
         self.context.host.task(async move {

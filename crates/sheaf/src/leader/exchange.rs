@@ -12,8 +12,8 @@ use sheaf_aggregator::{LocalNode, Size};
 use sheaf_coordinator::Context;
 use sheaf_core::AttemptId;
 use sheaf_core::message::job::{
-    Deliver, DeliverWindow, Describe, Direction, List, Listed, PingRanks, Pull, Share, Sharing,
-    Stale, WindowMap,
+    Deliver, DeliverWindow, Describe, Direction, List, Listed, PingRanks, Pull, RankRanges,
+    Sharing, Stale, WindowMap,
 };
 use sheaf_net::{Answer, Buffer, Incoming, Lease, Link, Permit, Router, Service};
 
@@ -74,7 +74,7 @@ impl Leader {
     fn split(&self, request: &Pull) -> Result<Vec<(Link, Pull)>, Stale> {
         request.length()?;
         self.state.read(|state| {
-            let for_one = |share: &Share| {
+            let for_one = |share: &RankRanges| {
                 let link = state.ranks.get(&share.rank).ok_or(Stale)?;
                 Ok((link.clone(), Pull { attempt: request.attempt, shares: vec![*share] }))
             };

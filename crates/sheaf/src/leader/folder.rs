@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use sheaf_catalog::{JobFile, JobFiles, allows_reading};
 use sheaf_coordinator::Context;
-use sheaf_core::message::job::{Enlist, Seat};
-use sheaf_core::{Failure, RunId, Status};
+use sheaf_core::message::job::{JoinTree, TreePosition};
+use sheaf_core::{RunId, SheafError, Status};
 use sheaf_net::{Peer, Secret};
 
 use super::Leader;
@@ -53,7 +53,7 @@ impl Leader {
     }
 
     /// Writes the root's file, unless it is there.
-    async fn publish_in(&self, files: &JobFiles) -> Result<(), Failure> {
+    async fn publish_in(&self, files: &JobFiles) -> Result<(), SheafError> {
         let Meeting { file, published, .. } = self.state.read(|state| state.meeting.clone());
         let is_missing = match published {
             Some(name) => files.is_gone(&name).await,
@@ -67,7 +67,7 @@ impl Leader {
     }
 
     /// Ends if the root keeps failing to write its file, with what the other nodes have found too.
-    pub(super) async fn stay_published_in(&self, files: &JobFiles) -> Failure {
+    pub(super) async fn stay_published_in(&self, files: &JobFiles) -> SheafError {
         let warn = async {
             self.context.host.sleep(self.settings.silence).await;
             tracing::warn!("rank 0 is still waiting for other ranks{}", self.advice());
@@ -92,7 +92,7 @@ impl Leader {
     /// Refuses a run that is kept in memory, unless it is one rank with something to read. Several
     /// ranks could not agree on an outcome if their leader died. And a first run should learn now
     /// that it cannot save, and not after it has computed its first checkpoint.
-    pub(super) async fn check_usable(&self) -> Result<(), Failure> {
+    pub(super) async fn check_usable(&self) -> Result<(), SheafError> {
         let ledger = &self.context.ledger;
         let Some(refusal) = ledger.refusal() else { return Ok(()) };
         if self.settings.size > 1
@@ -106,12 +106,15 @@ impl Leader {
     }
 
     /// Whether a run that is kept in memory because of `refusal` may yet be recorded, and save.
-    pub(super) fn may_save_after(&self, refusal: &Failure) -> bool {
+    pub(super) fn may_save_after(&self, refusal: &SheafError) -> bool {
         refusal.status == Status::NoSpace && self.settings.size == 1
     }
 
     /// Gets a seat from the root, unless the folder is such that no root could be found.
-    pub(super) async fn enlist_in(&self, files: &JobFiles) -> Result<(RunId, Seat), Failure> {
+    pub(super) async fn enlist_in(
+        &self,
+        files: &JobFiles,
+    ) -> Result<(RunId, TreePosition), SheafError> {
         let warn = async {
             self.context.host.sleep(self.settings.silence).await;
             tracing::warn!("node {} is still waiting for rank 0{}", self.node.name, self.advice());
@@ -125,7 +128,7 @@ impl Leader {
         }
     }
 
-    async fn look_for_root(&self, files: &JobFiles) -> (RunId, Seat) {
+    async fn look_for_root(&self, files: &JobFiles) -> (RunId, TreePosition) {
         let (host, began) = (&self.context.host, self.context.host.now());
         // The larger the job, the more leaders are looking.
         let shortest = SHORTEST_POLL.max(Duration::from_micros(25) * self.settings.size);
@@ -140,12 +143,12 @@ impl Leader {
         }
     }
 
-    async fn ask_for_seat(&self, file: &JobFile) -> Option<Seat> {
+    async fn ask_for_seat(&self, file: &JobFile) -> Option<TreePosition> {
         let Context { host, cluster, ledger, .. } = &self.context;
         let (node, tree_address) = (self.node.clone(), self.tree_address.clone());
         host.set_secret(&file.secret);
         let root = Peer::new(host, &file.address, cluster.suspicion());
-        let answer = root.call(&Enlist { run: file.run, node, tree_address }).await;
+        let answer = root.call(&JoinTree { run: file.run, node, tree_address }).await;
         let error = answer.as_ref().err().map(|error| format!("{}: {error}", file.address));
         self.state.update(|state| state.meeting.dial_error = error);
         let seat = answer.ok()??;
@@ -156,10 +159,10 @@ impl Leader {
     }
 
     /// Tries `write` now and then, and ends once it has failed for long enough to be believed.
-    async fn keep_trying<F: Future<Output = Result<(), Failure>>>(
+    async fn keep_trying<F: Future<Output = Result<(), SheafError>>>(
         &self,
         write: impl Fn() -> F,
-    ) -> Failure {
+    ) -> SheafError {
         let (host, silence) = (&self.context.host, self.settings.silence);
         let (mut pause, mut failures) = (silence / 4, 0);
         loop {

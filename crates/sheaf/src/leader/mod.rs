@@ -33,10 +33,12 @@ use sheaf_catalog::JobFiles;
 use sheaf_coordinator::Context;
 use sheaf_core::listing::NodeLists;
 use sheaf_core::message::job::{Echo, Node, PingRanks, Stale};
-use sheaf_core::records::Fate;
+use sheaf_core::records::RunOutcomes;
 use sheaf_core::summary::Summary;
-use sheaf_core::{Call, Failure, NodeId, Rank, RunId, Status};
-use sheaf_net::{Budget, Incoming, Interface, Link, Listener, Router, Service, Task, Watched};
+use sheaf_core::{Call, NodeId, Rank, RunId, SheafError, Status};
+use sheaf_net::{
+    Budget, Incoming, Interface, JoinHandle, Link, Listener, Router, Service, Watched,
+};
 
 use self::assemble::Roll;
 use self::census::Counted;
@@ -65,7 +67,7 @@ pub struct Leader {
 #[derive(Default)]
 struct State {
     /// Known once the leader has a seat, or has failed to get one.
-    seat: Option<Result<(RunId, NodeId), Failure>>,
+    seat: Option<Result<(RunId, NodeId), SheafError>>,
     parent: Option<Neighbour>,
     children: Vec<Child>,
     /// Who has arrived, if this is the root.
@@ -83,7 +85,7 @@ struct State {
     /// What the children that have entered the call ask for.
     summary: Option<Summary>,
     /// The last outcome, and whether the run is lost. Only ever a copy of what the catalog has.
-    fate: Fate,
+    fate: RunOutcomes,
     /// Why no call can be completed, if a neighbour in the tree is gone.
     breach: Option<String>,
     /// Why the job cannot assemble, if this leader has had to turn ranks or nodes away for good.
@@ -154,7 +156,7 @@ impl State {
     }
 
     fn is_assembled(&self) -> bool {
-        self.fate != Fate::default() || matches!(self.seat, Some(Err(_)))
+        self.fate != RunOutcomes::default() || matches!(self.seat, Some(Err(_)))
     }
 }
 
@@ -164,7 +166,7 @@ impl Leader {
         context: &Context,
         settings: &Settings,
         local: Box<dyn Listener>,
-    ) -> Result<Task<()>, Failure> {
+    ) -> Result<JoinHandle<()>, SheafError> {
         let host = context.host.widened();
         let is_alone = settings.size == 1 && context.folder.is_some();
         let interface = settings.interface.clone().or(is_alone.then(Interface::loopback));
@@ -278,7 +280,7 @@ impl Leader {
     }
 }
 
-fn cannot_listen(settings: &Settings, error: &io::Error) -> Failure {
+fn cannot_listen(settings: &Settings, error: &io::Error) -> SheafError {
     let is_bad_setting = error.kind() == io::ErrorKind::InvalidInput;
     let status = if is_bad_setting { Status::Invalid } else { Status::Unavailable };
     status.because(format!("node {} cannot listen: {error}", settings.node))

@@ -99,7 +99,8 @@ impl Leader {
                 continue;
             }
             let links = neighbours.iter().filter_map(Neighbour::link);
-            let (_pinging, began) = (Vec::from_iter(links.map(|link| link.vigil())), host.now());
+            let (_pinging, began) =
+                (Vec::from_iter(links.map(|link| link.keep_alive())), host.now());
             host.sleep(TICK).await;
             let outage = self.own_outage(host.now() - began, contact);
             let mut is_in_question = false;

@@ -13,7 +13,7 @@ use sheaf_core::Cluster;
 use sheaf_core::message::job::{
     CopyShared, DeliverWindow, Direction, Placement, PullWindow, Sharing, Stale, WindowMap,
 };
-use sheaf_net::{Answer, Arena, Flaw, Host, Incoming, Lease, Link};
+use sheaf_net::{Answer, Arena, Host, Incoming, InjectedBug, Lease, Link};
 
 use super::Leader;
 use crate::Settings;
@@ -107,7 +107,7 @@ impl Leader {
         let Some(lease) = lease else { return Ok(Sharing::Unavailable) };
         let requests = self.address(map, direction, &lease)?;
         let (host, arenas) = (&self.context.host, self.arenas.clone());
-        let lease = (!host.flawed(Flaw::EarlySlotReuse)).then_some(lease);
+        let lease = (!host.flawed(InjectedBug::EarlySlotReuse)).then_some(lease);
         let (sender, outcome) = oneshot::channel();
         let copy = async move {
             let outcome = ask_ranks(&requests, &arenas).await;

@@ -7,7 +7,7 @@
 use serde_json::{Map, json};
 use sheaf_core::arrays::{Array, Contents, Order};
 use sheaf_core::folder::staged_descriptions;
-use sheaf_core::{AttemptId, Failure};
+use sheaf_core::{AttemptId, SheafError};
 
 use super::Folder;
 use super::flat::Unstaged;
@@ -42,7 +42,7 @@ impl Folder {
         attempt: AttemptId,
         old: &Contents,
         new: &Contents,
-    ) -> Result<Vec<Unstaged>, Failure> {
+    ) -> Result<Vec<Unstaged>, SheafError> {
         let ([before, after], none) = (staged_descriptions(attempt), Contents::default());
         let common = if old.layout() == new.layout() { old.layout() } else { Contents::default() };
         let before = (*old != common && old != new).then_some((before, &common));

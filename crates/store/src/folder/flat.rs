@@ -15,8 +15,8 @@ use sheaf_core::folder::{
     DESCRIPTION_SUFFIX, PROBE, attempt_dir, flat_image, flat_path, object_path,
     staged_descriptions, staged_path,
 };
-use sheaf_core::{AttemptId, Failure, FileName, Status};
-use sheaf_net::{FileKind, Flaw, OpenMode, Step, if_present, parent_dir};
+use sheaf_core::{AttemptId, FileName, SheafError, Status};
+use sheaf_net::{FileKind, InjectedBug, OpenMode, Step, if_present, parent_dir};
 
 use super::Folder;
 
@@ -37,7 +37,7 @@ impl Folder {
     }
 
     /// Gives a file its staged name. This may be repeated.
-    pub async fn stage(&self, Unstaged { private, staged }: &Unstaged) -> Result<(), Failure> {
+    pub async fn stage(&self, Unstaged { private, staged }: &Unstaged) -> Result<(), SheafError> {
         let stage = async {
             if if_present(self.files.rename(private, staged).await)?.is_none() {
                 self.files.kind(staged).await?;
@@ -54,7 +54,7 @@ impl Folder {
         attempt: AttemptId,
         file: &FileName,
         size: u64,
-    ) -> Result<Unstaged, Failure> {
+    ) -> Result<Unstaged, SheafError> {
         let (files, target) = (&self.files, flat_path(file)?);
         let image = object_path(flat_image(attempt));
         let link = self.unstaged(attempt, staged_path(attempt));
@@ -110,7 +110,7 @@ impl Folder {
 
     /// Makes sure that the checkpoint which `attempt` saved has durably taken the name of `file`,
     /// unless it has had it before. The caller vouches that its commit is durable.
-    pub async fn publish(&self, attempt: AttemptId, file: &FileName) -> Result<(), Failure> {
+    pub async fn publish(&self, attempt: AttemptId, file: &FileName) -> Result<(), SheafError> {
         let (files, target) = (&self.files, flat_path(file)?);
         let ([before, after], description) = (staged_descriptions(attempt), description_of(target));
         let sync = async || if_present(files.sync_dir(parent_dir(target)).await).map(drop);
@@ -127,7 +127,7 @@ impl Folder {
             }
             self.rename_once(&after, &description).await?;
             self.host.step(Step::Published).await;
-            if self.host.flawed(Flaw::UnsyncedRename) {
+            if self.host.flawed(InjectedBug::UnsyncedRename) {
                 return Ok(());
             }
             sync().await
@@ -148,7 +148,7 @@ impl Folder {
     }
 
     /// Removes the ordinary file of `file`, whose newest checkpoint `attempt` saved.
-    pub async fn unpublish(&self, attempt: AttemptId, file: &FileName) -> Result<(), Failure> {
+    pub async fn unpublish(&self, attempt: AttemptId, file: &FileName) -> Result<(), SheafError> {
         let (target, [before, after]) = (flat_path(file)?, staged_descriptions(attempt));
         let (staged, description) = (staged_path(attempt), description_of(target));
         // If this only took the staged name away and then died, the save's ranks would see success

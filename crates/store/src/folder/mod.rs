@@ -18,8 +18,8 @@ use std::io;
 use std::sync::Arc;
 
 use sheaf_core::folder::{DATA_DIR, Format, attempt_dir, object_path, parse_attempt, parse_object};
-use sheaf_core::{AttemptId, Failure, ObjectId};
-use sheaf_net::{FileSystem, Flaw, Host, if_present};
+use sheaf_core::{AttemptId, ObjectId, SheafError};
+use sheaf_net::{FileSystem, Host, InjectedBug, if_present};
 
 use self::reader::FolderReader;
 use self::writer::FolderWriter;
@@ -50,14 +50,14 @@ impl Folder {
     }
 
     /// Makes the directory of an attempt, which the catalog must already have as open.
-    pub async fn begin(&self, attempt: AttemptId) -> Result<(), Failure> {
+    pub async fn begin(&self, attempt: AttemptId) -> Result<(), SheafError> {
         let dir = attempt_dir(attempt);
         self.files.ensure_dir(&dir).await.map_err(self.files.failure("make", &dir))
     }
 
     /// Makes the names of all that `attempt` has written durable.
-    pub async fn sync_names(&self, attempt: AttemptId) -> Result<(), Failure> {
-        if self.host.flawed(Flaw::UnsyncedNames) {
+    pub async fn sync_names(&self, attempt: AttemptId) -> Result<(), SheafError> {
+        if self.host.flawed(InjectedBug::UnsyncedNames) {
             return Ok(());
         }
         let sync = async |dir: &str| {
@@ -67,7 +67,7 @@ impl Folder {
     }
 
     /// Checks that all `objects` are still there. Sites purge old files, and people make mistakes.
-    pub async fn confirm(&self, objects: BTreeSet<ObjectId>) -> Result<(), Failure> {
+    pub async fn confirm(&self, objects: BTreeSet<ObjectId>) -> Result<(), SheafError> {
         let mut by_attempt = BTreeMap::<_, Vec<_>>::new();
         objects.into_iter().for_each(|it| by_attempt.entry(it.attempt).or_default().push(it));
         for (attempt, wanted) in by_attempt {
@@ -80,29 +80,29 @@ impl Folder {
         Ok(())
     }
 
-    async fn list(&self, dir: &str) -> Result<Vec<String>, Failure> {
+    async fn list(&self, dir: &str) -> Result<Vec<String>, SheafError> {
         let names = if_present(self.files.list(dir).await);
         Ok(names.map_err(self.files.failure("list", dir))?.unwrap_or_default())
     }
 
     /// The attempts that have a directory. Recent changes may not show.
-    pub async fn attempts(&self) -> Result<BTreeSet<AttemptId>, Failure> {
+    pub async fn attempts(&self) -> Result<BTreeSet<AttemptId>, SheafError> {
         Ok(self.list(DATA_DIR).await?.iter().filter_map(|name| parse_attempt(name)).collect())
     }
 
     /// The objects of one attempt. Recent changes may not show.
-    pub async fn objects(&self, attempt: AttemptId) -> Result<BTreeSet<ObjectId>, Failure> {
+    pub async fn objects(&self, attempt: AttemptId) -> Result<BTreeSet<ObjectId>, SheafError> {
         let names = self.list(&attempt_dir(attempt)).await?;
         Ok(names.iter().filter_map(|name| parse_object(attempt, name)).collect())
     }
 
     /// Deletes one object, if it is there.
-    pub async fn delete(&self, object: ObjectId) -> Result<(), Failure> {
+    pub async fn delete(&self, object: ObjectId) -> Result<(), SheafError> {
         self.remove(&object_path(object)).await
     }
 
     /// Deletes an attempt's directory. Its writers can create nothing afterwards.
-    pub async fn delete_attempt(&self, attempt: AttemptId) -> Result<(), Failure> {
+    pub async fn delete_attempt(&self, attempt: AttemptId) -> Result<(), SheafError> {
         let dir = attempt_dir(attempt);
         match self.files.remove_with_files(&dir).await {
             // The listing was stale, or a writer has just created a file. A later round gets that.
@@ -111,7 +111,7 @@ impl Folder {
         }
     }
 
-    async fn remove(&self, path: &str) -> Result<(), Failure> {
+    async fn remove(&self, path: &str) -> Result<(), SheafError> {
         let removed = if_present(self.files.remove(path).await);
         removed.map(drop).map_err(self.files.failure("remove", path))
     }

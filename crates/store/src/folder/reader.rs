@@ -11,7 +11,7 @@ use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::object_path;
 use sheaf_core::image::{Blob, Entry, FileSpan};
-use sheaf_core::{ByteRange, Failure, ObjectId, Status};
+use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
 use sheaf_net::{Buffer, OpenFile, OpenMode};
 use tokio::sync::OnceCell;
 
@@ -58,7 +58,7 @@ impl FolderReader {
         extents: Option<&Extents>,
         span: ByteRange,
         place: Option<Buffer>,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<Bytes, SheafError> {
         let foreign = || Status::Corrupt.because("an index names bytes that no folder can have");
         let Blob::File(stored) = blob else { return Err(foreign()) };
         let blocks = blocks_around(stored, span);
@@ -82,7 +82,7 @@ impl FolderReader {
         object: ObjectId,
         places: Extents,
         buffer: Buffer,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<Bytes, SheafError> {
         let (files, path, opening) =
             (&self.folder.files, object_path(object), self.opening(object));
         let read = async {
@@ -95,7 +95,7 @@ impl FolderReader {
     }
 
     /// Compares the blocks of `stored` from `start` on with their checksums.
-    fn check(&self, stored: &FileSpan, start: u64, bytes: &[u8]) -> Result<(), Failure> {
+    fn check(&self, stored: &FileSpan, start: u64, bytes: &[u8]) -> Result<(), SheafError> {
         let expected = &stored.checksums[(start / u64::from(stored.block)) as usize..];
         if bytes.chunks(stored.block as usize).zip(expected).all(|(it, sum)| checksum(it) == *sum) {
             return Ok(());
@@ -114,11 +114,11 @@ impl SegmentReader for FolderReader {
         entry: &Entry,
         span: ByteRange,
         place: Option<Buffer>,
-    ) -> Result<Vec<Bytes>, Failure> {
+    ) -> Result<Vec<Bytes>, SheafError> {
         Ok(vec![self.read(&entry.data, Some(&entry.extents), span, place).await?])
     }
 
-    async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, Failure> {
+    async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError> {
         // In steps, so that a length which the file does not have takes no memory.
         let (step, mut whole) = (self.folder.stripe * 8, Vec::new());
         for start in (0..blob.length()).step_by(step as usize) {

@@ -10,8 +10,8 @@ use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Format, flat_image, object_path};
 use sheaf_core::image::{Blob, FileSpan, Part};
-use sheaf_core::{ByteRange, Failure, ObjectId, Status};
-use sheaf_net::{Flaw, OpenFile, OpenMode};
+use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
+use sheaf_net::{InjectedBug, OpenFile, OpenMode};
 use tokio::sync::OnceCell;
 
 use super::Folder;
@@ -46,7 +46,7 @@ impl Target {
 }
 
 /// A write can be made again from the ranks' buffers, so it never finds anything corrupt.
-fn as_write_failure(failure: Failure) -> Failure {
+fn as_write_failure(failure: SheafError) -> SheafError {
     match failure.status {
         Status::Corrupt => Status::Unavailable.because(failure.message),
         _ => failure,
@@ -79,7 +79,7 @@ impl FolderWriter {
         places: Extents,
         offset: Option<u64>,
         bytes: Bytes,
-    ) -> Result<Blob, Failure> {
+    ) -> Result<Blob, SheafError> {
         let (files, path) = (&self.folder.files, object_path(target.object));
         let blob = self.folder.blob(target.object, offset, &bytes);
         let write = async {
@@ -91,12 +91,12 @@ impl FolderWriter {
         Ok(blob)
     }
 
-    async fn sync(&self, target: Option<&Target>) -> Result<Option<Part>, Failure> {
+    async fn sync(&self, target: Option<&Target>) -> Result<Option<Part>, SheafError> {
         let Some((target, file)) = target.and_then(|it| Some((it, it.file.get()?))) else {
             return Ok(None);
         };
         let path = object_path(target.object);
-        if !self.folder.host.flawed(Flaw::UnsyncedFiles) {
+        if !self.folder.host.flawed(InjectedBug::UnsyncedFiles) {
             let synced = file.sync().await.map_err(self.folder.files.failure("sync", &path));
             synced.map_err(as_write_failure)?;
         }
@@ -110,21 +110,21 @@ impl SegmentWriter for FolderWriter {
         self.own.object
     }
 
-    async fn put(&self, bytes: Bytes) -> Result<Blob, Failure> {
+    async fn put(&self, bytes: Bytes) -> Result<Blob, SheafError> {
         let (length, page) = (bytes.len() as u64, (self.folder.stripe / PAGES_A_STRIPE).max(1));
         let offset = self.end.fetch_add(length.next_multiple_of(page), Relaxed);
         let place = [ByteRange::at(offset, length)].into_iter().collect();
         self.write(&self.own, place, Some(offset), bytes).await
     }
 
-    async fn put_window(&self, extents: &Extents, bytes: Bytes) -> Result<Blob, Failure> {
+    async fn put_window(&self, extents: &Extents, bytes: Bytes) -> Result<Blob, SheafError> {
         match &self.image {
             Some(image) => self.write(image, extents.clone(), None, bytes).await,
             None => self.put(bytes).await,
         }
     }
 
-    async fn close(&self) -> Result<Vec<Part>, Failure> {
+    async fn close(&self) -> Result<Vec<Part>, SheafError> {
         let (own, image) =
             try_join(self.sync(Some(&self.own)), self.sync(self.image.as_ref())).await?;
         Ok(own.into_iter().chain(image).collect())

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 use sheaf_core::extents::Extents;
-use sheaf_core::{ByteRange, Failure};
+use sheaf_core::{ByteRange, SheafError};
 use sheaf_net::{Budget, Buffer, Permit};
 
 use super::{Image, Stroke, meeting, slices_meeting};
@@ -32,7 +32,7 @@ impl Image {
         wanted: &Extents,
         window: Option<&Buffer>,
         memory: &Budget,
-    ) -> Result<Option<(Vec<Bytes>, Permit)>, Failure> {
+    ) -> Result<Option<(Vec<Bytes>, Permit)>, SheafError> {
         let Some(runs) = self.runs(wanted).await? else { return Ok(None) };
         let room = |run: &Run| self.reader.footprint(&run.stroke.entry().data, run.span);
         let permit = memory.reserve(runs.iter().map(room).sum()).await;
@@ -47,7 +47,7 @@ impl Image {
     }
 
     /// The runs of `wanted` in order, if they cover it, and no layer hides any byte of another.
-    async fn runs(&self, wanted: &Extents) -> Result<Option<Vec<Run>>, Failure> {
+    async fn runs(&self, wanted: &Extents) -> Result<Option<Vec<Run>>, SheafError> {
         let mut runs = Vec::new();
         for layer in &self.manifest.layers {
             for slice in slices_meeting(layer, wanted) {

@@ -12,7 +12,7 @@ use sheaf_core::image::{Blob, Part};
 use sheaf_core::message::server::{Health, Hello, Probe, Read, Refused, Seal, Write};
 use sheaf_core::{AttemptId, Boot, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
 use sheaf_net::testing::Bench;
-use sheaf_net::{Address, Answer, Budget, Host, Incoming, Router, Service, Task, Watched};
+use sheaf_net::{Address, Answer, Budget, Host, Incoming, JoinHandle, Router, Service, Watched};
 use sheaf_store::{Reader, SegmentWriter, Servers, Writer};
 
 pub const STRIPE: usize = 1024;
@@ -101,7 +101,7 @@ pub struct Rig {
     pub host: Host,
     pub servers: Arc<Servers>,
     disks: Vec<Arc<Disk>>,
-    serving: BTreeMap<ServerId, Task<Infallible>>,
+    serving: BTreeMap<ServerId, JoinHandle<Infallible>>,
 }
 
 impl Rig {

@@ -13,7 +13,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use sheaf_core::Rank;
 use sheaf_core::codec::scramble;
-use sheaf_local::{Ranks, Share, Signal};
+use sheaf_local::{NodeRanks, Ranks, Signal};
 
 use super::RECORDS;
 use super::stage::{Stage, sheaf};
@@ -41,7 +41,7 @@ pub struct Slot {
 
 pub struct Run {
     pub number: u64,
-    pub share: Share,
+    pub share: NodeRanks,
     pub ranks: Ranks,
     /// Ranks that a fault may have killed.
     pub doomed: BTreeSet<Rank>,
@@ -70,7 +70,7 @@ pub fn slots() -> Vec<Slot> {
 
 /// Jobs share no machine, so that one can be cut off without the others.
 pub fn machines() -> impl Iterator<Item = String> {
-    let nodes = || Share::numbered_nodes(0..NODES).into_iter();
+    let nodes = || NodeRanks::numbered_nodes(0..NODES).into_iter();
     JOBS.into_iter().flat_map(move |(job, ..)| nodes().map(move |node| machine(job, &node)))
 }
 
@@ -162,9 +162,9 @@ impl Stage {
     }
 
     fn start_run(&self, slot: &Slot, errand: &Errand, number: u64) -> Result<Run> {
-        let whole = Share::whole(&self.cluster.site().path, errand.ranks, errand.nodes);
+        let whole = NodeRanks::whole(&self.cluster.site().path, errand.ranks, errand.nodes);
         let ranks = 0..errand.ranks - u32::from(errand.lacks_a_rank);
-        let share = Share { job: slot.name.into(), ranks, ..whole };
+        let share = NodeRanks { job: slot.name.into(), ranks, ..whole };
         let dir = self.cluster.dir();
         let log = File::options()
             .create(true)

@@ -1,6 +1,6 @@
 //! Each call by itself: did its ranks agree, and if it failed, was there cause?
 
-use sheaf_core::{Failure, Status};
+use sheaf_core::{SheafError, Status};
 
 use super::history::{Call, History, Return};
 use super::{Allowances, Summary};
@@ -51,7 +51,7 @@ impl Case<'_> {
     fn disagreement(&self) -> Option<Violation> {
         let call = self.call;
         // Ranks that have not found each other may fail for different reasons.
-        let status = |failure: &Failure| (call.ask != Ask::Join).then_some(failure.status);
+        let status = |failure: &SheafError| (call.ask != Ask::Join).then_some(failure.status);
         let gist =
             |one: &Return| one.answer.as_ref().map(|got| (got.number, got.size)).map_err(status);
         let first = call.returns.first()?;
@@ -75,7 +75,7 @@ impl Case<'_> {
     }
 
     /// Statuses that depend on the state of the file are judged with the file.
-    fn unfounded(&self, Failure { status, message }: &Failure) -> Option<Violation> {
+    fn unfounded(&self, SheafError { status, message }: &SheafError) -> Option<Violation> {
         let (call, allowances) = (self.call, self.allowances);
         let any_of = |harms: &[Harm]| harms.iter().any(|harm| self.suffered(*harm));
         let is_silence = any_of(&[Harm::Silence, Harm::Disconnection]) || allowances.silent_ranks;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
-use sheaf_core::{Failure, Rank};
+use sheaf_core::{Rank, SheafError};
 use sheaf_local::footprint::RankFootprint;
 
 use crate::record::{Answer, Ask, Event, Fault, Line, ONLOOKER, Time, Who};
@@ -40,7 +40,7 @@ pub struct Return {
     pub rank: Rank,
     pub entered: Time,
     pub at: Time,
-    pub answer: Result<Answer, Failure>,
+    pub answer: Result<Answer, SheafError>,
 }
 
 impl History {
@@ -120,7 +120,7 @@ impl Call {
         self.returns.iter().filter_map(|one| Some((one, *one.answer.as_ref().ok()?)))
     }
 
-    pub fn failure(&self) -> Option<&Failure> {
+    pub fn failure(&self) -> Option<&SheafError> {
         self.returns.iter().find_map(|one| one.answer.as_ref().err())
     }
 

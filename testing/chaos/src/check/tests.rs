@@ -1,6 +1,6 @@
 //! An honest history passes, and each way of doctoring it is caught as the right promise.
 
-use sheaf_core::{Checkpoint, Failure, Rank, Status};
+use sheaf_core::{Checkpoint, Rank, SheafError, Status};
 use sheaf_local::footprint::RankFootprint;
 
 use super::files::expected;
@@ -34,7 +34,7 @@ impl Story {
     fn call(
         &mut self,
         ask: Ask,
-        answer: impl Fn(Rank) -> Option<Result<Answer, Failure>>,
+        answer: impl Fn(Rank) -> Option<Result<Answer, SheafError>>,
     ) -> &mut Self {
         self.runs += 1;
         for rank in (0..RANKS).map(Rank) {
@@ -100,11 +100,11 @@ fn load(number: Option<u64>) -> Ask {
     Ask::Load { file: "f".into(), number: number.map(Checkpoint), layout: FIRST }
 }
 
-fn saved(number: u64, layout: Layout) -> Option<Result<Answer, Failure>> {
+fn saved(number: u64, layout: Layout) -> Option<Result<Answer, SheafError>> {
     Some(Ok(Answer { number: Checkpoint(number), size: layout.span, ..Answer::default() }))
 }
 
-fn lost() -> Option<Result<Answer, Failure>> {
+fn lost() -> Option<Result<Answer, SheafError>> {
     Some(Err(Status::PeerLost.because("a rank died")))
 }
 

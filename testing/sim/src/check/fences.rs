@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use sheaf_catalog::Snapshot;
 use sheaf_core::codec::decode;
 use sheaf_core::message::Request;
-use sheaf_core::message::aggregator::{Task, Work};
+use sheaf_core::message::aggregator::{RunTask, Task};
 use sheaf_core::plan::NodeSet;
 use sheaf_core::{AttemptId, ByteRange, Epoch};
 use sheaf_net::Frame;
@@ -53,25 +53,25 @@ impl Fences {
     /// `first_grant` is when the frame's connection first carried one. Only from then on are
     /// grants sent at the moment at which they are made.
     pub fn overhear(&self, world: &World, frame: &Frame, first_grant: &mut Option<Duration>) {
-        let Some(Task { attempt, epoch, work, .. }) = request(frame) else { return };
+        let Some(RunTask { attempt, epoch, work, .. }) = request(frame) else { return };
         let prompt_since = *first_grant.get_or_insert(world.now());
         if world.cluster.aggregators.is_empty() {
-            let is_mend = matches!(*work, Work::Mend(..));
+            let is_mend = matches!(*work, Task::Rebuild(..));
             world.count(if is_mend {
                 "rebuilt without aggregators"
             } else {
                 "aggregated in the job"
             });
         }
-        if matches!(*work, Work::Check(_)) {
+        if matches!(*work, Task::Check(_)) {
             world.count("checks for overlaps");
         }
         let (range, nodes) = match &*work {
-            Work::Save(cell) => {
+            Task::Save(cell) => {
                 (!cell.image.layers.is_empty()).then(|| world.count("folded"));
                 (cell.range, cell.nodes.clone())
             }
-            Work::Mend(..) | Work::Load(_) | Work::Check(_) => Default::default(),
+            Task::Rebuild(..) | Task::Load(_) | Task::Check(_) => Default::default(),
         };
         let mut attempts = self.0.lock();
         let Epochs { granted, fenced_at, replaced } = attempts.entry(attempt).or_default();

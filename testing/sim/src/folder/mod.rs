@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::join_all;
-use sheaf_coordinator::Keeper;
+use sheaf_coordinator::Maintenance;
 use sheaf_core::folder::{FolderOptions, Format};
-use sheaf_core::{Cluster, Failure, Status};
+use sheaf_core::{Cluster, SheafError, Status};
 use sheaf_net::{Host, Step};
 
 use self::faults::Nemesis;
@@ -92,15 +92,15 @@ async fn act(world: &Arc<World>, host: &Host, files: &[File]) {
 }
 
 /// Runs a command on a node of its own. Gives nothing if it dies.
-async fn command<F: Future<Output = Result<(), Failure>> + Send + 'static>(
+async fn command<F: Future<Output = Result<(), SheafError>> + Send + 'static>(
     world: &Arc<World>,
     lane: usize,
-    work: impl FnOnce(Keeper) -> F,
+    work: impl FnOnce(Maintenance) -> F,
 ) -> Option<Result<(), Status>> {
     let (site, began, (sender, result)) =
         (Site::Node { lane, node: 0 }, world.now(), oneshot::channel());
     world.launch(format!("command@{site}"), site, |host| {
-        let work = work(Keeper::new(&host, world.cluster.clone(), world.ledger(&host)));
+        let work = work(Maintenance::new(&host, world.cluster.clone(), world.ledger(&host)));
         async move { _ = sender.send(work.await) }
     });
     let result = result.await.ok()?;
@@ -126,7 +126,7 @@ async fn remove_files(world: &Arc<World>, host: &Host, files: &[File]) {
             let name = file.key();
             host.sleep(dice.time(SECOND)).await;
             folder.flat_files.removal_begins(&file.name);
-            let remove = |keeper: Keeper| async move { keeper.remove(&name).await };
+            let remove = |maintenance: Maintenance| async move { maintenance.remove(&name).await };
             let result = command(world, REMOVER, remove).await;
             if matches!(result, Some(Ok(()) | Err(Status::NotCommitted))) {
                 folder.flat_files.removal_is_over(&file.name, history.last_removal(&file.name));
@@ -157,9 +157,9 @@ async fn list_files(world: &Arc<World>) {
     for _ in 0..dice.pick(&[0, 0, 1, 2, 3]) {
         world.sleep(dice.time(10 * SECOND)).await;
         let (times, inside) = (dice.within(20..=100), world.clone());
-        let list = |keeper: Keeper| async move {
+        let list = |maintenance: Maintenance| async move {
             for _ in 0..times {
-                keeper.files().await?;
+                maintenance.files().await?;
                 inside.sleep(inside.dice.time(SECOND / 10)).await;
             }
             Ok(())

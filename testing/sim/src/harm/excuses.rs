@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sheaf_core::quorum::{Copies, Quorums};
-use sheaf_core::{Failure, Status};
+use sheaf_core::{SheafError, Status};
 
 use super::{Effect, Harm, Harms, Span};
 use crate::job::SILENCE;
@@ -59,7 +59,7 @@ impl Harms {
 
     /// Whether `failure` says that a rollback lost its attempt, and there was one during the call.
     /// It can lose a whole job only if no quorum was there to copy that job's record.
-    pub fn excuse_by_rollback(&self, failure: &Failure, span: Span) -> bool {
+    pub fn excuse_by_rollback(&self, failure: &SheafError, span: Span) -> bool {
         let is_rolled_back =
             |since| self.any(|harm| harm.effect == Effect::Outdated && harm.until >= since);
         failure.message.contains("restored or recovered")

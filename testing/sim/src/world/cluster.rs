@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use sheaf_catalog::{FolderCatalog, Ledger, embedded};
-use sheaf_coordinator::Keeper;
+use sheaf_coordinator::Maintenance;
 use sheaf_core::cluster::{Aggregator, Model, Server};
-use sheaf_core::{AggregatorId, Cluster, Failure, ServerId, Status};
+use sheaf_core::{AggregatorId, Cluster, ServerId, SheafError, Status};
 use sheaf_net::Host;
 
 use super::catalog::Served;
@@ -135,17 +135,17 @@ impl World {
         }
     }
 
-    async fn serve(self: &Arc<Self>, host: &Host, site: Site) -> Result<Infallible, Failure> {
+    async fn serve(self: &Arc<Self>, host: &Host, site: Site) -> Result<Infallible, SheafError> {
         match site {
             Site::Aggregator(id) => {
                 self.with_latest(site, |cluster| sheaf_aggregator::run(host, cluster, id)).await
             }
             Site::Server(id) => {
-                let keeper = Keeper::new(host, self.cluster.clone(), self.ledger(host));
+                let maintenance = Maintenance::new(host, self.cluster.clone(), self.ledger(host));
                 let world = self.clone();
                 let keep = move |_| {
-                    let keeper = keeper.clone();
-                    async move { keeper.up_to_date().await.run(id).await }
+                    let maintenance = maintenance.clone();
+                    async move { maintenance.up_to_date().await.run(id).await }
                 };
                 let _keeper = host.task(async move { world.with_latest(site, keep).await });
                 self.run_server(host, id).await
@@ -163,7 +163,7 @@ impl World {
         self: &Arc<Self>,
         host: &Host,
         id: ServerId,
-    ) -> Result<Infallible, Failure> {
+    ) -> Result<Infallible, SheafError> {
         let disk = Arc::new(WatchedDisk { world: self.clone(), disk: self.disk(id).mount() });
         let (cluster, ledger) = (self.cluster.clone(), self.ledger(host));
         let server = sheaf_server::Server::start(host, cluster.clone(), id, disk, ledger).await?;

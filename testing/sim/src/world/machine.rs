@@ -10,7 +10,7 @@ use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
 use sheaf_net::{
-    Address, DiskAccess, FileSystem, Flaw, Listener, Machine, Pipe, SharedMemory, Step,
+    Address, DiskAccess, FileSystem, InjectedBug, Listener, Machine, Pipe, SharedMemory, Step,
 };
 
 use super::folder::Client;
@@ -119,7 +119,7 @@ impl Machine for Simulated {
         }
     }
 
-    fn has_flaw(&self, flaw: Flaw) -> bool {
+    fn has_flaw(&self, flaw: InjectedBug) -> bool {
         self.world.flaw == Some(flaw)
     }
 }

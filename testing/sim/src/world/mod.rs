@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::{AggregatorId, Cluster, ServerId};
-use sheaf_net::{Address, Flaw, Host, SharedMemory};
+use sheaf_net::{Address, Host, InjectedBug, SharedMemory};
 use sheaf_server::MemoryDisk;
 
 pub use self::cluster::{add_aggregators, add_retired_server, draw_cluster, plain_cluster, widen};
@@ -87,7 +87,7 @@ pub struct World {
     pub fences: Fences,
     pub history: History,
     copies: copies::Copies,
-    flaw: Option<Flaw>,
+    flaw: Option<InjectedBug>,
     network: network::Network,
     disks: Vec<MemoryDisk>,
     /// All the memory that was ever shared. Its token is its index.
@@ -99,7 +99,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(dice: Dice, cluster: Arc<Cluster>, flaw: Option<Flaw>) -> Arc<Self> {
+    pub fn new(dice: Dice, cluster: Arc<Cluster>, flaw: Option<InjectedBug>) -> Arc<Self> {
         let latency = || Duration::from_micros(dice.pick(&[100, 1000, 10_000]));
         Arc::new(Self {
             latencies: Mutex::new((latency(), latency())),

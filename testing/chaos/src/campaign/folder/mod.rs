@@ -21,7 +21,7 @@ use fastrand::Rng;
 use parking_lot::Mutex;
 use sheaf_coordinator::Verdict;
 use sheaf_core::folder::{FolderOptions, Format};
-use sheaf_local::Share;
+use sheaf_local::NodeRanks;
 use sheaf_net::os::{Location, Site};
 
 use self::blows::Blow;
@@ -166,8 +166,8 @@ impl FolderStage {
 
     fn start_run(&self, index: usize, errand: &Errand, random: &mut Rng) -> Result<Run> {
         let (slot, number) = (&self.slots[index], random.u32(1..).into());
-        let whole = Share::whole("", errand.ranks, errand.nodes);
-        let share = Share { job: slot.name.into(), location: None, ..whole };
+        let whole = NodeRanks::whole("", errand.ranks, errand.nodes);
+        let share = NodeRanks { job: slot.name.into(), location: None, ..whole };
         let log = self.dir.join(format!("log/{}.log", slot.name));
         let log = File::options().create(true).append(true).open(log)?;
         let arguments = format!(

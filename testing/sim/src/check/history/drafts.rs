@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use sheaf_coordinator::Opening;
 use sheaf_core::records::{OpenAttempt, Purpose};
-use sheaf_core::{AttemptId, Checkpoint, Failure, RunId, Status};
+use sheaf_core::{AttemptId, Checkpoint, RunId, SheafError, Status};
 
 use super::{History, Image, Model, State, Verdict, excuse};
 use crate::Promise;
@@ -39,7 +39,7 @@ impl History {
         world: &World,
         (file, opening): (&File, Opening),
         (since, span): (usize, Span),
-        result: Result<RunId, Failure>,
+        result: Result<RunId, SheafError>,
     ) -> Verdict {
         let mut model = self.0.lock();
         let refusal = |exists| match exists {
@@ -83,7 +83,7 @@ impl History {
         world: &World,
         owner: RunId,
         span: Span,
-        result: &Result<(), Failure>,
+        result: &Result<(), SheafError>,
     ) -> Verdict {
         let Model { files, drafts, committed, .. } = &mut *self.0.lock();
         let draft = drafts.get_mut(&owner).expect("it began");

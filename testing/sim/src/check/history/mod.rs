@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use sheaf_catalog::Snapshot;
-use sheaf_core::records::Kept;
-use sheaf_core::{AttemptId, Checkpoint, Failure, Outcome, Report, RunId, Status};
+use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::{AttemptId, Checkpoint, Outcome, Report, RunId, SheafError, Status};
 
 use self::drafts::Draft;
 use crate::Promise;
@@ -244,7 +244,7 @@ pub fn check_promptness(world: &World, span: Span, took: Duration) {
     }
 }
 
-fn excuse(world: &World, failure: &Failure, span: Span) -> Verdict {
+fn excuse(world: &World, failure: &SheafError, span: Span) -> Verdict {
     match world.harms.excuse(failure.status, span) {
         true => Ok(()),
         false => Err((Promise::Progress, format!("nothing excuses {failure:?}"))),
@@ -271,7 +271,7 @@ impl Model {
         }
     }
 
-    fn follow(&mut self, world: &World, name: &str, kept: &[Kept]) -> Verdict {
+    fn follow(&mut self, world: &World, name: &str, kept: &[KeptCheckpoint]) -> Verdict {
         let attempts: Vec<_> = kept.iter().map(|kept| kept.attempt).collect();
         let current = self.files[name].last().expect("a file starts with a state");
         if current.attempts() == attempts {
@@ -293,7 +293,7 @@ impl Model {
                 next = State { is_gone, ..State::default() };
             }
         }
-        let is_as_recorded = |(image, kept): (&Arc<Image>, &Kept)| {
+        let is_as_recorded = |(image, kept): (&Arc<Image>, &KeptCheckpoint)| {
             (image.number, image.file.size(image.size())) == (kept.number, kept.size)
         };
         if next.attempts() != attempts || !next.kept.iter().zip(kept).all(is_as_recorded) {
@@ -362,7 +362,7 @@ impl Model {
         verdict
     }
 
-    fn judge_failure(&self, world: &World, call: &Call, failure: &Failure) -> Verdict {
+    fn judge_failure(&self, world: &World, call: &Call, failure: &SheafError) -> Verdict {
         if self.committed.contains(&call.attempt) {
             return Err((Promise::SameOutcome, format!("{failure:?}, but it is committed")));
         }

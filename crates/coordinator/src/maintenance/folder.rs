@@ -11,11 +11,11 @@ use sheaf_catalog::Snapshot;
 use sheaf_core::folder::{Format, flat_image};
 use sheaf_core::image::Part;
 use sheaf_core::records::File;
-use sheaf_core::{AttemptId, Epoch, Failure, FileName};
+use sheaf_core::{AttemptId, Epoch, FileName, SheafError};
 use sheaf_net::{Step, Watched};
 use sheaf_store::Folder;
 
-use super::Keeper;
+use super::Maintenance;
 use super::reclaim::attempts_of;
 use crate::Context;
 
@@ -39,8 +39,8 @@ impl Context {
             std::mem::replace(&mut state.is_reclaiming, true)
         });
         if !was_reclaiming {
-            let keeper = Keeper::within(self.clone());
-            self.host.task(async move { keeper.work_off_backlog(&folder).await }).detach();
+            let maintenance = Maintenance::within(self.clone());
+            self.host.task(async move { maintenance.work_off_backlog(&folder).await }).detach();
         }
     }
 
@@ -50,7 +50,7 @@ impl Context {
     }
 }
 
-impl Keeper {
+impl Maintenance {
     async fn work_off_backlog(&self, folder: &Folder) {
         let next = |state: &mut BacklogState| {
             state.is_reclaiming = !state.files.is_empty();
@@ -71,7 +71,7 @@ impl Keeper {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         may_wait: bool,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         for object in folder.objects(attempt).await? {
             if revoked.contains(&object.epoch) {
                 folder.delete(object).await?;
@@ -91,7 +91,7 @@ impl Keeper {
         &self,
         folder: &Folder,
         files: &BTreeSet<FileName>,
-    ) -> Result<Snapshot, Failure> {
+    ) -> Result<Snapshot, SheafError> {
         let mut ended = folder.attempts().await?;
         let snapshot = self.snapshot_without_dead_ends().await?;
         snapshot.open.iter().for_each(|open| _ = ended.remove(&open.id));
@@ -124,7 +124,7 @@ impl Keeper {
     }
 
     /// The catalog, after ending dead attempts and removing the drafts that have no owners.
-    async fn snapshot_without_dead_ends(&self) -> Result<Snapshot, Failure> {
+    async fn snapshot_without_dead_ends(&self) -> Result<Snapshot, SheafError> {
         let mut snapshot = self.snapshot().await?;
         if self.end_dead_attempts(&snapshot).await? {
             snapshot = self.snapshot().await?;
@@ -141,7 +141,7 @@ impl Keeper {
         folder: &Folder,
         name: &FileName,
         mut file: File,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         while let Some(newest) = file.kept.last().map(|kept| kept.attempt) {
             if file.format() == Format::Flat {
                 folder.unpublish(newest, name).await?;

@@ -8,32 +8,32 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use sheaf_core::records::{Kept, Purpose};
-use sheaf_core::{AttemptId, ByteRange, Checkpoint, Failure, FileName, Status};
-use sheaf_net::{Budget, Task};
+use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status};
+use sheaf_net::{Budget, JoinHandle};
 use sheaf_store::Image;
 use tokio::sync::OnceCell;
 
-use super::Keeper;
+use super::Maintenance;
 use crate::Context;
 use crate::patience::{Patience, Tries};
 
 /// A checkpoint that is held until it is closed. If it is dropped instead, its lease lapses.
 pub struct OpenCheckpoint {
     current: Arc<Mutex<Arc<Held>>>,
-    lease: Mutex<Option<Task<()>>>,
+    lease: Mutex<Option<JoinHandle<()>>>,
 }
 
 /// The checkpoint as it is stored now. This is replaced after a repair, or a lapse of the lease.
 struct Held {
-    keeper: Keeper,
+    maintenance: Maintenance,
     holder: AttemptId,
     file: FileName,
-    kept: Kept,
+    kept: KeptCheckpoint,
     image: OnceCell<Image>,
 }
 
-impl Keeper {
+impl Maintenance {
     /// Opens the checkpoint of `file` that has the `wanted` number and attempt, or else the newest.
     ///
     /// # Errors
@@ -42,7 +42,7 @@ impl Keeper {
         &self,
         file: &FileName,
         wanted: Option<(Checkpoint, AttemptId)>,
-    ) -> Result<OpenCheckpoint, Failure> {
+    ) -> Result<OpenCheckpoint, SheafError> {
         let current = Arc::new(Mutex::new(Arc::new(self.hold(file, wanted).await?)));
         let lease = self.context.host.task(keep_holding(current.clone()));
         Ok(OpenCheckpoint { current, lease: Mutex::new(Some(lease)) })
@@ -58,7 +58,7 @@ impl Keeper {
         &self,
         file: &FileName,
         wanted: Option<(Checkpoint, AttemptId)>,
-    ) -> Result<Held, Failure> {
+    ) -> Result<Held, SheafError> {
         let (number, saved_by) = wanted.unzip();
         let gone = || Status::Expired.because(format!("the file {file} was removed"));
         let (holder, kept) = match self.begin(file, Purpose::Load(number)).await {
@@ -69,22 +69,28 @@ impl Keeper {
         if saved_by.is_some_and(|saved_by| saved_by != kept.attempt) {
             return self.end(holder, Err(gone())).await;
         }
-        Ok(Held { keeper: self.clone(), holder, file: file.clone(), kept, image: OnceCell::new() })
+        Ok(Held {
+            maintenance: self.clone(),
+            holder,
+            file: file.clone(),
+            kept,
+            image: OnceCell::new(),
+        })
     }
 }
 
 /// Renews the lease. If it has lapsed, as after a long pause, takes a new hold while that is possible.
 async fn keep_holding(current: Arc<Mutex<Arc<Held>>>) {
     loop {
-        let (keeper, holder, file, kept) = {
+        let (maintenance, holder, file, kept) = {
             let held = current.lock();
-            (held.keeper.clone(), held.holder, held.file.clone(), held.kept.clone())
+            (held.maintenance.clone(), held.holder, held.file.clone(), held.kept.clone())
         };
-        let lease = keeper.resume(holder).lease_holder();
-        let by_proxy = keeper.context.renew_by_proxy(holder, lease.every, None);
+        let lease = maintenance.resume(holder).lease_holder();
+        let by_proxy = maintenance.context.renew_by_proxy(holder, lease.every, None);
         let lapsed: Result<(), _> = lease.during(by_proxy.map(|never| match never {})).await;
-        keeper.end(holder, lapsed).await.ok();
-        match keeper.hold(&file, Some((kept.number, kept.attempt))).await {
+        maintenance.end(holder, lapsed).await.ok();
+        match maintenance.hold(&file, Some((kept.number, kept.attempt))).await {
             Ok(held) => *current.lock() = Arc::new(held),
             Err(failure) if failure.status == Status::Expired => {
                 return tracing::warn!("the hold on an open file has lapsed, and {failure}");
@@ -95,43 +101,53 @@ async fn keep_holding(current: Arc<Mutex<Arc<Held>>>) {
 }
 
 impl Held {
-    async fn image(&self) -> Result<&Image, Failure> {
+    async fn image(&self) -> Result<&Image, SheafError> {
         let read = async {
-            let reader = self.keeper.context.reader();
+            let reader = self.maintenance.context.reader();
             let manifest = reader.manifest(&self.kept.root).await?;
             Ok(Image::new(reader, manifest))
         };
         self.image.get_or_try_init(|| read).await
     }
 
-    async fn read(&self, offset: u64, into: &mut [u8], memory: &Budget) -> Result<(), Failure> {
+    async fn read(&self, offset: u64, into: &mut [u8], memory: &Budget) -> Result<(), SheafError> {
         let wanted = [ByteRange::at(offset, into.len() as u64)].into_iter().collect();
         self.image().await?.read(&wanted, into, memory).await
     }
 
-    async fn list(&self, range: ByteRange, limit: usize) -> Result<(u64, Vec<ByteRange>), Failure> {
+    async fn list(
+        &self,
+        range: ByteRange,
+        limit: usize,
+    ) -> Result<(u64, Vec<ByteRange>), SheafError> {
         self.image().await?.list_all(range, limit).await
     }
 
     /// The checkpoint as the catalog has it now, if it is still kept.
-    async fn as_kept_now(&self) -> Result<Option<Kept>, Failure> {
-        let kept = self.keeper.file(&self.file).await?.kept;
+    async fn as_kept_now(&self) -> Result<Option<KeptCheckpoint>, SheafError> {
+        let kept = self.maintenance.file(&self.file).await?.kept;
         Ok(kept.into_iter().find(|kept| kept.attempt == self.kept.attempt))
     }
 
     /// The same checkpoint, if it has been repaired or the cluster file has changed.
     async fn renewed(&self) -> Option<Self> {
-        let Self { keeper, holder, file, kept, .. } = self;
-        let context = keeper.context.renewed().await;
+        let Self { maintenance, holder, file, kept, .. } = self;
+        let context = maintenance.context.renewed().await;
         let kept = match self.as_kept_now().await {
             Ok(Some(now)) if now.root != kept.root => {
-                keeper.context.ledger.hold_anew(*holder, file, kept).await.unwrap_or(now)
+                maintenance.context.ledger.hold_anew(*holder, file, kept).await.unwrap_or(now)
             }
             _ if context.is_some() => kept.clone(),
             _ => return None,
         };
-        let keeper = context.map_or_else(|| keeper.clone(), Keeper::within);
-        Some(Self { keeper, holder: *holder, file: file.clone(), kept, image: OnceCell::new() })
+        let maintenance = context.map_or_else(|| maintenance.clone(), Maintenance::within);
+        Some(Self {
+            maintenance,
+            holder: *holder,
+            file: file.clone(),
+            kept,
+            image: OnceCell::new(),
+        })
     }
 }
 
@@ -141,7 +157,7 @@ impl OpenCheckpoint {
     }
 
     /// Its record.
-    pub fn kept(&self) -> Kept {
+    pub fn kept(&self) -> KeptCheckpoint {
         self.held().kept.clone()
     }
 
@@ -156,14 +172,19 @@ impl OpenCheckpoint {
         offset: u64,
         into: &mut [u8],
         memory: &Budget,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         self.held().read(offset, into, memory).await
     }
 
     /// Fills `into` with the bytes from `offset` on. Bytes in transit are charged to `memory`.
-    pub async fn read(&self, offset: u64, into: &mut [u8], memory: &Budget) -> Result<(), Failure> {
-        let keeper = self.held().keeper.clone();
-        let mut tries = tries(&keeper.context);
+    pub async fn read(
+        &self,
+        offset: u64,
+        into: &mut [u8],
+        memory: &Budget,
+    ) -> Result<(), SheafError> {
+        let maintenance = self.held().maintenance.clone();
+        let mut tries = tries(&maintenance.context);
         loop {
             let held = self.held();
             match held.read(offset, into, memory).await {
@@ -178,9 +199,9 @@ impl OpenCheckpoint {
         &self,
         range: ByteRange,
         limit: usize,
-    ) -> Result<(u64, Vec<ByteRange>), Failure> {
-        let keeper = self.held().keeper.clone();
-        let mut tries = tries(&keeper.context);
+    ) -> Result<(u64, Vec<ByteRange>), SheafError> {
+        let maintenance = self.held().maintenance.clone();
+        let mut tries = tries(&maintenance.context);
         loop {
             let held = self.held();
             match held.list(range, limit).await {
@@ -194,9 +215,9 @@ impl OpenCheckpoint {
     async fn prepare_retry(
         &self,
         failed: &Arc<Held>,
-        failure: Failure,
+        failure: SheafError,
         tries: &mut Tries<'_>,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         let renewed = failed.renewed().await;
         {
             let mut current = self.current.lock();
@@ -207,8 +228,8 @@ impl OpenCheckpoint {
                 return Ok(());
             }
         }
-        let Held { keeper, file, kept, .. } = &**failed;
-        let Failure { status, message } = keeper.context.servers.explain(failure);
+        let Held { maintenance, file, kept, .. } = &**failed;
+        let SheafError { status, message } = maintenance.context.servers.explain(failure);
         tries.bear(status.because(format!("checkpoint {} of {file}: {message}", kept.number))).await
     }
 
@@ -216,12 +237,12 @@ impl OpenCheckpoint {
     pub async fn close(&self) {
         self.lease.lock().take();
         let held = self.held();
-        let context = &held.keeper.context;
-        held.keeper.end(held.holder, Ok(())).await.ok();
+        let context = &held.maintenance.context;
+        held.maintenance.end(held.holder, Ok(())).await.ok();
         if let (Some(folder), None) = (&context.folder, context.ledger.refusal())
             && held.as_kept_now().await == Ok(None)
         {
-            held.keeper.reclaim_folder(folder, &[held.file.clone()].into()).await.ok();
+            held.maintenance.reclaim_folder(folder, &[held.file.clone()].into()).await.ok();
         }
     }
 }

@@ -13,7 +13,7 @@ use sheaf_catalog::Unknown;
 use sheaf_core::records::Run;
 use sheaf_core::{AttemptId, Call, RunId};
 
-use super::Keeper;
+use super::Maintenance;
 use crate::Context;
 
 const TERM: Duration = Duration::from_secs(90 * 86_400);
@@ -37,7 +37,7 @@ impl Watch {
     }
 }
 
-impl Keeper {
+impl Maintenance {
     pub(super) async fn forget_old_runs(&self) -> Infallible {
         let Context { host, ledger, .. } = &self.context;
         let mut watch = Watch::default();

@@ -1,26 +1,26 @@
 //! Listing where a checkpoint holds data, in bounded memory.
 
 use futures::FutureExt;
-use sheaf_core::records::{Kept, Purpose};
-use sheaf_core::{ByteRange, Checkpoint, Failure, FileName};
+use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError};
 use sheaf_store::Image;
 
-use super::Keeper;
+use super::Maintenance;
 use crate::attempt::Attempt;
 use crate::hold::Hold;
 
 /// Extents that are read of a layer at a time.
 const BATCH: usize = 1 << 16;
 
-impl Keeper {
+impl Maintenance {
     /// Gives `visit` the ranges in which a checkpoint holds data: in order, disjoint, and with
     /// neighbours merged. Everything else in it is zero.
     pub async fn extents(
         &self,
         file: &FileName,
         number: Option<Checkpoint>,
-        mut visit: impl AsyncFnMut(ByteRange) -> Result<(), Failure>,
-    ) -> Result<(), Failure> {
+        mut visit: impl AsyncFnMut(ByteRange) -> Result<(), SheafError>,
+    ) -> Result<(), SheafError> {
         let (attempt, mut holds) = self.begin(file, Purpose::Load(number)).await?;
         let list = async {
             let kept = holds.remove(0);
@@ -55,7 +55,7 @@ struct Walk<'a> {
 
 impl Walk<'_> {
     /// What all the layers hold of the start of the rest, sorted. Moves on unless it fails.
-    async fn step(&mut self, kept: &Kept) -> Result<Vec<ByteRange>, Failure> {
+    async fn step(&mut self, kept: &KeptCheckpoint) -> Result<Vec<ByteRange>, SheafError> {
         let Self { attempt, image: last, rest } = self;
         let image = match last.take() {
             Some(image) => image,

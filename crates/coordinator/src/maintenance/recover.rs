@@ -8,10 +8,10 @@ use sheaf_catalog::Recovery;
 use sheaf_core::catalog_log::{History, Policy};
 use sheaf_core::message::server::{DescribeCopy, FetchCopy};
 use sheaf_core::quorum::{Fork, Quorums};
-use sheaf_core::{Failure, ServerId, Status};
+use sheaf_core::{ServerId, SheafError, Status};
 use sheaf_net::Backoff;
 
-use super::Keeper;
+use super::Maintenance;
 use crate::Context;
 
 /// What a recovery did.
@@ -44,7 +44,7 @@ impl Survey {
             && self.quorums.have_heard_enough(&answered, &(&self.caught_up | given_up))
     }
 
-    fn best_copy(&self) -> Result<ServerId, Failure> {
+    fn best_copy(&self) -> Result<ServerId, SheafError> {
         let best = self.quorums.best_copy(&self.histories, &self.absent, &self.caught_up);
         best.map_err(|Fork(one, other)| {
             Status::Unavailable.because(format!(
@@ -56,14 +56,14 @@ impl Survey {
     }
 }
 
-impl Keeper {
+impl Maintenance {
     /// Rebuilds the catalog, unless it has all that the servers have. Calls in progress then fail,
     /// and may be made again. Whatever only the servers that are `given_up` have is lost.
     ///
     /// # Errors
     /// If the catalog does not answer, or servers that do not answer may be the only ones with a
     /// reported commit. It is always safe to try again.
-    pub async fn recover(&self, given_up: &BTreeSet<ServerId>) -> Result<Recovered, Failure> {
+    pub async fn recover(&self, given_up: &BTreeSet<ServerId>) -> Result<Recovered, SheafError> {
         let Context { cluster, ledger, .. } = &self.context;
         let incarnation = self.persistently(|| ledger.incarnation()).await?;
         let survey = self.survey(given_up, None).await?;
@@ -112,7 +112,7 @@ impl Keeper {
         &self,
         given_up: &BTreeSet<ServerId>,
         mark: Option<&str>,
-    ) -> Result<Survey, Failure> {
+    ) -> Result<Survey, SheafError> {
         let Context { cluster, servers, .. } = &self.context;
         let describe = async |id| Some((id, servers.ask(id, DescribeCopy).await?.ok()?));
         let answers = join_all(cluster.servers.iter().map(|server| describe(server.id))).await;
@@ -148,7 +148,7 @@ impl Keeper {
         recovery: &Recovery<'_>,
         source: ServerId,
         history: &History,
-    ) -> Result<Option<Policy>, Failure> {
+    ) -> Result<Option<Policy>, SheafError> {
         let mut after = None;
         loop {
             let page = self.context.servers.ask(source, FetchCopy { after }).await;
@@ -164,7 +164,7 @@ impl Keeper {
 }
 
 /// Says which servers a recovery needs. `unlisted` is one that the cluster file lacks.
-fn too_few(survey: &Survey, unlisted: Option<&ServerId>) -> Failure {
+fn too_few(survey: &Survey, unlisted: Option<&ServerId>) -> SheafError {
     let absent: Vec<_> = survey.absent.iter().map(ServerId::to_string).collect();
     let remedy = match unlisted {
         Some(id) => format!("This cluster file is out of date: it lacks server {id}"),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use sheaf_core::NodeId;
 use sheaf_core::cluster::Aggregator;
 use sheaf_core::codec::encode;
-use sheaf_core::message::aggregator::{Done, Introduce, Task, Trouble};
+use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask};
 use sheaf_core::message::job::Node;
 use sheaf_net::{Budget, Link, LinkError, Peer};
 use tokio::sync::Mutex;
@@ -17,7 +17,7 @@ use crate::Context;
 const INTRODUCING: usize = 8 << 20;
 
 /// Every aggregator of the cluster, in the order of the cluster file, or else of the run's nodes.
-pub struct Crew {
+pub struct AggregatorPool {
     pub workers: Vec<Worker>,
     introduction: Introduce,
     /// How many may be on their way at once, since each is a copy of its own.
@@ -37,10 +37,10 @@ pub enum Setback {
     Unsent(LinkError),
     /// The aggregator may still be at it.
     Unanswered(LinkError),
-    Failed(Trouble),
+    Failed(AggregatorError),
 }
 
-impl Crew {
+impl AggregatorPool {
     pub fn new(context: &Context, nodes: Vec<Node>) -> Self {
         let numbered = nodes.iter().enumerate().rev();
         let places: BTreeMap<_, _> = numbered.map(|(place, node)| (&node.name, place)).collect();
@@ -60,11 +60,11 @@ impl Crew {
     }
 
     /// Starts to dial those that have no link, so that it is known who is up when work is dealt.
-    pub fn muster(&self) {
+    pub fn startup_check(&self) {
         self.workers.iter().for_each(|worker| drop(worker.peer.link()));
     }
 
-    pub async fn assign(&self, worker: usize, task: Task) -> Result<Done, Setback> {
+    pub async fn assign(&self, worker: usize, task: RunTask) -> Result<Done, Setback> {
         let worker = &self.workers[worker];
         let link = self.introduced(worker).await.map_err(Setback::Unsent)?;
         link.call(&task).await.map_err(Setback::Unanswered)?.map_err(Setback::Failed)

@@ -27,15 +27,15 @@ pub enum Status {
 
 impl Status {
     /// A failure with this status.
-    pub fn because(self, message: impl Into<String>) -> Failure {
-        Failure { status: self, message: message.into() }
+    pub fn because(self, message: impl Into<String>) -> SheafError {
+        SheafError { status: self, message: message.into() }
     }
 }
 
 /// A status, with what failed and where.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
-pub struct Failure {
+pub struct SheafError {
     /// What a program should act on.
     pub status: Status,
     /// What a person should read.

@@ -14,9 +14,9 @@ use std::time::Duration;
 use sheaf_catalog::{Sighting, Snapshot};
 use sheaf_core::last_seen::Judgement;
 use sheaf_core::records::{OpenAttempt, Purpose};
-use sheaf_core::{Failure, RunId, Status};
+use sheaf_core::{RunId, SheafError, Status};
 
-use super::Keeper;
+use super::Maintenance;
 
 /// The slack for an open attempt. By default that is ten minutes, as for a rank that is late.
 const LEASES: u32 = 20;
@@ -40,17 +40,17 @@ fn reads_removed_file(open: &OpenAttempt, snapshot: &Snapshot) -> bool {
         && snapshot.open.iter().any(|known| known.id == open.id)
 }
 
-fn taken_for_dead(open: &OpenAttempt, when: &str) -> Failure {
+fn taken_for_dead(open: &OpenAttempt, when: &str) -> SheafError {
     Status::Unavailable.because(format!(
         "another job ended attempt {}, which had not been able to reach the folder {when}",
         open.id
     ))
 }
 
-impl Keeper {
+impl Maintenance {
     /// Ends the saves that cannot commit, and what dead jobs have left in the catalog. Says whether
     /// it may have ended any attempt that `snapshot` has.
-    pub(super) async fn end_dead_attempts(&self, snapshot: &Snapshot) -> Result<bool, Failure> {
+    pub(super) async fn end_dead_attempts(&self, snapshot: &Snapshot) -> Result<bool, SheafError> {
         let (ledger, mut has_ended) = (&self.context.ledger, false);
         for OpenAttempt { id, file, .. } in
             snapshot.open.iter().filter(|it| is_overtaken(it, snapshot))
@@ -67,7 +67,11 @@ impl Keeper {
         Ok(has_ended)
     }
 
-    async fn judge_run(&self, sighting: &Sighting, snapshot: &Snapshot) -> Result<bool, Failure> {
+    async fn judge_run(
+        &self,
+        sighting: &Sighting,
+        snapshot: &Snapshot,
+    ) -> Result<bool, SheafError> {
         let (ledger, today) = (&self.context.ledger, self.context.host.date());
         let slack = sighting.open.as_ref().map_or(BETWEEN_CALLS, |open| open.lease * LEASES);
         let is_old = sighting.seen.is_old(today, slack);
@@ -90,7 +94,7 @@ impl Keeper {
 
     /// Watches the attempts of other runs than `own`, until each has shown life or has been ended.
     /// Only time in which this process was awake and the catalog answered counts.
-    pub(super) async fn evict_silent_attempts(&self, own: RunId) -> Result<(), Failure> {
+    pub(super) async fn evict_silent_attempts(&self, own: RunId) -> Result<(), SheafError> {
         let (ledger, mut watched) = (&self.context.ledger, Duration::ZERO);
         let mut silent = self.persistently(|| ledger.sightings()).await?;
         silent.retain(|sighting| sighting.run != own && sighting.open.is_some());

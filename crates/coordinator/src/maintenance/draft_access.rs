@@ -17,13 +17,13 @@ use sheaf_core::extents::Extents;
 use sheaf_core::folder::Format;
 use sheaf_core::image::{Entry, Manifest, Part, Root, Segment};
 use sheaf_core::layers::layers_of;
-use sheaf_core::records::Kept;
-use sheaf_core::{AttemptId, Boot, ByteRange, Call, Checkpoint, Epoch, Failure, FileName};
+use sheaf_core::records::KeptCheckpoint;
+use sheaf_core::{AttemptId, Boot, ByteRange, Call, Checkpoint, Epoch, FileName, SheafError};
 use sheaf_core::{ObjectId, Rank, RunId, Status};
 use sheaf_net::Backoff;
 use sheaf_store::{Image, SegmentReader, SegmentWriter, Writer};
 
-use super::Keeper;
+use super::Maintenance;
 
 /// The epoch of rank zero. Those that a coordinator grants are all below it.
 pub const FIRST_RANK_EPOCH: Epoch = Epoch(1 << 31);
@@ -42,7 +42,7 @@ pub struct DraftTicket {
 /// One rank's way to a draft. Clones share their numbering of objects.
 #[derive(Clone)]
 pub struct DraftAccess {
-    keeper: Keeper,
+    maintenance: Maintenance,
     owner: AttemptId,
     parity: u8,
     epoch: Epoch,
@@ -73,33 +73,39 @@ impl Change {
     }
 }
 
-impl Keeper {
+impl Maintenance {
     /// The access of one `rank` of the open that has this `ticket`.
     pub fn access(self, ticket: &DraftTicket, rank: Rank) -> DraftAccess {
         let (owner, epoch) = (ticket.owner, Epoch(FIRST_RANK_EPOCH.0 + rank.0));
-        DraftAccess { keeper: self, owner, parity: ticket.parity, epoch, serials: Arc::default() }
+        DraftAccess {
+            maintenance: self,
+            owner,
+            parity: ticket.parity,
+            epoch,
+            serials: Arc::default(),
+        }
     }
 }
 
 impl DraftAccess {
     /// Starts to use the servers that the cluster file has now.
     pub async fn update(&mut self) {
-        self.keeper = self.keeper.up_to_date().await;
+        self.maintenance = self.maintenance.up_to_date().await;
     }
 
     /// A reader of the draft's segments.
     pub fn reader(&self) -> Arc<dyn SegmentReader> {
-        self.keeper.context.reader()
+        self.maintenance.context.reader()
     }
 
     /// Whether some reads will have to be rebuilt from parity.
     pub fn is_degraded(&self) -> bool {
-        !self.keeper.context.servers.down().is_empty()
+        !self.maintenance.context.servers.down().is_empty()
     }
 
     /// A writer of a new object.
     pub fn writer(&self) -> Arc<dyn SegmentWriter> {
-        let (context, serial) = (&self.keeper.context, self.serials.fetch_add(1, Relaxed));
+        let (context, serial) = (&self.maintenance.context, self.serials.fetch_add(1, Relaxed));
         let object = ObjectId { attempt: self.owner, epoch: self.epoch, serial };
         match &context.folder {
             Some(folder) => folder.writer(object, Format::Segments),
@@ -110,18 +116,18 @@ impl DraftAccess {
     }
 
     /// Does `step`, and again for as long as its failure may pass.
-    pub async fn retrying<T, F: Future<Output = Result<T, Failure>>>(
+    pub async fn retrying<T, F: Future<Output = Result<T, SheafError>>>(
         &self,
         mut step: impl FnMut() -> F,
-    ) -> Result<T, Failure> {
-        let mut tries = self.keeper.resume(self.owner).patience.tries(1);
+    ) -> Result<T, SheafError> {
+        let mut tries = self.maintenance.resume(self.owner).patience.tries(1);
         loop {
             let failure = match step().await {
                 Ok(done) => return Ok(done),
-                Err(failure) => self.keeper.context.servers.explain(failure),
+                Err(failure) => self.maintenance.context.servers.explain(failure),
             };
             if failure.status == Status::NoSpace {
-                self.keeper.make_room(self.owner, &BTreeSet::new(), true).await.ok();
+                self.maintenance.make_room(self.owner, &BTreeSet::new(), true).await.ok();
             }
             tries.bear(failure).await?;
         }
@@ -134,7 +140,7 @@ impl DraftAccess {
         writer: &dyn SegmentWriter,
         extents: Extents,
         bytes: Bytes,
-    ) -> Result<(Entry, Vec<Part>), Failure> {
+    ) -> Result<(Entry, Vec<Part>), SheafError> {
         if let Ok(data) = writer.put_window(&extents, bytes.clone()).await {
             return Ok((Entry { extents, data }, Vec::new()));
         }
@@ -151,12 +157,12 @@ impl DraftAccess {
         &self,
         writer: &dyn SegmentWriter,
         stored: Vec<(Entry, Vec<Part>)>,
-    ) -> Result<Arc<Segment>, Failure> {
+    ) -> Result<Arc<Segment>, SheafError> {
         let (entries, parts): (Vec<_>, Vec<_>) = stored.into_iter().unzip();
         let mut segment = match writer.finish(&entries, &parts.concat()).await {
             Ok(segment) => segment,
             // A sync that has failed may have dropped the bytes, and must not be tried again.
-            Err(failure) if self.keeper.context.folder.is_some() => return Err(failure),
+            Err(failure) if self.maintenance.context.folder.is_some() => return Err(failure),
             Err(_) => {
                 let parts = [parts.concat(), writer.close().await?].concat();
                 let apart = async || self.writer().finish(&entries, &parts).await;
@@ -169,21 +175,21 @@ impl DraftAccess {
 
     /// In a folder, closing the writer has synced them.
     async fn seal(&self, parts: &mut [Part]) {
-        if self.keeper.context.folder.is_none() {
-            let lacking = self.keeper.context.servers.seal(parts.iter().copied()).await;
+        if self.maintenance.context.folder.is_none() {
+            let lacking = self.maintenance.context.servers.seal(parts.iter().copied()).await;
             let unsealed = |part: &&mut Part| lacking.contains_key(&(part.server, part.object));
             parts.iter_mut().filter(unsealed).for_each(|part| part.boot = Boot(0));
         }
     }
 
     /// The newest revision of the `draft`.
-    pub async fn newest(&self, draft: RunId, syncs: bool) -> Result<Revision, Failure> {
-        self.keeper.context.ledger.draft(self.owner, draft, syncs).await
+    pub async fn newest(&self, draft: RunId, syncs: bool) -> Result<Revision, SheafError> {
+        self.maintenance.context.ledger.draft(self.owner, draft, syncs).await
     }
 
     /// For a read-only open of `file`, takes in what has been synced or committed since.
-    pub async fn follow(&self, file: &FileName, job: JobDraft) -> Result<Revision, Failure> {
-        self.keeper.context.ledger.follow_draft(self.owner, file, job).await
+    pub async fn follow(&self, file: &FileName, job: JobDraft) -> Result<Revision, SheafError> {
+        self.maintenance.context.ledger.follow_draft(self.owner, file, job).await
     }
 
     /// Makes one revision after `known`, or after a newer one, and takes what that has out of
@@ -192,8 +198,8 @@ impl DraftAccess {
         &self,
         mut known: Revision,
         change: &mut Change,
-    ) -> Result<(Revision, u64), Failure> {
-        let context = &self.keeper.context;
+    ) -> Result<(Revision, u64), SheafError> {
+        let context = &self.maintenance.context;
         let mut backoff = Backoff::up_to(context.cluster.suspicion() / 16);
         loop {
             change.overlay.take_if(|(generation, ..)| *generation <= known.overlay);
@@ -227,7 +233,7 @@ impl DraftAccess {
         &self,
         old: &Revision,
         change: &Change,
-    ) -> Result<(Revision, usize, u64), Failure> {
+    ) -> Result<(Revision, usize, u64), SheafError> {
         let mut image = self.manifest(&old.kept.root).await?;
         let (overlay, least_size, small) =
             change.overlay.clone().unwrap_or((old.overlay, 0, Vec::new()));
@@ -240,27 +246,32 @@ impl DraftAccess {
         let number = Checkpoint(old.kept.number.0 + 1);
         let attempt = AttemptId { call: Call(number.0), ..self.owner };
         let (root, arrays) = (self.store(&image).await?, Default::default());
-        let kept = Kept { number, attempt, size, root, arrays, ..old.kept.clone() };
-        let excess = image.excess(&self.keeper.context.cluster, size);
+        let kept = KeptCheckpoint { number, attempt, size, root, arrays, ..old.kept.clone() };
+        let excess = image.excess(&self.maintenance.context.cluster, size);
         Ok((Revision { kept, overlay, ..old.clone() }, count - small.len(), excess))
     }
 
     /// Zero unless `revision` should be folded before more is added. Folding makes it less.
-    pub async fn excess(&self, revision: &Revision) -> Result<u64, Failure> {
+    pub async fn excess(&self, revision: &Revision) -> Result<u64, SheafError> {
         let image = self.manifest(&revision.kept.root).await?;
-        Ok(image.excess(&self.keeper.context.cluster, revision.kept.size))
+        Ok(image.excess(&self.maintenance.context.cluster, revision.kept.size))
     }
 
     /// Reads a manifest, waiting a while for servers to return if that is what it takes.
-    pub async fn manifest(&self, root: &Root) -> Result<Manifest, Failure> {
-        self.keeper.resume(self.owner).manifest(root).await
+    pub async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
+        self.maintenance.resume(self.owner).manifest(root).await
     }
 
     /// The long ranges of which `new` has every byte, if `old` may have enough there to matter.
-    async fn hidden_by(&self, new: &Manifest, old: &Manifest) -> Result<Vec<ByteRange>, Failure> {
+    async fn hidden_by(
+        &self,
+        new: &Manifest,
+        old: &Manifest,
+    ) -> Result<Vec<ByteRange>, SheafError> {
         /// Extents that are read of each layer at a time.
         const BATCH: usize = 1024;
-        let (stripe, mut hidden) = (self.keeper.context.cluster.stripe, Vec::<ByteRange>::new());
+        let (stripe, mut hidden) =
+            (self.maintenance.context.cluster.stripe, Vec::<ByteRange>::new());
         let (image, mut rest) = (Image::new(self.reader(), new.clone()), ByteRange::ALL);
         let is_worth_it = old.bytes_under(new) >= stripe;
         while is_worth_it && !rest.is_empty() {
@@ -278,12 +289,12 @@ impl DraftAccess {
         Ok(hidden)
     }
 
-    async fn store(&self, manifest: &Manifest) -> Result<Root, Failure> {
+    async fn store(&self, manifest: &Manifest) -> Result<Root, SheafError> {
         let try_once = async || {
             let mut root = self.writer().root(manifest).await?;
             self.seal(&mut root.parts).await;
             // Another member may commit these files, and it syncs only the names of its own.
-            if let Some(folder) = &self.keeper.context.folder {
+            if let Some(folder) = &self.maintenance.context.folder {
                 folder.sync_names(self.owner).await?;
             }
             Ok(root)

@@ -60,14 +60,14 @@ pub enum Start {
     FromDisk,
 }
 
-pub struct Muster<'a> {
+pub struct StartupCheck<'a> {
     pub host: &'a Host,
     pub site: &'a Site,
     pub others: &'a [&'a CatalogMember],
     pub standing: Standing,
 }
 
-impl Muster<'_> {
+impl StartupCheck<'_> {
     /// Waits until a rule applies, and meanwhile answers the others' roll calls.
     pub async fn decide(&self, listener: Box<dyn Listener>) -> Start {
         let answer = |standing: Arc<Standing>, _: Incoming<RollCall>| async move { *standing };

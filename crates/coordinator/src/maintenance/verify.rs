@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt};
 use sheaf_core::image::{Blob, Index, Lost, Manifest, Part, Segment};
-use sheaf_core::records::{Kept, Purpose};
-use sheaf_core::{ByteRange, Checkpoint, Failure, FileName, ServerId};
+use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::{ByteRange, Checkpoint, FileName, ServerId, SheafError};
 use sheaf_store::{Reader, SegmentReader};
 
-use super::Keeper;
+use super::Maintenance;
 use crate::hold::reclaimed_under_reader;
 
 /// Segments that are verified at a time.
@@ -27,7 +27,7 @@ pub struct Verdict {
     /// The servers that those are on.
     pub damaged_servers: BTreeSet<ServerId>,
     /// Why some of it cannot be read even from parity, if that is so.
-    pub unreadable: Option<Failure>,
+    pub unreadable: Option<SheafError>,
 }
 
 impl Verdict {
@@ -50,7 +50,7 @@ impl Verdict {
 /// Verifies a checkpoint that has no redundancy, by reading it.
 async fn read_through(
     reader: &dyn SegmentReader,
-    kept: &Kept,
+    kept: &KeptCheckpoint,
     progress: &mut impl FnMut(u64, u64),
 ) -> Verdict {
     let mut verdict = Verdict { checkpoint: kept.number, ..Verdict::default() };
@@ -77,14 +77,14 @@ async fn read_through(
     verdict
 }
 
-impl Keeper {
+impl Maintenance {
     /// Has every stripe of every kept checkpoint of `file` read against its checksums.
     /// `progress` is given the bytes done and the bytes in all, of the checkpoint at hand.
     pub async fn verify(
         &self,
         file: &FileName,
         mut progress: impl FnMut(u64, u64),
-    ) -> Result<Vec<Verdict>, Failure> {
+    ) -> Result<Vec<Verdict>, SheafError> {
         let (attempt, holds) = self.begin(file, Purpose::Repair).await?;
         let verify_all = async {
             let mut verdicts = Vec::new();
@@ -104,7 +104,11 @@ impl Keeper {
         self.end(attempt.id, attempt.lease_holder().throughout(verify_all).await).await
     }
 
-    async fn verify_checkpoint(&self, kept: &Kept, progress: &mut impl FnMut(u64, u64)) -> Verdict {
+    async fn verify_checkpoint(
+        &self,
+        kept: &KeptCheckpoint,
+        progress: &mut impl FnMut(u64, u64),
+    ) -> Verdict {
         let (reader, root) = (self.context.server_reader(), &kept.root);
         let mut verdict = Verdict { checkpoint: kept.number, ..Verdict::default() };
         let (bad, _) = self.check(&reader, &root.parts, &[&root.blob]).await;
@@ -129,7 +133,11 @@ impl Keeper {
         verdict
     }
 
-    async fn check_segment(&self, reader: &Reader, segment: &Segment) -> (Lost, Option<Failure>) {
+    async fn check_segment(
+        &self,
+        reader: &Reader,
+        segment: &Segment,
+    ) -> (Lost, Option<SheafError>) {
         let entries = reader.entries(segment).await;
         let mut blobs: Vec<_> = entries.iter().flatten().map(|entry| &entry.data).collect();
         if let Index::Stored(index) = &segment.index {
@@ -146,7 +154,7 @@ impl Keeper {
         reader: &Reader,
         parts: &[Part],
         blobs: &[&Blob],
-    ) -> (Lost, Option<Failure>) {
+    ) -> (Lost, Option<SheafError>) {
         let mut bad: Lost =
             self.context.servers.scrub(parts.iter().copied()).await.into_keys().collect();
         let mut unreadable = None;

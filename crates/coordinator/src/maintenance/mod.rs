@@ -32,14 +32,14 @@ pub use recover::Recovered;
 use sheaf_catalog::{Ledger, Snapshot, Unknown};
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::image::{Part, Root};
-use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{AttemptId, Call, Cluster, Failure, FileName, RunId, Status};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
+use sheaf_core::{AttemptId, Call, Cluster, FileName, RunId, SheafError, Status};
 use sheaf_net::Host;
 pub use verify::Verdict;
 
 use crate::Context;
 use crate::attempt::Attempt;
-use crate::crew::Crew;
+use crate::pool::AggregatorPool;
 
 /// The job name under which a keeper's own attempts are recorded.
 const JOB: &str = "(keeper)";
@@ -67,13 +67,13 @@ fn manifest_batches<T>(items: impl Iterator<Item = (T, u64)>) -> Vec<Vec<T>> {
 
 /// Looks after a cluster, in the background or on command.
 #[derive(Clone)]
-pub struct Keeper {
+pub struct Maintenance {
     context: Context,
-    crew: Arc<Crew>,
+    pool: Arc<AggregatorPool>,
     tell: Arc<dyn Fn(Option<u64>) + Send + Sync>,
 }
 
-impl Keeper {
+impl Maintenance {
     /// A keeper that does nothing until it is asked.
     pub fn new(host: &Host, cluster: Arc<Cluster>, ledger: Ledger) -> Self {
         Self::within(Context::new(host, cluster, ledger))
@@ -81,7 +81,11 @@ impl Keeper {
 
     pub(crate) fn within(context: Context) -> Self {
         let context = context.or_with_aggregators(Cluster::with_aggregators_in_servers);
-        Self { crew: Arc::new(Crew::new(&context, Vec::new())), context, tell: Arc::new(|_| {}) }
+        Self {
+            pool: Arc::new(AggregatorPool::new(&context, Vec::new())),
+            context,
+            tell: Arc::new(|_| {}),
+        }
     }
 
     /// Has `tell` given the degraded bytes that each round finds, and `None` while off duty.
@@ -95,19 +99,19 @@ impl Keeper {
     }
 
     /// Every file, with its kept checkpoints. Drafts are left out.
-    pub async fn files(&self) -> Result<BTreeMap<FileName, File>, Failure> {
+    pub async fn files(&self) -> Result<BTreeMap<FileName, File>, SheafError> {
         let mut files = self.snapshot().await?.files;
         files.retain(|name, _| name.draft_owner().is_none());
         Ok(files)
     }
 
     /// A file's record, which is empty if there is no such file.
-    pub async fn file(&self, name: &FileName) -> Result<File, Failure> {
+    pub async fn file(&self, name: &FileName) -> Result<File, SheafError> {
         self.persistently(|| self.context.ledger.file(name)).await
     }
 
     /// Removes a file, and frees the space that no attempt in progress still needs.
-    pub async fn remove(&self, name: &FileName) -> Result<(), Failure> {
+    pub async fn remove(&self, name: &FileName) -> Result<(), SheafError> {
         let file = self.file(name).await?;
         if file.kept.is_empty() {
             if let Some(folder) = &self.context.folder {
@@ -121,7 +125,7 @@ impl Keeper {
         if let Some(folder) = &self.context.folder {
             return self.remove_from(folder, name, file).await;
         }
-        let in_doubt = |Failure { status, message }| {
+        let in_doubt = |SheafError { status, message }| {
             status.because(format!(
                 "{message}. {name} may have been removed all the same, and then its space is freed \
                  later: see `sheaf ls`"
@@ -132,7 +136,7 @@ impl Keeper {
     }
 
     /// The cluster's policy, after setting how many checkpoints to `keep` if that is given.
-    pub async fn policy(&self, keep: Option<NonZero<u32>>) -> Result<Policy, Failure> {
+    pub async fn policy(&self, keep: Option<NonZero<u32>>) -> Result<Policy, SheafError> {
         let change = |policy: Option<Policy>| {
             policy.map(|policy| Policy { keep: keep.map_or(policy.keep, u32::from), ..policy })
         };
@@ -141,7 +145,7 @@ impl Keeper {
     }
 
     /// The catalog's records, unless it has been rolled back.
-    async fn snapshot(&self) -> Result<Snapshot, Failure> {
+    async fn snapshot(&self) -> Result<Snapshot, SheafError> {
         self.persistently(|| self.context.ledger.snapshot()).await
     }
 
@@ -154,7 +158,7 @@ impl Keeper {
     async fn persistently<T, F: Future<Output = Result<T, Unknown>>>(
         &self,
         ask: impl Fn() -> F,
-    ) -> Result<T, Failure> {
+    ) -> Result<T, SheafError> {
         self.context.ledger.ask_for(self.context.cluster.suspicion(), ask).await
     }
 
@@ -168,7 +172,7 @@ impl Keeper {
         &self,
         file: &FileName,
         purpose: Purpose,
-    ) -> Result<(Attempt<'_>, Vec<Kept>), Failure> {
+    ) -> Result<(Attempt<'_>, Vec<KeptCheckpoint>), SheafError> {
         let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
         let (mut attempt, ledger) = (self.resume(id), &self.context.ledger);
         // This stands for a job's joining, and so outwaits a hiccup as that does.
@@ -182,11 +186,11 @@ impl Keeper {
 
     /// The attempt of such a run.
     fn resume(&self, id: AttemptId) -> Attempt<'_> {
-        Attempt::new(&self.context, &self.crew, id, self.context.cluster.suspicion() * 5)
+        Attempt::new(&self.context, &self.pool, id, self.context.cluster.suspicion() * 5)
     }
 
     /// Ends such a run. Nobody else will ask for its outcome, so its record can go.
-    async fn end<T>(&self, id: AttemptId, result: Result<T, Failure>) -> Result<T, Failure> {
+    async fn end<T>(&self, id: AttemptId, result: Result<T, SheafError>) -> Result<T, SheafError> {
         // If this fails, the attempt's lease will lapse instead.
         self.context.ledger.forget_run(JOB, id.run).await.ok();
         result

@@ -14,14 +14,14 @@ use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 use sheaf_core::folder::FilePolicy;
 use sheaf_core::image::{Manifest, Root};
-use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{AttemptId, Checkpoint, Epoch, Failure, FileName, Report, RunId, Status};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
+use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Report, RunId, SheafError, Status};
 use sheaf_format::Stored;
-use sheaf_net::Task;
+use sheaf_net::JoinHandle;
 
 #[cfg(doc)]
 use super::DraftAccess;
-use super::{DraftTicket, Keeper};
+use super::{DraftTicket, Maintenance};
 use crate::attempt::Attempt;
 use crate::events;
 use crate::hold::Hold;
@@ -29,20 +29,20 @@ use crate::secure::Fallback;
 
 /// One open's membership of a draft. Dropping it is like dying: it ends when its lease lapses.
 pub struct Draft {
-    keeper: Keeper,
+    maintenance: Maintenance,
     id: AttemptId,
     draft: RunId,
     policy: Policy,
     file_policy: Option<FilePolicy>,
     file: FileName,
-    base: Option<Kept>,
+    base: Option<KeptCheckpoint>,
     last_epoch: Epoch,
-    _lease: Task<Result<(), Failure>>,
+    _lease: JoinHandle<Result<(), SheafError>>,
 }
 
-impl Keeper {
+impl Maintenance {
     /// Begins a draft of the next checkpoint of `file`, which no other open shares.
-    pub async fn draft(&self, file: &FileName, opening: Opening) -> Result<Draft, Failure> {
+    pub async fn draft(&self, file: &FileName, opening: Opening) -> Result<Draft, SheafError> {
         Ok(self.draft_in(None, file, opening).await?.0)
     }
 
@@ -53,17 +53,17 @@ impl Keeper {
         job: Option<JobDraft>,
         file: &FileName,
         opening: Opening,
-    ) -> Result<(Draft, DraftTicket), Failure> {
+    ) -> Result<(Draft, DraftTicket), SheafError> {
         let (Attempt { id, policy, file_policy, .. }, mut holds) =
             self.begin(file, Purpose::Draft).await?;
-        let keeper = self.clone();
+        let maintenance = self.clone();
         let keep_lease = async move {
-            let lease = keeper.resume(id).lease_holder();
-            let by_proxy = keeper.context.renew_by_proxy(id, lease.every, None);
+            let lease = maintenance.resume(id).lease_holder();
+            let by_proxy = maintenance.context.renew_by_proxy(id, lease.every, None);
             lease.during(by_proxy.map(|never| match never {})).await
         };
         let mut draft = Draft {
-            keeper: self.clone(),
+            maintenance: self.clone(),
             id,
             draft: id.run,
             policy,
@@ -88,7 +88,7 @@ impl Keeper {
     pub(super) async fn remove_abandoned_drafts(
         &self,
         snapshot: &Snapshot,
-    ) -> Result<bool, Failure> {
+    ) -> Result<bool, SheafError> {
         let is_gone = |owner| snapshot.open.iter().all(|open| open.id.run != owner);
         let is_abandoned = |(name, file): &(&FileName, &File)| {
             name.draft_owner().is_some_and(is_gone) && file.members().all(is_gone)
@@ -109,14 +109,19 @@ impl Draft {
 
     fn attempt(&self) -> Attempt<'_> {
         let (policy, last_epoch) = (self.policy.clone(), self.last_epoch);
-        Attempt { policy, file_policy: self.file_policy, last_epoch, ..self.keeper.resume(self.id) }
+        Attempt {
+            policy,
+            file_policy: self.file_policy,
+            last_epoch,
+            ..self.maintenance.resume(self.id)
+        }
     }
 
     async fn start(
         &mut self,
         job: Option<JobDraft>,
         opening: Opening,
-    ) -> Result<Revision, Failure> {
+    ) -> Result<Revision, SheafError> {
         let blank = match opening.truncate || (opening.create && self.base.is_none()) {
             true => Some(self.blank().await?),
             false => None,
@@ -125,30 +130,30 @@ impl Draft {
         let job = job.filter(|_| self.attempt().flat_folder().is_none());
         let (real, held, blank) = (&self.file, self.base.as_ref(), blank.as_ref());
         let start = DraftStart { real, opening, held, blank, job };
-        self.keeper.context.ledger.start_draft(self.id, &start).await
+        self.maintenance.context.ledger.start_draft(self.id, &start).await
     }
 
-    async fn blank(&mut self) -> Result<Kept, Failure> {
+    async fn blank(&mut self) -> Result<KeptCheckpoint, SheafError> {
         let mut attempt = self.attempt();
         let lease = attempt.lease_holder();
         let root = lease.throughout(secure(&mut attempt, Manifest::default())).await?;
         self.last_epoch = attempt.last_epoch;
         let (number, (size, declared, time, report, arrays)) = (FIRST_REVISION, <_>::default());
-        Ok(Kept { number, attempt: self.id, size, declared, time, report, root, arrays })
+        Ok(KeptCheckpoint { number, attempt: self.id, size, declared, time, report, root, arrays })
     }
 
     /// Commits the draft as the file's next checkpoint, unless the file has its bytes already. The
     /// caller vouches that all its writes are in the draft, and that they `declared` so many bytes.
-    pub async fn commit(mut self, declared: u64) -> Result<(), Failure> {
+    pub async fn commit(mut self, declared: u64) -> Result<(), SheafError> {
         let outcome = self.commit_and_leave(declared).await;
         self.clear_up().await;
         outcome
     }
 
     /// As [`Self::commit`], and leaves it to the caller to [clear up](Self::clear_up).
-    pub async fn commit_and_leave(&mut self, declared: u64) -> Result<(), Failure> {
+    pub async fn commit_and_leave(&mut self, declared: u64) -> Result<(), SheafError> {
         // The saves may have used servers that were added after the draft began.
-        self.keeper = self.keeper.up_to_date().await;
+        self.maintenance = self.maintenance.up_to_date().await;
         let outcome = self.secure_and_commit(self.attempt(), declared).await;
         self.leave(outcome.is_err()).await;
         outcome
@@ -158,20 +163,27 @@ impl Draft {
         &self,
         mut attempt: Attempt<'_>,
         declared: u64,
-    ) -> Result<(), Failure> {
-        let (file, context) = (&self.file, &self.keeper.context);
+    ) -> Result<(), SheafError> {
+        let (file, context) = (&self.file, &self.maintenance.context);
         let revision = context.ledger.hold_draft(self.id, self.draft).await?;
         if revision.is_committed {
             return Ok(());
         }
-        let (lease, Kept { size, arrays, .. }) = (attempt.lease_holder(), &revision.kept);
+        let (lease, KeptCheckpoint { size, arrays, .. }) = (attempt.lease_holder(), &revision.kept);
         (attempt.report.file_size, attempt.report.bytes) = (*size, declared);
         lease.during(attempt.create_image(file, *size, self.base.as_ref(), arrays)).await?;
         let mut hold = Hold::new(&attempt, &FileName::of_draft(self.draft), revision.kept.clone());
         let secured = hold.lend(&mut attempt, |attempt, newest| secure_as(attempt, newest).boxed());
         let root = lease.throughout(secured).await?;
         let (time, report) = (context.host.date(), attempt.report.clone());
-        let new = Kept { attempt: self.id, declared, time, report, root, ..revision.kept.clone() };
+        let new = KeptCheckpoint {
+            attempt: self.id,
+            declared,
+            time,
+            report,
+            root,
+            ..revision.kept.clone()
+        };
         let add = |record: &mut File, base, keep| self.add(record, base, new.clone(), keep);
         let report = context.ledger.commit_draft(self.id, (file, &revision), add).await?;
         if let Some(folder) = attempt.flat_folder() {
@@ -188,9 +200,9 @@ impl Draft {
         &self,
         record: &mut File,
         base: Option<AttemptId>,
-        new: Kept,
+        new: KeptCheckpoint,
         keep: u32,
-    ) -> Result<Report, Failure> {
+    ) -> Result<Report, SheafError> {
         let file = &self.file;
         let number = record.kept.last().map_or(0, |newest| newest.number.0).checked_add(1);
         let number = number.map(Checkpoint).ok_or_else(|| {
@@ -199,7 +211,7 @@ impl Draft {
         let report = Report { checkpoint: number, ..new.report.clone() };
         let keep = self.file_policy.map_or(keep, |policy| policy.keep.get());
         record.policy = self.file_policy;
-        let new = Kept { number, report: report.clone(), ..new };
+        let new = KeptCheckpoint { number, report: report.clone(), ..new };
         record.commit(file, base, new, keep, File::stored_size).map(|()| report)
     }
 
@@ -212,23 +224,23 @@ impl Draft {
     /// Stops being a member of the draft. One that may have left only some of its writes there
     /// `spoils` it for the others.
     pub async fn leave(&self, spoils: bool) {
-        let leave = || self.keeper.context.ledger.leave_draft(self.id.run, self.draft, spoils);
-        self.keeper.persistently(leave).await.ok();
+        let leave = || self.maintenance.context.ledger.leave_draft(self.id.run, self.draft, spoils);
+        self.maintenance.persistently(leave).await.ok();
     }
 
     /// Ends the attempt of an open that has left, and frees what it no longer needs. Whatever the
     /// catalog does not take now, the keeper clears up later.
     pub async fn clear_up(self) {
-        let Self { keeper, id, .. } = &self;
-        keeper.end(*id, Ok(())).await.ok();
-        if let Some(folder) = &keeper.context.folder {
-            keeper.reclaim_folder(folder, &[self.file.clone()].into()).await.ok();
+        let Self { maintenance, id, .. } = &self;
+        maintenance.end(*id, Ok(())).await.ok();
+        if let Some(folder) = &maintenance.context.folder {
+            maintenance.reclaim_folder(folder, &[self.file.clone()].into()).await.ok();
         }
     }
 }
 
 /// Secures a manifest of the same bytes as `kept`, in the attempt's format.
-async fn secure_as(attempt: &mut Attempt<'_>, kept: &Kept) -> Result<Root, Failure> {
+async fn secure_as(attempt: &mut Attempt<'_>, kept: &KeptCheckpoint) -> Result<Root, SheafError> {
     let mut manifest = attempt.manifest(&kept.root).await?;
     if let Some(folder) = attempt.flat_folder().cloned() {
         manifest = attempt.flatten(&folder, manifest, kept.size).await?;
@@ -237,6 +249,6 @@ async fn secure_as(attempt: &mut Attempt<'_>, kept: &Kept) -> Result<Root, Failu
 }
 
 /// No rank has a draft's bytes any more, so what cannot be mended cannot be made again.
-async fn secure(attempt: &mut Attempt<'_>, manifest: Manifest) -> Result<Root, Failure> {
+async fn secure(attempt: &mut Attempt<'_>, manifest: Manifest) -> Result<Root, SheafError> {
     Ok(attempt.secure(vec![manifest], Fallback::Redo(&[])).await?.remove(0))
 }

@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use sheaf_catalog::Unknown;
-use sheaf_core::records::{Duty, OpenAttempt, Purpose};
-use sheaf_core::{Failure, ServerId};
+use sheaf_core::records::{MaintenanceOwner, OpenAttempt, Purpose};
+use sheaf_core::{ServerId, SheafError};
 
-use super::Keeper;
+use super::Maintenance;
 use super::reclaim::Reclaimer;
 use super::repair::Repairer;
 use crate::{Context, events};
@@ -44,7 +44,7 @@ struct Due {
     began: Duration,
 }
 
-impl Keeper {
+impl Maintenance {
     /// Stands by in server `on`, and looks after the cluster whenever no other server does.
     pub async fn run(&self, on: ServerId) -> Infallible {
         let (busy, mut least_turn) = (AtomicBool::new(false), 0);
@@ -73,7 +73,7 @@ impl Keeper {
     async fn stand_by(&self, on: ServerId) {
         let Context { host, cluster, ledger, .. } = &self.context;
         let place = cluster.servers.iter().position(|server| server.id == on).unwrap_or(0) as u32;
-        let mut seen: Option<(Duty, Duration)> = None;
+        let mut seen: Option<(MaintenanceOwner, Duration)> = None;
         let mut has_warned = false;
         loop {
             let lapsed = seen.filter(|(_, since)| host.now() > *since + self.tick() * TAKE_OVER);
@@ -83,7 +83,7 @@ impl Keeper {
             }
             has_warned = matches!(claim, Err(Unknown::Outdated(_)));
             seen = match claim {
-                Ok(duty) if duty.keeper == on => return,
+                Ok(duty) if duty.server == on => return,
                 Ok(duty) => seen.filter(|(last, _)| *last == duty).or(Some((duty, host.now()))),
                 Err(_) => None,
             };
@@ -96,7 +96,7 @@ impl Keeper {
         let Context { host, ledger, .. } = &self.context;
         loop {
             host.sleep(self.tick() * 2).await;
-            if ledger.claim_duty(on, None).await.is_ok_and(|duty| duty.keeper != on) {
+            if ledger.claim_duty(on, None).await.is_ok_and(|duty| duty.server != on) {
                 return;
             }
         }
@@ -180,7 +180,7 @@ impl Keeper {
         name: &str,
         timetable: &mut Timetable,
         due: Due,
-        result: Result<bool, Failure>,
+        result: Result<bool, SheafError>,
     ) {
         let (host, tick) = (&self.context.host, self.tick());
         let (now, took) = (host.now(), host.now() - due.began);

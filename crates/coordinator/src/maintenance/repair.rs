@@ -13,10 +13,10 @@ use futures::future::join_all;
 use sheaf_catalog::Snapshot;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::Health;
-use sheaf_core::records::{File, Kept, Purpose};
-use sheaf_core::{Boot, Failure, FileName, ServerId, Status};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
+use sheaf_core::{Boot, FileName, ServerId, SheafError, Status};
 
-use super::{Keeper, manifest_batches};
+use super::{Maintenance, manifest_batches};
 use crate::Context;
 use crate::attempt::Attempt;
 use crate::secure::Fallback;
@@ -63,14 +63,14 @@ impl Repairer {
     }
 }
 
-impl Keeper {
+impl Maintenance {
     /// How each server is, of those that answer.
     pub async fn server_health(&self) -> BTreeMap<ServerId, Health> {
         self.context.servers.health().await
     }
 
     /// How many stored bytes of kept checkpoints no server in service can vouch for just now.
-    pub async fn degraded_bytes(&self) -> Result<u64, Failure> {
+    pub async fn degraded_bytes(&self) -> Result<u64, SheafError> {
         // The catalog may move on, and the reclaiming with it, while the servers are asked.
         const TRIES: usize = 3;
         let mut snapshot = self.snapshot().await?;
@@ -118,7 +118,7 @@ impl Keeper {
     /// All the parts of a file, none of them confirmed yet.
     async fn parts_of(&self, name: &FileName, file: &File) -> (FileName, Damage) {
         let mut damage = Damage::default();
-        for Kept { root, declared, .. } in &file.kept {
+        for KeptCheckpoint { root, declared, .. } in &file.kept {
             damage.parts.extend(&root.parts);
             match self.parts_under(root).await {
                 Some(parts) => damage.parts.extend(parts),
@@ -151,7 +151,7 @@ impl Keeper {
         repairer: &mut Repairer,
         busy: &AtomicBool,
         may_retry: bool,
-    ) -> Result<bool, Failure> {
+    ) -> Result<bool, SheafError> {
         let mut fresh = self.recheck(repairer, may_retry).await?;
         (self.tell)(Some(repairer.degraded.values().map(|file| file.bytes).sum()));
         let excused = self.recently_down(&mut repairer.down_since);
@@ -178,7 +178,7 @@ impl Keeper {
         &self,
         repairer: &mut Repairer,
         may_retry: bool,
-    ) -> Result<Vec<FileName>, Failure> {
+    ) -> Result<Vec<FileName>, SheafError> {
         let healths = self.context.servers.health().await.into_iter();
         let healths = healths.filter(|(server, _)| !self.context.servers.is_down(*server));
         let servers = healths.map(|(server, health)| (server, (health.boot, health.damage_found)));
@@ -208,7 +208,7 @@ impl Keeper {
         down_since.iter().filter(|(_, since)| is_recent(since)).map(|(server, _)| *server).collect()
     }
 
-    async fn repair_file(&self, name: &FileName, busy: &AtomicBool) -> Result<(), Failure> {
+    async fn repair_file(&self, name: &FileName, busy: &AtomicBool) -> Result<(), SheafError> {
         let (attempt, holds) = self.begin(name, Purpose::Repair).await?;
         let mut attempt = Attempt { yielding: Some(busy), ..attempt };
         let repaired = secure_and_repoint(&mut attempt, name, holds).await;
@@ -216,7 +216,11 @@ impl Keeper {
     }
 
     /// A server that is not in this keeper's list is not lost: the list may be out of date.
-    fn require_listed(&self, name: &FileName, servers: &BTreeSet<ServerId>) -> Result<(), Failure> {
+    fn require_listed(
+        &self,
+        name: &FileName,
+        servers: &BTreeSet<ServerId>,
+    ) -> Result<(), SheafError> {
         match servers.iter().find(|server| self.context.cluster.server(**server).is_none()) {
             Some(server) => Err(Status::Invalid.because(format!(
                 "{name} has parts on server {server}, which is not in this host's cluster file. \
@@ -237,8 +241,8 @@ impl Keeper {
 async fn secure_and_repoint(
     attempt: &mut Attempt<'_>,
     name: &FileName,
-    holds: Vec<Kept>,
-) -> Result<(), Failure> {
+    holds: Vec<KeptCheckpoint>,
+) -> Result<(), SheafError> {
     let began = attempt.context.host.now();
     let lease = attempt.lease_holder();
     let (mut readable, mut manifests) = (Vec::new(), Vec::new());

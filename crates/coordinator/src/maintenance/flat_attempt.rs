@@ -9,12 +9,12 @@ use sheaf_core::codec::encode;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{FilePolicy, Format, flat_image, object_path};
 use sheaf_core::image::{Entry, Manifest, Part, Root, Segment, Slice};
-use sheaf_core::records::{Kept, Purpose};
-use sheaf_core::{AttemptId, ByteRange, Checkpoint, Epoch, Failure, FileName, ObjectId, Status};
-use sheaf_net::{Budget, Task};
+use sheaf_core::records::{KeptCheckpoint, Purpose};
+use sheaf_core::{AttemptId, ByteRange, Checkpoint, Epoch, FileName, ObjectId, SheafError, Status};
+use sheaf_net::{Budget, JoinHandle};
 use sheaf_store::{Folder, Image};
 
-use super::Keeper;
+use super::Maintenance;
 use crate::attempt::Attempt;
 
 /// Extents of an image that are listed at a time.
@@ -22,20 +22,23 @@ const BATCH: usize = 16;
 
 /// One open of a flat file for writing. Dropping it is like dying.
 pub struct FlatAttempt {
-    keeper: Keeper,
+    maintenance: Maintenance,
     id: AttemptId,
     file_policy: Option<FilePolicy>,
     file: FileName,
-    base: Option<Kept>,
-    _lease: Task<Result<(), Failure>>,
+    base: Option<KeptCheckpoint>,
+    _lease: JoinHandle<Result<(), SheafError>>,
 }
 
 /// A checkpoint that one process reads by itself, against its checksums.
 pub struct CheckedImage(Image);
 
-impl Keeper {
+impl Maintenance {
     /// Whether `file` is a flat one, or would be made as one; and if so its newest checkpoint.
-    pub async fn flat_newest(&self, file: &FileName) -> Result<Option<Option<Kept>>, Failure> {
+    pub async fn flat_newest(
+        &self,
+        file: &FileName,
+    ) -> Result<Option<Option<KeptCheckpoint>>, SheafError> {
         let Some(options) = self.context.cluster.folder else { return Ok(None) };
         let mut record = self.persistently(|| self.context.ledger.file(file)).await?;
         let is_flat = options.policy_for(file, record.policy).format == Format::Flat;
@@ -43,17 +46,18 @@ impl Keeper {
     }
 
     /// Begins the next checkpoint of the flat `file`.
-    pub async fn begin_flat(&self, file: &FileName) -> Result<FlatAttempt, Failure> {
+    pub async fn begin_flat(&self, file: &FileName) -> Result<FlatAttempt, SheafError> {
         let (attempt, mut holds) = self.begin(file, Purpose::Draft).await?;
-        let (id, keeper) = (attempt.id, self.clone());
+        let (id, maintenance) = (attempt.id, self.clone());
         if attempt.flat_folder().is_none() {
             let changed = Status::Conflict.because(format!("{file} has just changed its format"));
             return self.end(id, Err(changed)).await;
         }
-        let keep_lease =
-            async move { keeper.resume(id).lease_holder().during(std::future::pending()).await };
+        let keep_lease = async move {
+            maintenance.resume(id).lease_holder().during(std::future::pending()).await
+        };
         Ok(FlatAttempt {
-            keeper: self.clone(),
+            maintenance: self.clone(),
             id,
             file_policy: attempt.file_policy,
             file: file.clone(),
@@ -63,7 +67,7 @@ impl Keeper {
     }
 
     /// Opens the checkpoint at `root`, which an attempt must be holding.
-    pub async fn checked_image(&self, root: &Root) -> Result<CheckedImage, Failure> {
+    pub async fn checked_image(&self, root: &Root) -> Result<CheckedImage, SheafError> {
         let reader = self.context.reader();
         let manifest = reader.manifest(root).await?.without_parts();
         Ok(CheckedImage(Image::new(reader, manifest)))
@@ -85,7 +89,7 @@ impl Keeper {
         attempt: AttemptId,
         (rank, serial): (u32, u32),
         entries: &[Entry],
-    ) -> Result<Arc<Segment>, Failure> {
+    ) -> Result<Arc<Segment>, SheafError> {
         // The attempt's own objects have the first few epochs.
         let object = ObjectId { attempt, epoch: Epoch((1 << 31) + rank), serial };
         let bytes = entries.iter().map(|entry| entry.extents.bytes()).sum();
@@ -101,11 +105,11 @@ impl FlatAttempt {
     }
 
     /// The checkpoint that was the newest when it began.
-    pub fn base(&self) -> Option<&Kept> {
+    pub fn base(&self) -> Option<&KeptCheckpoint> {
         self.base.as_ref()
     }
 
-    /// What [`Keeper::checked_image`] needs of the base, for other processes.
+    /// What [`Maintenance::checked_image`] needs of the base, for other processes.
     pub fn encoded_base(&self) -> Vec<u8> {
         self.base.as_ref().map_or(Vec::new(), |base| encode(&base.root))
     }
@@ -122,37 +126,41 @@ impl FlatAttempt {
         size: u64,
         declared: u64,
         segments: Vec<Arc<Segment>>,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         let (file, base, arrays) = (&self.file, self.base.as_ref(), Default::default());
         let number = base.map_or(0, |base| base.number.0).checked_add(1).ok_or_else(|| {
             Status::Conflict.because(format!("{file} has used the highest checkpoint number"))
         })?;
-        let mut attempt = Attempt { file_policy: self.file_policy, ..self.keeper.resume(self.id) };
+        let mut attempt =
+            Attempt { file_policy: self.file_policy, ..self.maintenance.resume(self.id) };
         let report = &mut attempt.report;
         (report.checkpoint, report.file_size, report.bytes) = (Checkpoint(number), size, declared);
         let slices: Vec<_> = segments.into_iter().map(Slice::whole).collect();
         let manifest = Manifest { layers: Vec::from_iter((!slices.is_empty()).then_some(slices)) };
         attempt.create_image(file, size, base, &arrays).await?;
-        let root = attempt.make_durable_in(self.keeper.flat_store(), &manifest).await?;
+        let root = attempt.make_durable_in(self.maintenance.flat_store(), &manifest).await?;
         attempt.commit_checkpoint(file, base, root, arrays).await.map(drop)
     }
 
     /// Ends the attempt, and frees what it or its file no longer needs.
     pub async fn end(self) {
-        self.keeper.end(self.id, Ok(())).await.ok();
-        self.keeper.reclaim_folder(self.keeper.flat_store(), &[self.file].into()).await.ok();
+        self.maintenance.end(self.id, Ok(())).await.ok();
+        self.maintenance
+            .reclaim_folder(self.maintenance.flat_store(), &[self.file].into())
+            .await
+            .ok();
     }
 }
 
 impl CheckedImage {
     /// Fills `into` with the bytes from `offset` on. What the checkpoint does not have is zero.
-    pub async fn read(&self, offset: u64, into: &mut [u8]) -> Result<(), Failure> {
+    pub async fn read(&self, offset: u64, into: &mut [u8]) -> Result<(), SheafError> {
         let wanted: Extents = [ByteRange::at(offset, into.len() as u64)].into_iter().collect();
         self.0.read(&wanted, into, &Budget::new(1 << 20)).await
     }
 
     /// The first bytes of `range` that are not a hole.
-    pub async fn next_data(&self, mut range: ByteRange) -> Result<Option<ByteRange>, Failure> {
+    pub async fn next_data(&self, mut range: ByteRange) -> Result<Option<ByteRange>, SheafError> {
         while !range.is_empty() {
             let (until, held) = self.0.list_all(range, BATCH).await?;
             if let Some(first) = held.first() {

@@ -18,10 +18,10 @@ use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::image::Root;
 use sheaf_core::message::server::{Delete, Inventory, MAX_BATCH};
 use sheaf_core::records::File;
-use sheaf_core::{AttemptId, Boot, Epoch, Failure, ObjectId, ServerId};
+use sheaf_core::{AttemptId, Boot, Epoch, ObjectId, ServerId, SheafError};
 use sheaf_net::Step;
 
-use super::{Keeper, manifest_batches};
+use super::{Maintenance, manifest_batches};
 use crate::Context;
 
 /// Candidates that are judged together, which bounds the memory for their objects.
@@ -75,9 +75,9 @@ impl Reclaimer {
     }
 }
 
-impl Keeper {
+impl Maintenance {
     /// Deletes every object that is of no more use.
-    pub async fn reclaim(&self) -> Result<(), Failure> {
+    pub async fn reclaim(&self) -> Result<(), SheafError> {
         if let Some(folder) = &self.context.folder {
             let files = self.snapshot().await?.files.into_keys().collect();
             return self.reclaim_folder(folder, &files).await.map(drop);
@@ -92,7 +92,7 @@ impl Keeper {
         attempt: AttemptId,
         revoked: &BTreeSet<Epoch>,
         may_wait: bool,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), SheafError> {
         if let Some(folder) = &self.context.folder {
             return self.make_room_in(folder, attempt, revoked, may_wait).await;
         }
@@ -105,7 +105,7 @@ impl Keeper {
     }
 
     /// Deletes what nothing needs of the objects that a removed `file` named.
-    pub(super) async fn reclaim_under(&self, file: &File) -> Result<(), Failure> {
+    pub(super) async fn reclaim_under(&self, file: &File) -> Result<(), SheafError> {
         let candidates = file.kept.iter().flat_map(|kept| attempts_of(&kept.root)).collect();
         let mut reclaimer = Reclaimer { candidates, ..Reclaimer::default() };
         self.catch_up(&mut reclaimer).await?;
@@ -120,7 +120,7 @@ impl Keeper {
         &self,
         reclaimer: &mut Reclaimer,
         period: Duration,
-    ) -> Result<bool, Failure> {
+    ) -> Result<bool, SheafError> {
         self.catch_up(reclaimer).await?;
         if self.sweep(reclaimer).await {
             self.catch_up(reclaimer).await?;
@@ -129,7 +129,7 @@ impl Keeper {
         self.judge_all(reclaimer, period).await
     }
 
-    async fn catch_up(&self, reclaimer: &mut Reclaimer) -> Result<(), Failure> {
+    async fn catch_up(&self, reclaimer: &mut Reclaimer) -> Result<(), SheafError> {
         let update = self.context.ledger.update(&mut reclaimer.snapshot).await?;
         reclaimer.note(update);
         Ok(())
@@ -157,7 +157,7 @@ impl Keeper {
         &self,
         reclaimer: &mut Reclaimer,
         period: Duration,
-    ) -> Result<bool, Failure> {
+    ) -> Result<bool, SheafError> {
         // An attempt that is open becomes a candidate again when it ends.
         reclaimer.snapshot.open.iter().for_each(|open| _ = reclaimer.candidates.remove(&open.id));
         let candidates: Vec<_> = reclaimer.candidates.iter().copied().collect();
