@@ -17,7 +17,7 @@ pub enum Status {
     Unavailable = 5,
     /// The servers' disks are full.
     NoSpace = 6,
-    /// Damaged beyond what redundancy can mend.
+    /// Damaged beyond what redundancy can rebuild.
     Corrupt = 7,
     /// The number is not above the newest, or another job committed first.
     Conflict = 8,
@@ -26,7 +26,7 @@ pub enum Status {
 }
 
 impl Status {
-    /// A failure with this status.
+    /// An error with this status.
     pub fn because(self, message: impl Into<String>) -> SheafError {
         SheafError { status: self, message: message.into() }
     }
@@ -40,4 +40,41 @@ pub struct SheafError {
     pub status: Status,
     /// What a person should read.
     pub message: String,
+}
+
+/// Checks an invariant of a state machine. If it does not hold, the enclosing function returns an
+/// error that names it. Sheaf runs inside other people's programs, so a bug of its own must fail
+/// the call and not panic.
+///
+/// ```
+/// use sheaf_core::{SheafError, invariant};
+///
+/// fn commit(sealed: bool) -> Result<(), SheafError> {
+///     invariant!(sealed, "only sealed parts are committed");
+///     Ok(())
+/// }
+/// assert!(commit(false).unwrap_err().is_broken_invariant());
+/// ```
+#[macro_export]
+macro_rules! invariant {
+    ($holds:expr, $rule:literal) => {
+        if !$holds {
+            return Err($crate::SheafError::broken_invariant($rule, file!(), line!()).into());
+        }
+    };
+}
+
+const BROKEN_INVARIANT: &str = "internal error: an invariant does not hold";
+
+impl SheafError {
+    /// The error that [`invariant!`] returns.
+    pub fn broken_invariant(rule: &str, file: &str, line: u32) -> Self {
+        Status::Unavailable
+            .because(format!("{BROKEN_INVARIANT}: {rule} ({file}:{line}). Please report this"))
+    }
+
+    /// Whether this error came from [`invariant!`]. No fault excuses such an error in a test.
+    pub fn is_broken_invariant(&self) -> bool {
+        self.message.contains(BROKEN_INVARIANT)
+    }
 }
