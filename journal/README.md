@@ -1,0 +1,98 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their measurements, the choice, and our wrong guesses.
+Raw results are in [results/](results/). An entry describes the code as it was then, and a later one may replace it.
+[The architecture](../docs/architecture.md) describes the code as it is now.
+
+Older entries use words that the code has since dropped:
+
+| then | now |
+| --- | --- |
+| secure | make durable |
+| mend | rebuild from parity |
+| the keeper | maintenance |
+| fold, plot | compact, and the range that is compacted |
+| flaw | a bug that a test injects |
+| the contract | [the promises](../docs/guarantees.md), and the workloads in [benchmarking.md](../docs/benchmarking.md) |
+
+## Moving bytes
+
+| entry | decision |
+| --- | --- |
+| [domains](domains.md) | The file is cut into cells of equal work, which are granted to aggregators a few at a time |
+| [exchange](exchange.md) | An aggregator pulls piece lists and bytes when it has room for them, and there are no rounds |
+| [gathering](gathering.md) | A large save stores each node's bytes together, and finds overlaps by adding up fingerprints |
+| [aggregator-placement](aggregator-placement.md) | Separate aggregators are best run on the compute nodes |
+| [aggregators-in-the-job](aggregators-in-the-job.md) | By default each node's leader hosts the aggregator, so a compute node needs no daemon |
+| [inside-a-node](inside-a-node.md) | A rank copies its own bytes, since `process_vm_readv` could touch a buffer after its call |
+| [shared-windows](shared-windows.md) | Ranks copy straight into a window in shared memory, which saves a copy |
+| [tiny-pieces](tiny-pieces.md) | Piece lists are compact, and one that is repeated is not sent again |
+| [restart](restart.md) | What made restarts slow, and what one costs with a server gone |
+| [transport](transport.md) | Requests travel under TLS, and checkpoint bytes beside them with a checksum |
+| [footprint](footprint.md) | The library's memory is counted as proportional set sizes, so shared code counts once |
+
+## Storing them
+
+| entry | decision |
+| --- | --- |
+| [redundancy](redundancy.md) | Writers add parity and choose servers, and the coordinator has them synced. Repair is the same code |
+| [parity-width](parity-width.md) | Groups of 16+2 are the default from 19 failure domains up |
+| [storage-server](storage-server.md) | A server writes new objects with direct I/O, syncs each once, and never retries a sync |
+| [layers](layers.md) | A partial save adds a layer, and compacts old ones in proportion to its size |
+| [stored-formats](stored-formats.md) | What is stored has Protocol Buffers schemas, versions and golden files |
+| [catalog](catalog.md) | One compare-and-swap decides each outcome, in etcd or an embedded store |
+| [recovery](recovery.md) | Servers keep copies of the catalog, and nothing is reported until a quorum has it |
+| [maintenance](maintenance.md) | Reclaiming and repair follow the catalog's log, so they cost only what has changed |
+
+## Surviving faults
+
+| entry | decision |
+| --- | --- |
+| [hung-disks](hung-disks.md) | A server times its own disk, and counts as paused while that hangs |
+| [lost-and-slow-servers](lost-and-slow-servers.md) | A late sync races a rebuild, and a slow disk is given few writes |
+| [full-disk](full-disk.md) | Servers and the catalog reserve room, so that a full disk refuses saves and nothing else |
+| [isolating-jobs](isolating-jobs.md) | A job that has stopped gives an aggregator's memory back to those that need it |
+| [reconnecting](reconnecting.md) | Leaders dial again and repeat their requests, so a job outlasts its connections |
+
+## A shared folder
+
+| entry | decision |
+| --- | --- |
+| [folder](folder.md) | One seam for three backends, and a catalog that is a log of hard links |
+| [joining](joining.md) | Ranks meet through one private file for each run |
+| [folder-faults](folder-faults.md) | The simulator has a file system with stale caches and lost replies. What that found |
+| [folder-speed](folder-speed.md) | Both formats against ROMIO and OMPIO, on CephFS and a local disk |
+
+## Interfaces
+
+| entry | decision |
+| --- | --- |
+| [arrays](arrays.md) | The list of a checkpoint's arrays is in its record in the catalog |
+| [background](background.md) | A save in the background is the ordinary call, on a thread |
+| [mpiio](mpiio.md) | An open file is a hidden draft, which the close commits |
+| [mpiio-small-calls](mpiio-small-calls.md) | Each rank gathers its writes and stores its own segments, so a write is not a commit |
+| [mpiio-rules](mpiio-rules.md) | A thread in rank 0 serves the shared pointer, atomic mode and nonblocking collectives |
+| [ordinary-paths](ordinary-paths.md) | With `SHEAF_PATHS`, ranks write a hidden file, which the close renames |
+| [mount](mount.md) | `sheaf mount` reads ahead in blocks, and each open file holds its checkpoint |
+| [local-cluster](local-cluster.md) | `sheaf up` has no supervisor, and keeps all that it knows in the cluster's folder |
+
+## Checking it
+
+| entry | decision |
+| --- | --- |
+| [one-machine-interface](one-machine-interface.md) | Async code reaches the machine through one trait, so the simulator runs what ships |
+| [simulator](simulator.md) | Seeded faults in virtual time, which strike at steps of the protocol |
+| [model-and-fuzzing](model-and-fuzzing.md) | An exhaustive model of commit, fencing and reclaiming, and fuzzers for the decoders |
+| [chaos](chaos.md) | Real processes under faults, judged only by what their clients recorded |
+| reviews [1](review-1.md), [2](review-2.md), [3](review-3.md), [4](review-4.md), [5](review-5.md) | What people who wrote none of the code found |
+| [new-user](new-user.md) | The README, followed on a machine with nothing installed |
+
+## Measurements
+
+| entry | what was measured |
+| --- | --- |
+| [v0.1.0](v0.1.0.md) | The first version that did the whole job |
+| [speed](speed.md) | 0.2.0 on one machine, against ROMIO, OMPIO and the bare disk |
+| [plain-write](plain-write.md) | Saves on 80 machines, against a plain write of the same bytes |
+| [scale](scale.md) | 8,192 ranks on one machine, and 100,000 in a simulation |
+| [full-size](full-size.md) | 4 TB from 512 nodes, with 0.2 |
