@@ -27,7 +27,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 PATTERNS = "cirrus,cirrus-shuffled,records,holes,skewed,mixed,tiny,tiny8"
 # Ten servers make groups of eight stripes and their parity.
-CLUSTER = ["--servers=10", "--aggregators=8", "--nodes=8", "--model=none"]
+CLUSTER = ["--servers=10", "--nodes=8", "--model=none"]
 STORED_FOR_EACH_BYTE = 9 / 8
 MIB = 1 << 20
 
@@ -106,9 +106,10 @@ def mpi(load, saves, library, mode="new", **options):
         (load.scratch / "image").unlink(missing_ok=True)
 
 
-def sheaf(load, saves, program, method):
+def sheaf(load, saves, program, method, aggregators=8):
     series = json.loads(load.run(program, "bench", "--json", f"--method={method}", *CLUSTER,
-                                 f"--saves={saves}", f"--dir={load.scratch}", *load.options()))
+                                 f"--aggregators={aggregators}", f"--saves={saves}",
+                                 f"--dir={load.scratch}", *load.options()))
     calls = [call for call in series["calls"] if call["kind"] == "save"]
     return {"bytes": calls[0]["bytes"], "seconds": [call["seconds"] for call in calls],
             "phases": [call["phases"] for call in calls],
@@ -150,6 +151,8 @@ def systems(programs):
              "OMPIO": (mpi, ompio_settings()), "ROMIO-overwrite": (mpi, romio_settings("overwrite"))}
     for name, program in programs.items():
         found[name] = (partial(sheaf, program=program), [{"method": "two-phase"}])
+    found["Sheaf-in-job"] = (partial(sheaf, program=programs["Sheaf"], aggregators=0),
+                             [{"method": "two-phase"}])
     found["plain"] = (partial(sheaf, program=programs["Sheaf"]), [{"method": "plain"}])
     return found
 
