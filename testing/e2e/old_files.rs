@@ -62,8 +62,8 @@ fn a_removal_from_a_host_with_the_old_file_spares_servers_that_have_new_numbers(
     let image = rig.save_whole("kept", 1, SIZE);
     rig.save_whole("scratch", 1, SIZE);
     succeeds(rig.sheaf("rm scratch --cluster").arg(&old));
-    let Client { maintenance, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
-    runtime.block_on(maintenance.reclaim()).unwrap();
+    let Client { store, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
+    runtime.block_on(store.reclaim()).unwrap();
     rig.expect("kept", &image);
     succeeds(&mut rig.sheaf("verify kept"));
 
@@ -167,8 +167,8 @@ fn a_file_with_another_clusters_catalog_deletes_nothing() {
 
     let catalog = stranger.site().cluster.catalog.clone();
     let mixed = other_host(&rig, &Cluster { catalog, ..Cluster::clone(&rig.site().cluster) });
-    let Client { maintenance, runtime, .. } = &Client::new(Site::load(&mixed).unwrap(), 1).unwrap();
-    runtime.block_on(maintenance.reclaim()).unwrap_err();
+    let Client { store, runtime, .. } = &Client::new(Site::load(&mixed).unwrap(), 1).unwrap();
+    runtime.block_on(store.reclaim()).unwrap_err();
     refused(Job::join_with(&Settings::new(&mixed, "job", Rank(0), 1)).map(drop), Status::Invalid);
     mentions(&fails(rig.sheaf("recover --cluster").arg(&mixed)), &["belongs to cluster"]);
     rig.expect("f", &image);
@@ -200,8 +200,8 @@ fn a_catalog_that_was_left_running_is_not_believed_and_not_recovered() {
     let (old, _original) = move_the_catalog(&rig);
     let image = rig.save_whole("f", 2, SIZE);
 
-    let Client { maintenance, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
-    runtime.block_on(maintenance.reclaim()).unwrap_err();
+    let Client { store, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
+    runtime.block_on(store.reclaim()).unwrap_err();
     mentions(&fails(rig.sheaf("ls --cluster").arg(&old)), &["lacks change"]);
     mentions(&fails(rig.sheaf("recover --cluster").arg(&old)), &["out of date"]);
     rig.expect("f", &image);

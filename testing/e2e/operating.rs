@@ -178,7 +178,7 @@ fn maintenance_after_a_commit_does_not_read_the_other_files() {
     let (rig, pieces) = (Rig::shaped(Shape { keep: 1, ..Shape::default() }), whole(100, 1));
     let client = Client::new(rig.site().clone(), 1).unwrap();
     let requests = || -> u64 {
-        let healths = client.runtime.block_on(client.maintenance.server_health());
+        let healths = client.runtime.block_on(client.store.server_health());
         healths.values().map(|health| health.counters.requests).sum()
     };
     let objects = || (0..10).flat_map(|id| rig.files_of(server(id))).count();

@@ -87,11 +87,8 @@ fn a_rolled_back_catalog_is_refused_loudly_and_nothing_is_reclaimed() {
     for command in ["status", "top --once"] {
         mentions(&succeeds(&mut rig.sheaf(command)), &["ROLLED BACK"]);
     }
-    let Client { maintenance, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
-    mentions(
-        &refused(runtime.block_on(maintenance.reclaim()), Status::Unavailable),
-        &["ROLLED BACK"],
-    );
+    let Client { store, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
+    mentions(&refused(runtime.block_on(store.reclaim()), Status::Unavailable), &["ROLLED BACK"]);
     let log = |server: &Process| fs::read_to_string(rig.log_file(*server)).unwrap();
     eventually("the keeper declined to reclaim", || {
         servers
@@ -251,9 +248,9 @@ fn a_draft_neither_believes_a_rolled_back_catalog_nor_makes_it_seem_whole() {
 fn draft_meets_a_rolled_back_catalog() {
     let rig = Rig::new();
     rig.save_whole("f", 1, MIB);
-    let Client { maintenance, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
+    let Client { store, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
     let file = FileName::new("f").unwrap();
-    let draft = runtime.block_on(maintenance.draft(&file, Opening::default())).unwrap();
+    let draft = runtime.block_on(store.draft(&file, Opening::default())).unwrap();
     let lost = lose_a_commit(&rig);
     // For all that the draft's owner knows, the commit that was lost was a save to the draft.
     tracing::subscriber::set_global_default(worker_logger(&rig)).unwrap();

@@ -99,14 +99,14 @@ impl Observer {
 
     /// Removes a file, if there is one, and frees its space.
     pub fn remove(&self, file: &str) -> Result<()> {
-        match self.client.runtime.block_on(self.client.maintenance.remove(&FileName::new(file)?)) {
+        match self.client.runtime.block_on(self.client.store.remove(&FileName::new(file)?)) {
             Err(failure) if failure.status == Status::NotCommitted => Ok(()),
             outcome => Ok(outcome?),
         }
     }
 
     pub fn reclaim(&self) -> Result<()> {
-        Ok(self.client.runtime.block_on(self.client.maintenance.reclaim()).map(drop)?)
+        Ok(self.client.runtime.block_on(self.client.store.reclaim()).map(drop)?)
     }
 
     /// The space that the folder or the servers take once reclaiming is done, if all are here.

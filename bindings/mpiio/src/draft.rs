@@ -78,8 +78,8 @@ impl DraftContents {
         let (session, mut owned) = (comm.agree(session())?, None);
         let ticket = comm.lead_with_bytes(|| {
             let Mode { create, exclusive, truncate, writes, .. } = mode;
-            let (maintenance, job) = (session.maintenance(), session.job_draft(name, writes));
-            let begun = maintenance.draft_in(job, name, Opening { create, exclusive, truncate });
+            let (store, job) = (session.store(), session.job_draft(name, writes));
+            let begun = store.draft_in(job, name, Opening { create, exclusive, truncate });
             let (draft, ticket) = session.wait(begun).map_err(|failure| match failure.into() {
                 Error { class: Class::FILE_IN_USE, .. } => Class::FILE_EXISTS.quietly(),
                 error => error,
@@ -333,5 +333,5 @@ impl Contents for DraftContents {
 
 pub fn delete(name: &FileName) -> Result<()> {
     let session = session()?;
-    Ok(session.wait(session.maintenance().remove(name))?)
+    Ok(session.wait(session.store().remove(name))?)
 }

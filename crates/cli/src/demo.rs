@@ -102,7 +102,7 @@ fn wreck(cluster: &LocalCluster) -> Result<()> {
 fn repair(cluster: &LocalCluster) -> Result<()> {
     cluster.up()?;
     let (client, started) = (Client::new(cluster.site().clone(), 1)?, Instant::now());
-    while client.runtime.block_on(client.maintenance.degraded_bytes())? > 0 {
+    while client.runtime.block_on(client.store.degraded_bytes())? > 0 {
         ensure!(started.elapsed() < REPAIR_LIMIT, "repair has not finished in {REPAIR_LIMIT:?}");
         thread::sleep(Duration::from_millis(100));
     }

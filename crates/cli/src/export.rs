@@ -105,11 +105,7 @@ impl Args {
             }
             Ok(())
         };
-        client.runtime.block_on(client.maintenance.extents(
-            &self.file,
-            Some(kept.number),
-            visit,
-        ))?;
+        client.runtime.block_on(client.store.extents(&self.file, Some(kept.number), visit))?;
         copier.lock().copy(&batch)?;
         Ok(bytes)
     }

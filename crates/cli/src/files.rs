@@ -41,7 +41,7 @@ impl List {
                 ensure!(!file.kept.is_empty(), "there is no file {name}");
                 [(name.clone(), file)].into()
             }
-            None => client.runtime.block_on(client.maintenance.files())?,
+            None => client.runtime.block_on(client.store.files())?,
         };
         let listing = Listing { files: files.into_iter().map(ListedFile::from).collect() };
         match &listing.files[..] {
@@ -201,7 +201,7 @@ pub struct Remove {
 impl Remove {
     pub fn run(self) -> Result<()> {
         let (client, _spinner) = (self.location.connect()?, show::spinner("Removing"));
-        Ok(client.runtime.block_on(client.maintenance.remove(&self.file))?)
+        Ok(client.runtime.block_on(client.store.remove(&self.file))?)
     }
 }
 
@@ -228,7 +228,7 @@ impl Verify {
             bar.set_length(total);
             bar.set_position(done);
         };
-        let verdicts = client.runtime.block_on(client.maintenance.verify(&self.file, progress))?;
+        let verdicts = client.runtime.block_on(client.store.verify(&self.file, progress))?;
         let intact = verdicts.iter().all(Verdict::is_intact);
         let table = show::table(["CHECKPOINT", "STORED", "FINDING"], verdicts.iter().map(row));
         let findings = json!({ "file": self.file, "intact": intact, "checkpoints": verdicts });

@@ -35,8 +35,8 @@ impl Recover {
         let (client, spinner) = (self.cluster.connect()?, show::spinner("Recovering"));
         let given_up = self.without.into_iter().map(ServerId).collect();
         let Recovered { source, missing } =
-            client.runtime.block_on(client.maintenance.recover(&given_up))?;
-        let files = client.runtime.block_on(client.maintenance.files())?;
+            client.runtime.block_on(client.store.recover(&given_up))?;
+        let files = client.runtime.block_on(client.store.files())?;
         let checkpoints: usize = files.values().map(|file| file.kept.len()).sum();
         drop(spinner);
         let done = match source {
@@ -70,6 +70,6 @@ pub struct Keep {
 impl Keep {
     pub fn run(self) -> Result<()> {
         let client = self.cluster.connect()?;
-        show::line(client.runtime.block_on(client.maintenance.policy(self.count))?.keep)
+        show::line(client.runtime.block_on(client.store.policy(self.count))?.keep)
     }
 }

@@ -10,7 +10,7 @@ use std::{panic, process, thread};
 use anyhow::{Context, Result, bail};
 use futures::future::{Either, select};
 use sheaf_catalog::Ledger;
-use sheaf_coordinator::Maintenance;
+use sheaf_coordinator::{Maintenance, StoreClient};
 use sheaf_core::{AggregatorId, Cluster, ServerId};
 use sheaf_local::options::ClusterOption;
 use sheaf_local::{Process, Role};
@@ -129,8 +129,8 @@ async fn keep(
 ) -> Infallible {
     let keep = |cluster| {
         let server = server.clone();
-        let maintenance = Maintenance::new(&host, cluster, ledger.clone())
-            .telling(move |bytes| server.note_degraded(bytes));
+        let maintenance = Maintenance::new(StoreClient::new(&host, cluster, ledger.clone()))
+            .reporting_degraded(move |bytes| server.note_degraded(bytes));
         async move { maintenance.run(on).await }
     };
     with_latest(&host, cluster, keep).await

@@ -98,8 +98,8 @@ pub fn key_refused(site: &Site) -> String {
 async fn ask_servers(client: &Client) -> (BTreeMap<ServerId, Health>, Result<u64, SheafError>) {
     let (limit, mut healths) = (client.site.cluster.suspicion() + COUNTING_LIMIT, BTreeMap::new());
     let count = async {
-        healths = client.maintenance.server_health().await;
-        client.maintenance.degraded_bytes().await
+        healths = client.store.server_health().await;
+        client.store.degraded_bytes().await
     };
     let count = client.runtime.host().timeout(limit, count).await;
     let too_late = || Err(Unavailable.because(format!("no answer within {limit:?}")));

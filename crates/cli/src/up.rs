@@ -54,7 +54,7 @@ impl Up {
         let (started, all) = (cluster.up()?.len(), cluster.processes().len());
         if let Some(keep) = self.keep.and_then(NonZero::new) {
             let client = Client::new(cluster.site().clone(), 1)?;
-            match client.runtime.block_on(client.maintenance.policy(Some(keep))) {
+            match client.runtime.block_on(client.store.policy(Some(keep))) {
                 Ok(_) => {}
                 // The command that made the cluster must also work for starting its recovery.
                 Err(why) => tracing::warn!("--keep has not been applied: {why}"),

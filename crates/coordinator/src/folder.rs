@@ -16,8 +16,8 @@ use sheaf_core::{AttemptId, ByteRange, FileName, ObjectId, Outcome, SheafError, 
 use sheaf_net::{Backoff, Budget, Buffer, InjectedBug, Step};
 use sheaf_store::{Folder, Image, SegmentWriter};
 
+use crate::Context;
 use crate::attempt::Attempt;
-use crate::{Context, Maintenance};
 
 /// Windows in each segment of a draft that is copied to a flat file.
 const WINDOWS_A_SEGMENT: usize = 64;
@@ -96,8 +96,7 @@ impl Attempt<'_> {
 
     async fn make_room_after(&self, failure: SheafError) -> SheafError {
         if failure.status == Status::NoSpace {
-            let maintenance = Maintenance::within(self.context.clone());
-            maintenance.make_room(self.id, &BTreeSet::new(), false).await.ok();
+            self.context.make_room(self.id, &BTreeSet::new(), false).await.ok();
         }
         failure
     }

@@ -1,11 +1,13 @@
 //! Driving an attempt to its outcome, and looking after what was committed.
 //!
-//! A [`Coordinator`] runs in the root of a job's tree, and a [`Maintenance`] in each server. Both work
-//! through attempts: open one in the catalog, have the aggregators do the work, secure what they
-//! wrote, and commit. Neither holds anything that others need in order to learn the outcome.
+//! A [`Coordinator`] runs in the root of a job's tree, and a [`Maintenance`] in each server. A
+//! [`StoreClient`] serves any other process. All work through attempts: open one in the catalog, have
+//! the aggregators do the work, make what they wrote durable, and commit. None holds anything that
+//! others need in order to learn the outcome.
 
 mod attempt;
 mod call;
+mod client;
 mod dispatch;
 mod events;
 mod fencer;
@@ -18,6 +20,8 @@ mod patience;
 mod planner;
 mod pool;
 mod proxies;
+mod queries;
+mod reclaim;
 mod replicas;
 mod secure;
 mod space;
@@ -25,12 +29,13 @@ mod space;
 use std::sync::Arc;
 
 pub use call::{CensusSource, Coordinator};
-pub use maintenance::{
-    Backlog, Change, Draft, DraftAccess, DraftTicket, Maintenance, OpenCheckpoint, Recovered,
-    Verdict,
+pub use client::{
+    Change, CheckedImage, Draft, DraftAccess, DraftTicket, FlatAttempt, OpenCheckpoint, Recovered,
+    StoreClient, Verdict,
 };
-pub use maintenance::{CheckedImage, FlatAttempt};
+pub use maintenance::Maintenance;
 pub use proxies::Proxy;
+pub use reclaim::Backlog;
 use sheaf_catalog::Ledger;
 pub use sheaf_catalog::Opening;
 use sheaf_core::records::RunOutcomes;

@@ -20,9 +20,9 @@ use sheaf_store::{Lacking, SegmentWriter, Writer};
 
 use crate::Context;
 use crate::attempt::Attempt;
+use crate::client::FIRST_RANK_EPOCH;
 use crate::dispatch::PlannedTask;
 use crate::late_seal::Sealed;
-use crate::maintenance::FIRST_RANK_EPOCH;
 
 /// However long they take, this many rounds are tried.
 const LEAST_ROUNDS: u32 = 5;

@@ -9,7 +9,7 @@ use std::future::pending;
 use sheaf_core::{AttemptId, Epoch};
 use sheaf_net::JoinHandle;
 
-use crate::{Context, Maintenance};
+use crate::Context;
 
 /// One attempt's efforts to free space.
 pub struct Cleanup {
@@ -33,10 +33,10 @@ impl Cleanup {
 
     /// Starts to free space, unless that is under way.
     pub fn start(&mut self) {
-        let (maintenance, attempt) = (Maintenance::within(self.context.clone()), self.attempt);
+        let (context, attempt) = (self.context.clone(), self.attempt);
         let (revoked, is_first) = (self.revoked.clone(), !self.has_run);
         let free = async move {
-            if let Err(why) = maintenance.make_room(attempt, &revoked, is_first).await {
+            if let Err(why) = context.make_room(attempt, &revoked, is_first).await {
                 tracing::warn!(%attempt, "cannot free space: {why}");
             }
         };

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use sheaf::{Job, Settings};
 use sheaf_catalog::Ledger;
-use sheaf_coordinator::Maintenance;
+use sheaf_coordinator::StoreClient;
 use sheaf_core::records::File;
 use sheaf_core::{FileName, Rank};
 use sheaf_net::os::{Runtime, Site};
@@ -16,8 +16,8 @@ pub struct Client {
     pub site: Site,
     /// The catalog's records.
     pub ledger: Ledger,
-    /// Does nothing until it is asked.
-    pub maintenance: Maintenance,
+    /// Lists, verifies and removes files.
+    pub store: StoreClient,
     /// What the others run on. It comes last, so that it outlives them.
     pub runtime: Runtime,
 }
@@ -28,21 +28,21 @@ impl Client {
         let runtime = Runtime::new(&site, threads)?;
         let host = runtime.host();
         let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));
-        let maintenance = Maintenance::new(&host, site.cluster.clone(), ledger.clone());
-        Ok(Self { site, ledger, maintenance, runtime })
+        let store = StoreClient::new(&host, site.cluster.clone(), ledger.clone());
+        Ok(Self { site, ledger, store, runtime })
     }
 
     /// The same client if the folder can be written, and otherwise one that can still read it.
     pub fn or_read_only(self) -> Self {
         let ledger = self.runtime.block_on(self.ledger.or_read_only());
-        let maintenance =
-            Maintenance::new(&self.runtime.host(), self.site.cluster.clone(), ledger.clone());
-        Self { ledger, maintenance, ..self }
+        let store =
+            StoreClient::new(&self.runtime.host(), self.site.cluster.clone(), ledger.clone());
+        Self { ledger, store, ..self }
     }
 
     /// A file's record, which is empty if there is no such file.
     pub fn file(&self, name: &FileName) -> Result<File> {
-        Ok(self.runtime.block_on(self.maintenance.file(name))?)
+        Ok(self.runtime.block_on(self.store.file(name))?)
     }
 
     /// A job in which this process is the only rank.

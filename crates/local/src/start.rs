@@ -30,8 +30,8 @@ impl LocalCluster {
         self.replace_lost_catalog()?;
         let started = self.revive(&self.processes())?;
         if !started.is_empty() {
-            let Client { maintenance, runtime, .. } = &Client::new(self.site().clone(), 1)?;
-            let (host, caught_up) = (runtime.host(), maintenance.until_servers_have_caught_up());
+            let Client { store, runtime, .. } = &Client::new(self.site().clone(), 1)?;
+            let (host, caught_up) = (runtime.host(), store.until_servers_have_caught_up());
             runtime.block_on(host.timeout(CATCH_UP_LIMIT, caught_up));
         }
         Ok(started)

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use sheaf_coordinator::{Context, Maintenance, Verdict};
+use sheaf_coordinator::{Context, StoreClient, Verdict};
 use sheaf_core::message::server::{Inventory, Scrub, ServerError, Write};
 use sheaf_core::records::Purpose;
 use sheaf_core::{AttemptId, Boot, Call, Checkpoint, Epoch, FileName, ObjectId, RunId, ServerId};
@@ -74,7 +74,7 @@ pub struct Auditor {
     pub recorder: Recorder,
     site: Site,
     context: Context,
-    maintenance: Maintenance,
+    store: StoreClient,
     /// The servers that must answer.
     servers: BTreeSet<ServerId>,
     /// For each life of a server, as last seen.
@@ -85,11 +85,11 @@ pub struct Auditor {
 
 impl Auditor {
     pub fn new(site: Site, recorder: Recorder) -> Result<Self> {
-        let Client { site, ledger, maintenance, runtime } = Client::new(site, 2)?;
+        let Client { site, ledger, store, runtime } = Client::new(site, 2)?;
         let context = Context::new(&runtime.host(), site.cluster.clone(), ledger);
         let servers = site.cluster.servers.iter().map(|server| server.id).collect();
         let (fenced_writes, peaks) = Default::default();
-        Ok(Self { recorder, site, context, maintenance, servers, fenced_writes, peaks, runtime })
+        Ok(Self { recorder, site, context, store, servers, fenced_writes, peaks, runtime })
     }
 
     /// Asks nothing more of a server. It must really be gone: no other escapes the audit.
@@ -131,7 +131,7 @@ impl Auditor {
 
     /// The sum of the files' newest numbers.
     pub fn progress(&self) -> u64 {
-        let files = self.runtime.block_on(self.maintenance.files()).unwrap_or_default();
+        let files = self.runtime.block_on(self.store.files()).unwrap_or_default();
         files.values().filter_map(|file| file.kept.last()).map(|kept| kept.number.0).sum()
     }
 
@@ -149,7 +149,7 @@ impl Auditor {
         // An attempt may yet commit what the disk had confirmed, or read by an unrepaired manifest.
         self.outlast_attempts()?;
         eventually(Promise::Durable, "no byte was degraded", || {
-            self.runtime.block_on(self.maintenance.degraded_bytes()) == Ok(0)
+            self.runtime.block_on(self.store.degraded_bytes()) == Ok(0)
         })?;
         self.outlast_attempts()
     }
@@ -227,8 +227,8 @@ impl Auditor {
     /// Verifies every kept checkpoint, each of which must be `good`, and says how many there are.
     pub fn verify(&self, good: fn(&Verdict) -> bool) -> Result<u64> {
         let mut count = 0;
-        for file in self.runtime.block_on(self.maintenance.files())?.keys() {
-            for verdict in self.runtime.block_on(self.maintenance.verify(file, |_, _| {}))? {
+        for file in self.runtime.block_on(self.store.files())?.keys() {
+            for verdict in self.runtime.block_on(self.store.verify(file, |_, _| {}))? {
                 ensure!(good(&verdict), Promise::Durable.broken(format!("{file}: {verdict:?}")));
                 count += 1;
             }
@@ -255,12 +255,8 @@ impl Auditor {
             stored.extend(self.inventory(server)?.into_iter().map(|object| (server, object)));
         }
         let reader = Reader::new(&self.context.servers, Default::default());
-        for kept in self
-            .runtime
-            .block_on(self.maintenance.files())
-            .ok()?
-            .values()
-            .flat_map(|file| &file.kept)
+        for kept in
+            self.runtime.block_on(self.store.files()).ok()?.values().flat_map(|file| &file.kept)
         {
             let parts = self.runtime.block_on(reader.manifest(&kept.root)).ok()?.parts();
             for part in parts.iter().chain(&kept.root.parts) {

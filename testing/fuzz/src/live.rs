@@ -12,7 +12,7 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use sheaf::{Domains, Member, Memory, Request, Settings};
 use sheaf_catalog::{Ledger, Swap, embedded};
-use sheaf_coordinator::{Context, Maintenance};
+use sheaf_coordinator::{Context, StoreClient};
 use sheaf_core::message::{Request as _, aggregator, job, server};
 use sheaf_core::{Checkpoint, Cluster, FileName, Piece, Rank, SheafError};
 use sheaf_net::{Host, JoinHandle};
@@ -107,9 +107,9 @@ async fn story(host: &Host, dice: &mut Dice) -> Result<bool, SheafError> {
     try_join_all(loads).await?;
     join_all(ranks.into_iter().map(Member::leave)).await;
 
-    let maintenance = Maintenance::new(host, context.cluster.clone(), context.ledger.clone());
-    maintenance.verify(&FileName::new("f")?, |_, _| ()).await?;
-    maintenance.reclaim().await?;
+    let client = StoreClient::new(host, context.cluster.clone(), context.ledger.clone());
+    client.verify(&FileName::new("f")?, |_, _| ()).await?;
+    client.reclaim().await?;
     Ok(buffers.iter().all(|buffer| *buffer.0.lock() == image))
 }
 

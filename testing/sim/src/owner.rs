@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use sheaf_coordinator::{Draft, Maintenance, Opening};
+use sheaf_coordinator::{Draft, Opening, StoreClient};
 use sheaf_core::SheafError;
 use sheaf_net::Host;
 
@@ -80,8 +80,8 @@ impl Program {
     async fn begin(&self, opening: Opening) -> Option<Draft> {
         let Self { world, host, file, .. } = self;
         let (since, span) = (world.history.present(file), Span { is_join: true, ..self.span() });
-        let maintenance = Maintenance::new(host, world.cluster.clone(), world.ledger(host));
-        let result = maintenance.draft(&file.key(), opening).await;
+        let client = StoreClient::new(host, world.cluster.clone(), world.ledger(host));
+        let result = client.draft(&file.key(), opening).await;
         let owner = result.as_ref().map(Draft::owner).map_err(SheafError::clone);
         tracing::info!("a draft of {}, {opening:?}, begins: {owner:?}", file.name);
         let verdict = world.history.draft_began(world, (file, opening), (since, span), owner);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sheaf_coordinator::{Maintenance, Opening};
+use sheaf_coordinator::{Opening, StoreClient};
 use sheaf_core::Cluster;
 use sheaf_net::Host;
 
@@ -147,7 +147,7 @@ async fn remove_a_file(world: &Arc<World>, host: &Host, files: &[File]) {
         host.sleep(dice.time(Duration::from_millis(200))).await;
         let name = dice.pick(files).key();
         let removed =
-            Maintenance::new(host, cluster.clone(), world.ledger(host)).remove(&name).await;
+            StoreClient::new(host, cluster.clone(), world.ledger(host)).remove(&name).await;
         tracing::info!("removing {name}: {removed:?}");
     }
 }

@@ -68,7 +68,7 @@ pub struct Stored {
 
 impl Stored {
     pub fn new(session: &'static Session, comm: Comm, ticket: DraftTicket) -> Self {
-        let access = session.maintenance().access(&ticket, Rank(comm.rank));
+        let access = session.store().access(&ticket, Rank(comm.rank));
         Self {
             session,
             id: ticket.owner.run,

@@ -63,7 +63,7 @@ pub fn flat_location(comm: Comm, name: &FileName, mode: Mode) -> Result<Option<L
     let target = store.join(OPEN_DIR).join(format!("{:032x}", xxh3_128(name.as_str().as_bytes())));
     let location = Location { given: name.as_str().into(), target, flat: Some(Flat(name.clone())) };
     let is_hidden = comm.lead(|| {
-        let Some(newest) = session.wait(session.maintenance().flat_newest(name))? else {
+        let Some(newest) = session.wait(session.store().flat_newest(name))? else {
             return Ok(0);
         };
         newest.inspect(|newest| Flat(name.clone()).warn_if_changed(newest));
@@ -75,8 +75,7 @@ pub fn flat_location(comm: Comm, name: &FileName, mode: Mode) -> Result<Option<L
 
 impl Flat {
     pub fn newest_version(&self) -> io::Result<u64> {
-        let newest =
-            session().wait(session().maintenance().flat_newest(&self.0)).map_err(wrapped)?;
+        let newest = session().wait(session().store().flat_newest(&self.0)).map_err(wrapped)?;
         Ok(version_of(newest.flatten().as_ref()))
     }
 
@@ -104,8 +103,7 @@ impl Flat {
 
     /// Begins an attempt, which holds the newest checkpoint.
     pub fn begin(&self) -> io::Result<HeldAttempt> {
-        let attempt =
-            session().wait(session().maintenance().begin_flat(&self.0)).map_err(wrapped)?;
+        let attempt = session().wait(session().store().begin_flat(&self.0)).map_err(wrapped)?;
         let held = HeldAttempt(Some(attempt.into()));
         let open_dir = store().join(OPEN_DIR);
         match super::hidden::make_dir_like(&open_dir, &fs::metadata(store())?) {
@@ -188,10 +186,10 @@ fn index(
     draft: &mut DataFile,
     mut range: Range<u64>,
 ) -> io::Result<Segments> {
-    let (maintenance, mut window) = (session().maintenance(), Mapped::default());
+    let (store, mut window) = (session().store(), Mapped::default());
     let (mut segments, mut entries) = (Vec::new(), Vec::new());
     let mut finish = |entries: Vec<_>| {
-        let stored = maintenance.flat_segment(attempt, (rank, segments.len() as u32), &entries);
+        let stored = store.flat_segment(attempt, (rank, segments.len() as u32), &entries);
         session().wait(stored).map(|segment| segments.push(segment)).map_err(wrapped)
     };
     while let Some(data) = draft.next_data(range.clone()) {
@@ -201,7 +199,7 @@ fn index(
             if draft.read(offset, &mut window)? < window.len() {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
-            entries.push(maintenance.flat_entry(attempt, offset, &window));
+            entries.push(store.flat_entry(attempt, offset, &window));
             if entries.len() == WINDOWS_A_SEGMENT {
                 finish(std::mem::take(&mut entries))?;
             }
@@ -227,9 +225,7 @@ impl OldCheckpoint {
     fn image(&mut self) -> io::Result<&CheckedImage> {
         let image = match self.image.take() {
             Some(image) => image,
-            None => session()
-                .wait(session().maintenance().checked_image(&self.root))
-                .map_err(wrapped)?,
+            None => session().wait(session().store().checked_image(&self.root)).map_err(wrapped)?,
         };
         Ok(self.image.insert(image))
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_coordinator::{Maintenance, OpenCheckpoint};
+use sheaf_coordinator::{OpenCheckpoint, StoreClient};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 use sheaf_net::{Backoff, Host};
 
@@ -26,9 +26,9 @@ pub struct Store {
     host: Host,
     pace: Pace,
     /// With the cluster file as it last was.
-    maintenance: Mutex<Maintenance>,
+    client: Mutex<StoreClient>,
     /// The same, or one that only reads if the folder could not be written, and when it was chosen.
-    chosen: Mutex<Option<(Maintenance, Duration)>>,
+    chosen: Mutex<Option<(StoreClient, Duration)>>,
     /// The last list of files, and when it was asked for.
     names: Mutex<Option<(Arc<Names>, Duration)>>,
     /// Lets the requests that wait for a list share the next one.
@@ -36,42 +36,41 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn new(host: &Host, maintenance: Maintenance) -> Self {
+    pub fn new(host: &Host, client: StoreClient) -> Self {
         let (chosen, names, listing) = Default::default();
         Self {
             host: host.clone(),
             pace: Pace::new(host),
-            maintenance: Mutex::new(maintenance),
+            client: Mutex::new(client),
             chosen,
             names,
             listing,
         }
     }
 
-    async fn maintenance(&self) -> Maintenance {
+    async fn client(&self) -> StoreClient {
         let (now, chosen) = (self.host.now(), self.chosen.lock().clone());
-        if let Some((maintenance, _)) = chosen.filter(|(_, at)| now < *at + KEEPER_LIFETIME) {
-            return maintenance;
+        if let Some((client, _)) = chosen.filter(|(_, at)| now < *at + KEEPER_LIFETIME) {
+            return client;
         }
-        let last = self.maintenance.lock().clone();
+        let last = self.client.lock().clone();
         let latest = last.up_to_date().await;
-        *self.maintenance.lock() = latest.clone();
-        let maintenance = latest.or_read_only().await;
-        self.chosen.lock().insert((maintenance, now)).0.clone()
+        *self.client.lock() = latest.clone();
+        let client = latest.or_read_only().await;
+        self.chosen.lock().insert((client, now)).0.clone()
     }
 
     /// Any failure gets a second try, with a keeper that is chosen afresh.
     async fn ask<T, F: Future<Output = Result<T, SheafError>>>(
         &self,
-        question: impl Fn(Maintenance) -> F,
+        question: impl Fn(StoreClient) -> F,
     ) -> Result<T, SheafError> {
         let (mut backoff, mut deadline) = (Backoff::up_to(Duration::from_secs(1)), None);
         loop {
-            let failure =
-                match self.pace.run(async { question(self.maintenance().await).await }).await {
-                    Err(failure) if failure.status != Status::Expired => failure,
-                    result => return result,
-                };
+            let failure = match self.pace.run(async { question(self.client().await).await }).await {
+                Err(failure) if failure.status != Status::Expired => failure,
+                result => return result,
+            };
             let (now, may_pass) = (self.host.now(), failure.status == Status::Unavailable);
             if deadline.is_some_and(|deadline| !may_pass || now > deadline) {
                 return Err(failure);
@@ -93,7 +92,7 @@ impl Store {
             return Ok(names);
         }
         let asked = self.host.now();
-        let mut files = self.ask(|maintenance| async move { maintenance.files().await }).await?;
+        let mut files = self.ask(|client| async move { client.files().await }).await?;
         files.retain(|_, file| !file.kept.is_empty());
         let names = Arc::new(Names::new(files.into_keys()));
         *self.names.lock() = Some((names.clone(), asked));
@@ -122,17 +121,17 @@ impl Store {
     }
 
     async fn newest(&self, name: &FileName) -> Result<Option<Saved>, SheafError> {
-        let file = self.ask(|maintenance| async move { maintenance.file(name).await }).await?;
+        let file = self.ask(|client| async move { client.file(name).await }).await?;
         Ok(file.kept.last().map(|kept| Saved::new(name, kept)))
     }
 
-    /// See [`Maintenance::open`].
+    /// See [`StoreClient::open`].
     pub async fn open(
         &self,
         file: &FileName,
         wanted: Option<(Checkpoint, AttemptId)>,
     ) -> Result<OpenCheckpoint, SheafError> {
-        self.ask(|maintenance| async move { maintenance.open(file, wanted).await }).await
+        self.ask(|client| async move { client.open(file, wanted).await }).await
     }
 
     pub async fn close(&self, checkpoint: &OpenCheckpoint) {

@@ -39,7 +39,7 @@ impl Watch {
 
 impl Maintenance {
     pub(super) async fn forget_old_runs(&self) -> Infallible {
-        let Context { host, ledger, .. } = &self.context;
+        let Context { host, ledger, .. } = self.context();
         let mut watch = Watch::default();
         loop {
             host.sleep(self.tick() * EVERY).await;
@@ -56,8 +56,8 @@ impl Maintenance {
     }
 
     async fn resting_runs(&self) -> Result<Vec<(RunId, Run)>, Unknown> {
-        let mut runs = self.context.ledger.runs().await?;
-        let open = self.context.ledger.open_attempts().await?;
+        let mut runs = self.context().ledger.runs().await?;
+        let open = self.context().ledger.open_attempts().await?;
         runs.retain(|(id, _)| open.iter().all(|open| open.id.run != *id));
         Ok(runs)
     }

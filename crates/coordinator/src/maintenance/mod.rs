@@ -1,198 +1,232 @@
-//! Looking after what was committed: repairing, reclaiming, and ending abandoned attempts.
+//! Maintenance of a cluster: repairing, reclaiming, and ending abandoned attempts.
 //!
-//! Every server runs a keeper, and one of them is on duty. Nothing rests on there being only one:
-//! each change is a compare-and-swap in the catalog, or removes what can never be needed again.
+//! Every server stands by for it, and one of them, the maintenance server, does it. Nothing rests
+//! on there being only one: each change is a compare-and-swap in the catalog, or removes what can
+//! never be needed again.
 
-mod dead_jobs;
-mod draft;
-mod draft_access;
-mod duty;
-mod extents;
-mod flat_attempt;
-mod folder;
 mod forget;
-mod open_checkpoint;
-mod reclaim;
-mod recover;
 mod repair;
-mod verify;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZero;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-pub use draft::Draft;
-pub(crate) use draft_access::FIRST_RANK_EPOCH;
-pub use draft_access::{Change, DraftAccess, DraftTicket};
-pub use flat_attempt::{CheckedImage, FlatAttempt};
-pub use folder::Backlog;
-pub use open_checkpoint::OpenCheckpoint;
-pub use recover::Recovered;
-use sheaf_catalog::{Ledger, Snapshot, Unknown};
-use sheaf_core::catalog_log::Policy;
-use sheaf_core::image::{Part, Root};
-use sheaf_core::records::{File, KeptCheckpoint, Purpose};
-use sheaf_core::{AttemptId, Call, Cluster, FileName, RunId, SheafError, Status};
-use sheaf_net::Host;
-pub use verify::Verdict;
+use sheaf_catalog::Unknown;
+use sheaf_core::records::{MaintenanceOwner, OpenAttempt, Purpose};
+use sheaf_core::{ServerId, SheafError};
 
-use crate::Context;
-use crate::attempt::Attempt;
-use crate::pool::AggregatorPool;
+use self::repair::Repairer;
+use crate::reclaim::Reclaimer;
+use crate::{Context, StoreClient, events};
 
-/// The job name under which a keeper's own attempts are recorded.
-const JOB: &str = "(keeper)";
-/// Manifests are read side by side until there are this many, or they have this many bytes.
-const MANIFESTS_AT_ONCE: usize = 64;
-const MANIFEST_BYTES_AT_ONCE: u64 = 1 << 20;
+/// Ticks without a renewal after which another server takes the duty.
+const TAKE_OVER: u32 = 5;
+/// Ticks for which a keeper with an old cluster file leaves the duty to the others.
+const STEP_ASIDE: u32 = 60;
+/// If the duty comes back to it, their files are no better, and it then serves for this many.
+const LONG_TURN: u32 = 600;
+/// Everything is checked again after this many ticks, although nothing seems to have changed.
+const ROUTINE: u32 = 60;
+/// Or, if that is longer, after one tick for this many files. So its cost a second is bounded.
+const FILES_A_TICK: usize = 10;
 
-/// Groups items, each given with the size of its manifests, into those to read side by side.
-fn manifest_batches<T>(items: impl Iterator<Item = (T, u64)>) -> Vec<Vec<T>> {
-    let (mut batches, mut bytes) = (Vec::<Vec<T>>::new(), 0);
-    for (item, size) in items {
-        match batches.last_mut() {
-            Some(last) if last.len() < MANIFESTS_AT_ONCE && bytes < MANIFEST_BYTES_AT_ONCE => {
-                last.push(item);
-                bytes += size;
-            }
-            _ => {
-                batches.push(vec![item]);
-                bytes = size;
-            }
-        }
-    }
-    batches
+/// When a kind of round is next due to check everything, and to retry what it could not finish.
+#[derive(Default)]
+struct Timetable {
+    routine_at: Duration,
+    retry_at: Duration,
+    /// Rounds since the last that finished everything.
+    failures: u32,
+    /// How many files the last round knew of.
+    files: usize,
 }
 
-/// Looks after a cluster, in the background or on command.
-#[derive(Clone)]
+/// What a round is to do besides following the changes.
+#[derive(Clone, Copy)]
+struct Due {
+    routine: bool,
+    retry: bool,
+    began: Duration,
+}
+
+/// The background work that one server does for the whole cluster.
 pub struct Maintenance {
-    context: Context,
-    pool: Arc<AggregatorPool>,
-    tell: Arc<dyn Fn(Option<u64>) + Send + Sync>,
+    client: StoreClient,
+    report_degraded: Arc<dyn Fn(Option<u64>) + Send + Sync>,
 }
 
 impl Maintenance {
-    /// A keeper that does nothing until it is asked.
-    pub fn new(host: &Host, cluster: Arc<Cluster>, ledger: Ledger) -> Self {
-        Self::within(Context::new(host, cluster, ledger))
+    /// Does nothing until it is [run](Self::run).
+    pub fn new(client: StoreClient) -> Self {
+        Self { client, report_degraded: Arc::new(|_| {}) }
     }
 
-    pub(crate) fn within(context: Context) -> Self {
-        let context = context.or_with_aggregators(Cluster::with_aggregators_in_servers);
-        Self {
-            pool: Arc::new(AggregatorPool::new(&context, Vec::new())),
-            context,
-            tell: Arc::new(|_| {}),
-        }
+    /// Gives `report` the degraded bytes that each round finds, and `None` when another server
+    /// takes over.
+    pub fn reporting_degraded(self, report: impl Fn(Option<u64>) + Send + Sync + 'static) -> Self {
+        Self { report_degraded: Arc::new(report), ..self }
     }
 
-    /// Has `tell` given the degraded bytes that each round finds, and `None` while off duty.
-    pub fn telling(self, tell: impl Fn(Option<u64>) + Send + Sync + 'static) -> Self {
-        Self { tell: Arc::new(tell), ..self }
+    fn context(&self) -> &Context {
+        &self.client.context
     }
 
-    /// A keeper of the servers and aggregators that the cluster file has now.
-    pub async fn up_to_date(&self) -> Self {
-        self.context.renewed().await.map_or_else(|| self.clone(), Self::within)
-    }
-
-    /// Every file, with its kept checkpoints. Drafts are left out.
-    pub async fn files(&self) -> Result<BTreeMap<FileName, File>, SheafError> {
-        let mut files = self.snapshot().await?.files;
-        files.retain(|name, _| name.draft_owner().is_none());
-        Ok(files)
-    }
-
-    /// A file's record, which is empty if there is no such file.
-    pub async fn file(&self, name: &FileName) -> Result<File, SheafError> {
-        self.persistently(|| self.context.ledger.file(name)).await
-    }
-
-    /// Removes a file, and frees the space that no attempt in progress still needs.
-    pub async fn remove(&self, name: &FileName) -> Result<(), SheafError> {
-        let file = self.file(name).await?;
-        if file.kept.is_empty() {
-            if let Some(folder) = &self.context.folder {
-                // A job may have died in the file's first save.
-                self.reclaim_folder(folder, &BTreeSet::new()).await.ok();
-            }
-            // An earlier removal may have found no quorum, and a rollback would then undo it.
-            self.persistently(|| self.context.ledger.require_durable()).await?;
-            return Err(Status::NotCommitted.because(format!("there is no file {name}")));
-        }
-        if let Some(folder) = &self.context.folder {
-            return self.remove_from(folder, name, file).await;
-        }
-        let in_doubt = |SheafError { status, message }| {
-            status.because(format!(
-                "{message}. {name} may have been removed all the same, and then its space is freed \
-                 later: see `sheaf ls`"
-            ))
-        };
-        self.persistently(|| self.context.ledger.remove(name)).await.map_err(in_doubt)?;
-        self.reclaim_under(&file).await
-    }
-
-    /// The cluster's policy, after setting how many checkpoints to `keep` if that is given.
-    pub async fn policy(&self, keep: Option<NonZero<u32>>) -> Result<Policy, SheafError> {
-        let change = |policy: Option<Policy>| {
-            policy.map(|policy| Policy { keep: keep.map_or(policy.keep, u32::from), ..policy })
-        };
-        let policy = self.persistently(|| self.context.ledger.change_policy(change)).await?;
-        policy.ok_or_else(|| Status::Unavailable.because("no server has started yet"))
-    }
-
-    /// The catalog's records, unless it has been rolled back.
-    async fn snapshot(&self) -> Result<Snapshot, SheafError> {
-        self.persistently(|| self.context.ledger.snapshot()).await
-    }
-
-    /// The parts that the manifest at `root` names, unless it cannot be read.
-    async fn parts_under(&self, root: &Root) -> Option<BTreeSet<Part>> {
-        self.context.reader().manifest(root).await.ok().map(|manifest| manifest.parts())
-    }
-
-    /// Asks the catalog for long enough to outlast an election.
-    async fn persistently<T, F: Future<Output = Result<T, Unknown>>>(
-        &self,
-        ask: impl Fn() -> F,
-    ) -> Result<T, SheafError> {
-        self.context.ledger.ask_for(self.context.cluster.suspicion(), ask).await
-    }
-
-    /// How often the keeper looks around.
     fn tick(&self) -> Duration {
-        self.context.cluster.suspicion() / 4
+        self.context().tick()
     }
 
-    /// Starts a run of one attempt, and opens that. Gives it, and the checkpoints that it holds.
-    async fn begin(
-        &self,
-        file: &FileName,
-        purpose: Purpose,
-    ) -> Result<(Attempt<'_>, Vec<KeptCheckpoint>), SheafError> {
-        let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
-        let (mut attempt, ledger) = (self.resume(id), &self.context.ledger);
-        // This stands for a job's joining, and so outwaits a hiccup as that does.
-        let patience = attempt.patience.length(Status::Unavailable);
-        ledger.ask_for(patience, || ledger.start_run(JOB, id.run, None)).await?;
-        match attempt.open(file, purpose).await {
-            Ok(holds) => Ok((attempt, holds)),
-            Err(failure) => self.end(id, Err(failure)).await,
+    /// Stands by in server `on`, and looks after the cluster whenever no other server does.
+    pub async fn run(&self, on: ServerId) -> Infallible {
+        let (busy, mut least_turn) = (AtomicBool::new(false), 0);
+        loop {
+            self.stand_by(on).await;
+            tracing::info!(event = "duty", server = on.0, "this server is now the keeper");
+            let has_old_file = tokio::select! {
+                biased;
+                () = self.hold_duty(on) => false,
+                never = self.end_abandoned_attempts(&busy) => match never {},
+                never = self.tend_log() => match never {},
+                never = self.reclaim_rounds() => match never {},
+                () = self.repair_rounds(&busy, least_turn) => true,
+                never = self.forget_old_runs() => match never {},
+            };
+            (self.report_degraded)(None);
+            if has_old_file {
+                tracing::warn!("leaving maintenance to others: this cluster file is out of date");
+                self.context().host.sleep(self.tick() * STEP_ASIDE).await;
+                least_turn = LONG_TURN;
+            }
         }
     }
 
-    /// The attempt of such a run.
-    fn resume(&self, id: AttemptId) -> Attempt<'_> {
-        Attempt::new(&self.context, &self.pool, id, self.context.cluster.suspicion() * 5)
+    /// Returns once this server has the duty. The further down the list, the less often it asks.
+    async fn stand_by(&self, on: ServerId) {
+        let Context { host, cluster, ledger, .. } = self.context();
+        let place = cluster.servers.iter().position(|server| server.id == on).unwrap_or(0) as u32;
+        let mut seen: Option<(MaintenanceOwner, Duration)> = None;
+        let mut has_warned = false;
+        loop {
+            let lapsed = seen.filter(|(_, since)| host.now() > *since + self.tick() * TAKE_OVER);
+            let claim = ledger.claim_duty(on, lapsed.map(|(duty, _)| duty)).await;
+            if let (Err(why @ Unknown::Outdated(_)), false) = (&claim, has_warned) {
+                tracing::warn!("repair and reclaiming must wait: {why}");
+            }
+            has_warned = matches!(claim, Err(Unknown::Outdated(_)));
+            seen = match claim {
+                Ok(duty) if duty.server == on => return,
+                Ok(duty) => seen.filter(|(last, _)| *last == duty).or(Some((duty, host.now()))),
+                Err(_) => None,
+            };
+            host.sleep(self.tick() * (1 + place / 2).min(30)).await;
+        }
     }
 
-    /// Ends such a run. Nobody else will ask for its outcome, so its record can go.
-    async fn end<T>(&self, id: AttemptId, result: Result<T, SheafError>) -> Result<T, SheafError> {
-        // If this fails, the attempt's lease will lapse instead.
-        self.context.ledger.forget_run(JOB, id.run).await.ok();
-        result
+    /// Returns once another server has it.
+    async fn hold_duty(&self, on: ServerId) {
+        let Context { host, ledger, .. } = self.context();
+        loop {
+            host.sleep(self.tick() * 2).await;
+            if ledger.claim_duty(on, None).await.is_ok_and(|duty| duty.server != on) {
+                return;
+            }
+        }
+    }
+
+    /// Declares lost any run whose lease has lapsed. Only time in which this process was awake and
+    /// the catalog answered counts. Also notes whether any job is `busy` saving or reading.
+    async fn end_abandoned_attempts(&self, busy: &AtomicBool) -> Infallible {
+        let Context { host, ledger, .. } = self.context();
+        let mut ages = BTreeMap::new();
+        loop {
+            host.sleep(self.tick()).await;
+            let open = ledger.open_attempts().await.unwrap_or_default();
+            let key = |open: &OpenAttempt| (open.id, open.renewals);
+            let age = |open| ages.get(&key(open)).map_or(Duration::ZERO, |age| *age + self.tick());
+            ages = open.iter().map(|open| (key(open), age(open))).collect();
+            let (lapsed, live): (Vec<_>, Vec<_>) =
+                open.iter().partition(|open| ages[&key(open)] > open.lease);
+            let is_idle = |purpose| matches!(purpose, Purpose::Repair | Purpose::Draft);
+            busy.store(live.iter().any(|open| !is_idle(open.purpose)), Relaxed);
+            for OpenAttempt { id, lease, .. } in lapsed {
+                let reason = format!("the coordinator of attempt {id} was silent for {lease:?}");
+                if ledger.give_up(*id, &reason).await.is_ok() {
+                    events::lost(id.run, &reason);
+                }
+            }
+        }
+    }
+
+    async fn tend_log(&self) -> Infallible {
+        let Context { host, cluster, ledger, servers, .. } = self.context();
+        loop {
+            host.sleep(self.tick()).await;
+            // The servers do this too, but each may be cut off from some of the others.
+            ledger.verify(cluster, || servers.copy_positions(self.tick())).await.ok();
+            ledger.tend_log().await.ok();
+        }
+    }
+
+    async fn reclaim_rounds(&self) -> Infallible {
+        let (mut reclaimer, mut timetable) = (Reclaimer::default(), Timetable::default());
+        loop {
+            let due = self.next_round(&timetable).await;
+            if due.routine {
+                reclaimer.forget_sweeps();
+            }
+            if due.retry {
+                reclaimer.retry();
+            }
+            let result = self.context().reclaim_over(&mut reclaimer, self.tick() * 2).await;
+            timetable.files = reclaimer.snapshot.files.len();
+            self.end_round("reclaiming", &mut timetable, due, result).await;
+        }
+    }
+
+    /// Ends only if this keeper's cluster file is out of date, and not before `least_turn` ticks.
+    async fn repair_rounds(&self, busy: &AtomicBool, least_turn: u32) {
+        let (mut repairer, mut timetable) = (Repairer::default(), Timetable::default());
+        let turn_ends = self.context().host.now() + self.tick() * least_turn;
+        while self.context().host.now() < turn_ends || !self.has_old_cluster_file(&repairer) {
+            let due = self.next_round(&timetable).await;
+            if due.routine {
+                repairer.forget_checks();
+            }
+            let result = self.repair(&mut repairer, busy, due.retry).await;
+            timetable.files = repairer.snapshot.files.len();
+            self.end_round("repair", &mut timetable, due, result).await;
+        }
+    }
+
+    async fn next_round(&self, timetable: &Timetable) -> Due {
+        self.context().host.sleep(self.tick()).await;
+        let now = self.context().host.now();
+        Due { routine: now >= timetable.routine_at, retry: now >= timetable.retry_at, began: now }
+    }
+
+    /// Takes a round's `result`, which says whether it left nothing to do. Then rests for long
+    /// enough that rounds take a fraction of the time.
+    async fn end_round(
+        &self,
+        name: &str,
+        timetable: &mut Timetable,
+        due: Due,
+        result: Result<bool, SheafError>,
+    ) {
+        let (host, tick) = (&self.context().host, self.tick());
+        let (now, took) = (host.now(), host.now() - due.began);
+        if result.as_ref().inspect_err(|why| tracing::warn!("{name} must wait: {why}")) == Ok(&true)
+        {
+            (timetable.failures, timetable.retry_at) = (0, now);
+        } else if due.retry {
+            timetable.failures += 1;
+            timetable.retry_at = now + tick * (timetable.failures / 8).min(ROUTINE);
+        }
+        if due.routine {
+            timetable.routine_at =
+                now + tick * ROUTINE.max((timetable.files / FILES_A_TICK) as u32);
+        }
+        host.sleep(took.min(tick * 4)).await;
     }
 }

@@ -9,41 +9,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use futures::future::join_all;
 use sheaf_catalog::Snapshot;
-use sheaf_core::image::Part;
-use sheaf_core::message::server::Health;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{Boot, FileName, ServerId, SheafError, Status};
 
-use super::{Maintenance, manifest_batches};
+use super::Maintenance;
 use crate::Context;
 use crate::attempt::Attempt;
+use crate::client::Degraded;
 use crate::secure::Fallback;
-
-/// Parts that are gathered before the servers are asked to confirm them.
-const PARTS_AT_ONCE: usize = 1 << 16;
-
-/// What a file lacks of its full redundancy.
-#[derive(Default)]
-struct Damage {
-    parts: BTreeSet<Part>,
-    /// The size of checkpoints whose manifests cannot be read, so that nothing is known of them.
-    unknown_bytes: u64,
-}
-
-impl Damage {
-    fn bytes(&self) -> u64 {
-        self.parts.iter().map(|part| part.bytes).sum::<u64>() + self.unknown_bytes
-    }
-}
-
-/// What is remembered of a file that lacks redundancy.
-struct Degraded {
-    bytes: u64,
-    /// The servers that do not vouch for their parts.
-    servers: BTreeSet<ServerId>,
-}
 
 /// What repairing remembers from round to round, so that a round costs only what has changed.
 #[derive(Default)]
@@ -64,85 +38,6 @@ impl Repairer {
 }
 
 impl Maintenance {
-    /// How each server is, of those that answer.
-    pub async fn server_health(&self) -> BTreeMap<ServerId, Health> {
-        self.context.servers.health().await
-    }
-
-    /// How many stored bytes of kept checkpoints no server in service can vouch for just now.
-    pub async fn degraded_bytes(&self) -> Result<u64, SheafError> {
-        // The catalog may move on, and the reclaiming with it, while the servers are asked.
-        const TRIES: usize = 3;
-        let mut snapshot = self.snapshot().await?;
-        let mut degraded =
-            self.check_files(&snapshot, snapshot.files.keys().cloned().collect()).await;
-        for _ in 1..TRIES {
-            if degraded.is_empty() {
-                break;
-            }
-            let update = self.context.ledger.update(&mut snapshot).await?;
-            let is_stale = |name: &&FileName| update.is_whole || update.files.contains_key(*name);
-            let stale: BTreeSet<_> = degraded.keys().filter(is_stale).cloned().collect();
-            stale.iter().for_each(|name| _ = degraded.remove(name));
-            degraded.extend(self.check_files(&snapshot, stale).await);
-        }
-        Ok(degraded.values().map(|file| file.bytes).sum())
-    }
-
-    /// Those of the files `names` that lack redundancy.
-    async fn check_files(
-        &self,
-        snapshot: &Snapshot,
-        names: BTreeSet<FileName>,
-    ) -> BTreeMap<FileName, Degraded> {
-        let files = names.iter().filter_map(|name| snapshot.files.get_key_value(name));
-        let weighed = files.map(|(name, file)| {
-            ((name, file), file.kept.iter().map(|kept| kept.root.blob.length()).sum())
-        });
-        let (mut degraded, mut unconfirmed, mut parts) = (BTreeMap::new(), Vec::new(), 0);
-        for batch in manifest_batches(weighed) {
-            let reads = batch.into_iter().map(|(name, file)| self.parts_of(name, file));
-            for (name, damage) in join_all(reads).await {
-                parts += damage.parts.len();
-                unconfirmed.push((name, damage));
-            }
-            if parts >= PARTS_AT_ONCE {
-                degraded.append(&mut self.confirm(std::mem::take(&mut unconfirmed)).await);
-                parts = 0;
-            }
-        }
-        degraded.append(&mut self.confirm(unconfirmed).await);
-        degraded
-    }
-
-    /// All the parts of a file, none of them confirmed yet.
-    async fn parts_of(&self, name: &FileName, file: &File) -> (FileName, Damage) {
-        let mut damage = Damage::default();
-        for KeptCheckpoint { root, declared, .. } in &file.kept {
-            damage.parts.extend(&root.parts);
-            match self.parts_under(root).await {
-                Some(parts) => damage.parts.extend(parts),
-                None => damage.unknown_bytes += declared.max(&1),
-            }
-        }
-        (name.clone(), damage)
-    }
-
-    /// Asks the servers for the parts of all these files at once, and gives those that lack any.
-    async fn confirm(&self, files: Vec<(FileName, Damage)>) -> BTreeMap<FileName, Degraded> {
-        let parts: Vec<_> = files.iter().flat_map(|(_, damage)| damage.parts.clone()).collect();
-        let lacking = self.context.servers.confirm(parts.into_iter()).await;
-        let summarise = |(name, mut damage): (FileName, Damage)| {
-            damage.parts.retain(|part| {
-                self.context.is_retired(part.server)
-                    || lacking.contains_key(&(part.server, part.object))
-            });
-            let (bytes, servers) = (damage.bytes(), damage.parts.iter().map(|part| part.server));
-            (bytes > 0).then(|| (name, Degraded { bytes, servers: servers.collect() }))
-        };
-        files.into_iter().filter_map(summarise).collect()
-    }
-
     /// One round: checks the files that may have changed, and repairs those that are due, yielding
     /// to other jobs while they are `busy`. Those that failed before are left unless it `may_retry`.
     /// Says whether every file is whole.
@@ -153,7 +48,7 @@ impl Maintenance {
         may_retry: bool,
     ) -> Result<bool, SheafError> {
         let mut fresh = self.recheck(repairer, may_retry).await?;
-        (self.tell)(Some(repairer.degraded.values().map(|file| file.bytes).sum()));
+        (self.report_degraded)(Some(repairer.degraded.values().map(|file| file.bytes).sum()));
         let excused = self.recently_down(&mut repairer.down_since);
         fresh.retain(|name| {
             repairer.degraded.get(name).is_some_and(|file| !file.servers.is_subset(&excused))
@@ -179,11 +74,11 @@ impl Maintenance {
         repairer: &mut Repairer,
         may_retry: bool,
     ) -> Result<Vec<FileName>, SheafError> {
-        let healths = self.context.servers.health().await.into_iter();
-        let healths = healths.filter(|(server, _)| !self.context.servers.is_down(*server));
+        let healths = self.context().servers.health().await.into_iter();
+        let healths = healths.filter(|(server, _)| !self.context().servers.is_down(*server));
         let servers = healths.map(|(server, health)| (server, (health.boot, health.damage_found)));
         let servers = Some(servers.collect());
-        let update = self.context.ledger.update(&mut repairer.snapshot).await?;
+        let update = self.context().ledger.update(&mut repairer.snapshot).await?;
         let mut names: BTreeSet<_> = update.files.into_keys().collect();
         let is_whole = update.is_whole || servers != repairer.servers;
         if is_whole {
@@ -193,14 +88,14 @@ impl Maintenance {
             names.extend(repairer.degraded.keys().cloned());
         }
         repairer.degraded.retain(|name, _| !names.contains(name));
-        repairer.degraded.extend(self.check_files(&repairer.snapshot, names.clone()).await);
+        repairer.degraded.extend(self.client.check_files(&repairer.snapshot, names.clone()).await);
         repairer.servers = servers;
         Ok(names.into_iter().collect())
     }
 
     /// The servers that have been down for too short a time to be rebuilt elsewhere.
     fn recently_down(&self, down_since: &mut BTreeMap<ServerId, Duration>) -> BTreeSet<ServerId> {
-        let Context { host, cluster, servers, .. } = &self.context;
+        let Context { host, cluster, servers, .. } = self.context();
         let now = host.now();
         let since = |server| (server, down_since.get(&server).copied().unwrap_or(now));
         *down_since = servers.down().into_iter().map(since).collect();
@@ -209,10 +104,10 @@ impl Maintenance {
     }
 
     async fn repair_file(&self, name: &FileName, busy: &AtomicBool) -> Result<(), SheafError> {
-        let (attempt, holds) = self.begin(name, Purpose::Repair).await?;
+        let (attempt, holds) = self.client.begin(name, Purpose::Repair).await?;
         let mut attempt = Attempt { yielding: Some(busy), ..attempt };
         let repaired = secure_and_repoint(&mut attempt, name, holds).await;
-        self.end(attempt.id, repaired).await
+        self.client.end(attempt.id, repaired).await
     }
 
     /// A server that is not in this keeper's list is not lost: the list may be out of date.
@@ -221,7 +116,7 @@ impl Maintenance {
         name: &FileName,
         servers: &BTreeSet<ServerId>,
     ) -> Result<(), SheafError> {
-        match servers.iter().find(|server| self.context.cluster.server(**server).is_none()) {
+        match servers.iter().find(|server| self.context().cluster.server(**server).is_none()) {
             Some(server) => Err(Status::Invalid.because(format!(
                 "{name} has parts on server {server}, which is not in this host's cluster file. \
                  Bring the file up to date; if the server is gone for good, list it as retired"
@@ -232,9 +127,9 @@ impl Maintenance {
 
     /// Whether the last round showed this keeper's cluster file to be out of date.
     pub(super) fn has_old_cluster_file(&self, repairer: &Repairer) -> bool {
-        let is_unlisted = |server: &ServerId| self.context.cluster.server(*server).is_none();
+        let is_unlisted = |server: &ServerId| self.context().cluster.server(*server).is_none();
         repairer.degraded.values().flat_map(|file| &file.servers).any(is_unlisted)
-            || self.context.servers.any_misidentified()
+            || self.context().servers.any_misidentified()
     }
 }
 

@@ -24,7 +24,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 pub use sheaf_coordinator::{Change, Draft, DraftAccess, DraftTicket, Opening};
 pub use sheaf_coordinator::{CheckedImage, FlatAttempt};
-use sheaf_coordinator::{Context, Maintenance};
+use sheaf_coordinator::{Context, StoreClient};
 pub use sheaf_core::codec::{decode, encode};
 pub use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 pub use sheaf_core::image::Segment;
@@ -56,7 +56,7 @@ const MAX_CLOSING: usize = 2;
 
 /// A process's connection to a cluster, which any number of jobs and drafts share.
 pub struct Session {
-    maintenance: Maintenance,
+    store: StoreClient,
     context: Context,
     places: Places,
     allowance: Allowance,
@@ -78,8 +78,7 @@ impl Session {
         crate::log_to_stderr();
         let settings = Settings::alone()?;
         let (site, runtime, context) = crate::job::connect(&settings.location)?;
-        let maintenance =
-            Maintenance::new(&context.host, site.cluster.clone(), context.ledger.clone());
+        let store = StoreClient::new(&context.host, site.cluster.clone(), context.ledger.clone());
         // If the launcher names its run, other runs on this node have places of their own.
         let run = Settings::from_env().ok().map(|launched| launched.job);
         let name = xxh3_128(&encode(&(site.scope(), run, &settings.node)));
@@ -89,7 +88,7 @@ impl Session {
         let (allowance, launch) = (Allowance::from_env(), Launch::from_env());
         let cache = Arc::new(Cache::new(allowance.window));
         Ok(Self {
-            maintenance,
+            store,
             context,
             places,
             allowance,
@@ -153,8 +152,8 @@ impl Session {
     }
 
     /// What begins drafts, and removes files.
-    pub fn maintenance(&self) -> Maintenance {
-        self.wait(self.maintenance.up_to_date())
+    pub fn store(&self) -> StoreClient {
+        self.wait(self.store.up_to_date())
     }
 
     /// A number for [`Self::join`] that no other job has.

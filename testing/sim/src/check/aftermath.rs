@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_coordinator::{Maintenance, Verdict};
+use sheaf_coordinator::{StoreClient, Verdict};
 use sheaf_core::Checkpoint;
 use sheaf_core::message::server::Scrub;
 use sheaf_net::Host;
@@ -45,12 +45,12 @@ pub async fn check_aftermath(world: &Arc<World>, host: &Host, files: &[File]) {
 }
 
 async fn convalesce(world: &World, host: &Host) {
-    let maintenance = Maintenance::new(host, world.cluster.clone(), world.ledger(host));
+    let client = StoreClient::new(host, world.cluster.clone(), world.ledger(host));
     let (deadline, mut rest) = (world.now() + CONVALESCENCE, Duration::from_secs(1));
     loop {
         host.sleep(rest).await;
         rest += rest / 4;
-        match examine(world, host, &maintenance).await {
+        match examine(world, host, &client).await {
             Ok(()) => return,
             Err(ailment) if world.now() > deadline => {
                 return world.violate(Promise::Healing, ailment.to_string());
@@ -63,7 +63,7 @@ async fn convalesce(world: &World, host: &Host) {
 async fn examine(
     world: &World,
     host: &Host,
-    maintenance: &Maintenance,
+    client: &StoreClient,
 ) -> Result<(), Box<dyn std::error::Error>> {
     let (servers, snapshot) = (Servers::new(host, &world.cluster, 0, 1), world.snapshot(host));
     if let Some(open) = snapshot.open.first() {
@@ -72,7 +72,7 @@ async fn examine(
     if let Some(draft) = snapshot.files.keys().find(|name| name.draft_owner().is_some()) {
         return Err(format!("{draft} is left over").into());
     }
-    let degraded = maintenance.degraded_bytes().await?;
+    let degraded = client.degraded_bytes().await?;
     if degraded > 0 {
         world.count("repaired");
         return Err(format!("{degraded} bytes are degraded").into());
@@ -91,7 +91,7 @@ async fn examine(
     // Rot is found only by reading, and the servers' own patrols take a day.
     let has_rot = world.servers().into_iter().any(|site| world.harms.has_rotted(site));
     for name in snapshot.files.keys().filter(|_| has_rot) {
-        let verdicts = maintenance.verify(name, |_, _| {}).await?;
+        let verdicts = client.verify(name, |_, _| {}).await?;
         if !verdicts.iter().all(Verdict::is_intact) {
             return Err(format!("{name} is damaged: {verdicts:?}").into());
         }

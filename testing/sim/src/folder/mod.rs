@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use futures::future::join_all;
-use sheaf_coordinator::Maintenance;
+use sheaf_coordinator::StoreClient;
 use sheaf_core::folder::{FolderOptions, Format};
 use sheaf_core::{Cluster, SheafError, Status};
 use sheaf_net::{Host, Step};
@@ -95,12 +95,12 @@ async fn act(world: &Arc<World>, host: &Host, files: &[File]) {
 async fn command<F: Future<Output = Result<(), SheafError>> + Send + 'static>(
     world: &Arc<World>,
     lane: usize,
-    work: impl FnOnce(Maintenance) -> F,
+    work: impl FnOnce(StoreClient) -> F,
 ) -> Option<Result<(), Status>> {
     let (site, began, (sender, result)) =
         (Site::Node { lane, node: 0 }, world.now(), oneshot::channel());
     world.launch(format!("command@{site}"), site, |host| {
-        let work = work(Maintenance::new(&host, world.cluster.clone(), world.ledger(&host)));
+        let work = work(StoreClient::new(&host, world.cluster.clone(), world.ledger(&host)));
         async move { _ = sender.send(work.await) }
     });
     let result = result.await.ok()?;
@@ -126,7 +126,7 @@ async fn remove_files(world: &Arc<World>, host: &Host, files: &[File]) {
             let name = file.key();
             host.sleep(dice.time(SECOND)).await;
             folder.flat_files.removal_begins(&file.name);
-            let remove = |maintenance: Maintenance| async move { maintenance.remove(&name).await };
+            let remove = |client: StoreClient| async move { client.remove(&name).await };
             let result = command(world, REMOVER, remove).await;
             if matches!(result, Some(Ok(()) | Err(Status::NotCommitted))) {
                 folder.flat_files.removal_is_over(&file.name, history.last_removal(&file.name));
@@ -157,9 +157,9 @@ async fn list_files(world: &Arc<World>) {
     for _ in 0..dice.pick(&[0, 0, 1, 2, 3]) {
         world.sleep(dice.time(10 * SECOND)).await;
         let (times, inside) = (dice.within(20..=100), world.clone());
-        let list = |maintenance: Maintenance| async move {
+        let list = |client: StoreClient| async move {
             for _ in 0..times {
-                maintenance.files().await?;
+                client.files().await?;
                 inside.sleep(inside.dice.time(SECOND / 10)).await;
             }
             Ok(())

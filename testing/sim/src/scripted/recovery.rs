@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use sheaf_catalog::Swap;
-use sheaf_coordinator::Maintenance;
+use sheaf_coordinator::StoreClient;
 use sheaf_core::{Cluster, Status};
 use sheaf_net::{Host, Step, Watched};
 
@@ -83,8 +83,8 @@ async fn run_lane(world: &Arc<World>, host: &Host, lane: usize, file: &File) {
 /// Tries until the file is known to be gone, since a removal that fails may have taken effect.
 async fn remove(world: &World, host: &Host, file: &File) {
     loop {
-        let maintenance = Maintenance::new(host, world.cluster.clone(), world.ledger(host));
-        match maintenance.remove(&file.key()).await {
+        let client = StoreClient::new(host, world.cluster.clone(), world.ledger(host));
+        match client.remove(&file.key()).await {
             Err(failure) if failure.status != Status::NotCommitted => host.sleep(SECOND).await,
             _ => return world.history.removed(world, file),
         }
@@ -238,8 +238,8 @@ async fn hinder(world: &World, process: Option<Arc<Process>>) {
 pub async fn recover(world: &World, host: &Host) {
     let deadline = world.now() + PATIENCE;
     while world.now() < deadline {
-        let maintenance = Maintenance::new(host, world.cluster.clone(), world.ledger(host));
-        match maintenance.recover(&BTreeSet::new()).await {
+        let client = StoreClient::new(host, world.cluster.clone(), world.ledger(host));
+        match client.recover(&BTreeSet::new()).await {
             Ok(recovered) => {
                 tracing::info!("{recovered:?}");
                 return world.count(match recovered.source {

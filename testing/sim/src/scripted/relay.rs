@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::{FutureExt, StreamExt};
-use sheaf_coordinator::{Maintenance, Opening};
+use sheaf_coordinator::{Opening, StoreClient};
 use sheaf_core::{ByteRange, ServerId};
 use sheaf_net::{Host, Step};
 
@@ -75,13 +75,13 @@ async fn lose_disks_at(step: Step, world: &World, host: &Host) {
     let Some(holder) = world.cues.wait_for(Cue::Step(step), 0).await else { return };
     let paused_at = world.now();
     holder.pause();
-    let maintenance = Maintenance::new(host, world.cluster.clone(), world.ledger(host));
+    let client = StoreClient::new(host, world.cluster.clone(), world.ledger(host));
     // Neighbours are in different failure domains.
     for id in (0..=world.cluster.parity.into()).map(ServerId) {
         tracing::info!("FAULT: server {id} gets an empty disk");
         world.disk(id).restore(&Default::default());
         world.switch_off(Site::Server(id));
-        while maintenance.degraded_bytes().await != Ok(0) {
+        while client.degraded_bytes().await != Ok(0) {
             host.sleep(Duration::from_millis(250)).await;
         }
     }
@@ -95,12 +95,12 @@ async fn lose_disks_at(step: Step, world: &World, host: &Host) {
 async fn list(world: &Arc<World>, file: &File) {
     let (inside, name, (tell, told)) = (world.clone(), file.key(), mpsc::unbounded());
     world.launch("lister".into(), Site::Node { lane: 0, node: 0 }, |host| async move {
-        let maintenance = Maintenance::new(&host, inside.cluster.clone(), inside.ledger(&host));
+        let client = StoreClient::new(&host, inside.cluster.clone(), inside.ledger(&host));
         let visit = move |range| {
             tell.unbounded_send(range).ok();
             ready(Ok(()))
         };
-        if let Err(failure) = maintenance.extents(&name, None, visit).await {
+        if let Err(failure) = client.extents(&name, None, visit).await {
             inside.violate(Promise::Progress, format!("listing the extents gave {failure:?}"));
         }
     });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use sheaf_catalog::{FolderCatalog, Ledger, embedded};
-use sheaf_coordinator::Maintenance;
+use sheaf_coordinator::{Maintenance, StoreClient};
 use sheaf_core::cluster::{Aggregator, Model, Server};
 use sheaf_core::{AggregatorId, Cluster, ServerId, SheafError, Status};
 use sheaf_net::Host;
@@ -141,11 +141,11 @@ impl World {
                 self.with_latest(site, |cluster| sheaf_aggregator::run(host, cluster, id)).await
             }
             Site::Server(id) => {
-                let maintenance = Maintenance::new(host, self.cluster.clone(), self.ledger(host));
+                let client = StoreClient::new(host, self.cluster.clone(), self.ledger(host));
                 let world = self.clone();
                 let keep = move |_| {
-                    let maintenance = maintenance.clone();
-                    async move { maintenance.up_to_date().await.run(id).await }
+                    let client = client.clone();
+                    async move { Maintenance::new(client.up_to_date().await).run(id).await }
                 };
                 let _keeper = host.task(async move { world.with_latest(site, keep).await });
                 self.run_server(host, id).await

@@ -9,6 +9,9 @@
 //! An attempt that was only found on a server may have been opened in another catalog: a copy of
 //! ours that has taken its place. Its deletion therefore names a position that is newer than the find.
 
+mod dead_jobs;
+mod folder;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -18,18 +21,19 @@ use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::image::Root;
 use sheaf_core::message::server::{Delete, Inventory, MAX_BATCH};
 use sheaf_core::records::File;
-use sheaf_core::{AttemptId, Boot, Epoch, ObjectId, ServerId, SheafError};
+use sheaf_core::{AttemptId, Boot, Epoch, FileName, ObjectId, ServerId, SheafError};
 use sheaf_net::Step;
 
-use super::{Maintenance, manifest_batches};
+pub use self::folder::Backlog;
 use crate::Context;
+use crate::queries::manifest_batches;
 
 /// Candidates that are judged together, which bounds the memory for their objects.
 const ATTEMPTS_AT_ONCE: usize = 1024;
 
 /// What reclaiming remembers from round to round, so that a round costs only what has changed.
 #[derive(Default)]
-pub(super) struct Reclaimer {
+pub(crate) struct Reclaimer {
     pub snapshot: Snapshot,
     candidates: BTreeSet<AttemptId>,
     /// Candidates that could not be judged, because a manifest that names them cannot be read.
@@ -41,7 +45,7 @@ pub(super) struct Reclaimer {
 }
 
 /// The attempts that wrote a manifest, or anything that it names.
-pub(super) fn attempts_of(root: &Root) -> impl Iterator<Item = AttemptId> {
+pub(crate) fn attempts_of(root: &Root) -> impl Iterator<Item = AttemptId> {
     root.attempts.iter().copied().chain(root.parts.iter().map(|part| part.object.attempt))
 }
 
@@ -75,10 +79,10 @@ impl Reclaimer {
     }
 }
 
-impl Maintenance {
+impl Context {
     /// Deletes every object that is of no more use.
-    pub async fn reclaim(&self) -> Result<(), SheafError> {
-        if let Some(folder) = &self.context.folder {
+    pub(crate) async fn reclaim(&self) -> Result<(), SheafError> {
+        if let Some(folder) = &self.folder {
             let files = self.snapshot().await?.files.into_keys().collect();
             return self.reclaim_folder(folder, &files).await.map(drop);
         }
@@ -93,7 +97,7 @@ impl Maintenance {
         revoked: &BTreeSet<Epoch>,
         may_wait: bool,
     ) -> Result<(), SheafError> {
-        if let Some(folder) = &self.context.folder {
+        if let Some(folder) = &self.folder {
             return self.make_room_in(folder, attempt, revoked, may_wait).await;
         }
         let mut reclaimer = Reclaimer::default();
@@ -105,7 +109,7 @@ impl Maintenance {
     }
 
     /// Deletes what nothing needs of the objects that a removed `file` named.
-    pub(super) async fn reclaim_under(&self, file: &File) -> Result<(), SheafError> {
+    pub(crate) async fn reclaim_under(&self, file: &File) -> Result<(), SheafError> {
         let candidates = file.kept.iter().flat_map(|kept| attempts_of(&kept.root)).collect();
         let mut reclaimer = Reclaimer { candidates, ..Reclaimer::default() };
         self.catch_up(&mut reclaimer).await?;
@@ -116,7 +120,7 @@ impl Maintenance {
     ///
     /// The servers take turns through `period`. Freeing space holds a disk up, and a call that
     /// meets all of them at it takes several times as long.
-    pub(super) async fn reclaim_over(
+    pub(crate) async fn reclaim_over(
         &self,
         reclaimer: &mut Reclaimer,
         period: Duration,
@@ -130,14 +134,14 @@ impl Maintenance {
     }
 
     async fn catch_up(&self, reclaimer: &mut Reclaimer) -> Result<(), SheafError> {
-        let update = self.context.ledger.update(&mut reclaimer.snapshot).await?;
+        let update = self.ledger.update(&mut reclaimer.snapshot).await?;
         reclaimer.note(update);
         Ok(())
     }
 
     /// Lists the servers that have restarted or have missed a round. Says whether there were any.
     async fn sweep(&self, reclaimer: &mut Reclaimer) -> bool {
-        let mut healths = self.context.servers.health().await;
+        let mut healths = self.servers.health().await;
         healths.retain(|server, health| reclaimer.swept.get(server) != Some(&health.boot));
         let list = async |server| {
             let mut attempts = BTreeSet::new();
@@ -165,12 +169,12 @@ impl Maintenance {
             let mut garbage = self.objects_of(batch, &mut reclaimer.swept).await;
             let unjudged = self.spare_needed(&reclaimer.snapshot, batch, &mut garbage).await;
             if !garbage.is_empty() {
-                self.context.ledger.make_durable(&reclaimer.snapshot).await?;
+                self.ledger.make_durable(&reclaimer.snapshot).await?;
                 let position = match reclaimer.has_finds {
-                    true => self.context.ledger.fresh_position().await?,
+                    true => self.ledger.fresh_position().await?,
                     false => reclaimer.snapshot.head.position,
                 };
-                self.context.host.step(Step::Reclaiming).await;
+                self.host.step(Step::Reclaiming).await;
                 let failed = self.delete(garbage, position, period).await;
                 reclaimer.swept.retain(|server, _| !failed.contains(server));
             }
@@ -192,14 +196,14 @@ impl Maintenance {
             let note = |object| _ = found.lock().insert((server, object));
             self.inventory(server, attempts, note).await.is_none().then_some(server)
         };
-        let silent = join_all(self.context.cluster.servers.iter().map(|one| list(one.id))).await;
+        let silent = join_all(self.cluster.servers.iter().map(|one| list(one.id))).await;
         silent.into_iter().flatten().for_each(|server| _ = swept.remove(&server));
         found.into_inner()
     }
 
     /// Takes out of `garbage` what the `snapshot` needs of the sorted `attempts`. Gives those that
     /// had to be spared whole, because a manifest that names them cannot be read.
-    pub(super) async fn spare_needed(
+    pub(crate) async fn spare_needed(
         &self,
         snapshot: &Snapshot,
         attempts: &[AttemptId],
@@ -236,7 +240,7 @@ impl Maintenance {
         let mut after = None;
         loop {
             let request = Inventory { attempts: attempts.to_vec(), after };
-            let batch = self.context.servers.ask(server, request).await?.ok()?;
+            let batch = self.servers.ask(server, request).await?.ok()?;
             batch.iter().copied().for_each(&mut visit);
             if batch.len() < MAX_BATCH {
                 return Some(());
@@ -252,7 +256,7 @@ impl Maintenance {
         position: LogPosition,
         period: Duration,
     ) -> BTreeSet<ServerId> {
-        let Context { host, cluster, servers, .. } = &self.context;
+        let Context { host, cluster, servers, .. } = self;
         let (garbage, turn) = (Vec::from_iter(garbage), period / cluster.servers.len() as u32);
         let delete_in_turn = async |(place, on_one): (u32, &[(ServerId, ObjectId)])| {
             host.sleep(turn * place).await;
@@ -270,5 +274,19 @@ impl Maintenance {
         let objects = garbage.iter().filter(|(server, _)| !failed.contains(server)).count();
         tracing::info!(event = "reclaim", objects, "freed what nothing needs");
         failed
+    }
+
+    /// Removes the drafts that have no open member in `snapshot`, and says whether there were any.
+    /// A later round frees their objects.
+    async fn remove_abandoned_drafts(&self, snapshot: &Snapshot) -> Result<bool, SheafError> {
+        let is_gone = |owner| snapshot.open.iter().all(|open| open.id.run != owner);
+        let is_abandoned = |(name, file): &(&FileName, &File)| {
+            name.draft_owner().is_some_and(is_gone) && file.members().all(is_gone)
+        };
+        let abandoned: Vec<_> = snapshot.files.iter().filter(is_abandoned).collect();
+        for (name, file) in &abandoned {
+            self.persistently(|| self.ledger.remove_draft(name, file)).await?;
+        }
+        Ok(!abandoned.is_empty())
     }
 }

@@ -5,14 +5,14 @@ use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError};
 use sheaf_store::Image;
 
-use super::Maintenance;
+use super::StoreClient;
 use crate::attempt::Attempt;
 use crate::hold::Hold;
 
 /// Extents that are read of a layer at a time.
 const BATCH: usize = 1 << 16;
 
-impl Maintenance {
+impl StoreClient {
     /// Gives `visit` the ranges in which a checkpoint holds data: in order, disjoint, and with
     /// neighbours merged. Everything else in it is zero.
     pub async fn extents(

@@ -14,7 +14,7 @@ use sheaf_net::{Budget, JoinHandle};
 use sheaf_store::Image;
 use tokio::sync::OnceCell;
 
-use super::Maintenance;
+use super::StoreClient;
 use crate::Context;
 use crate::patience::{Patience, Tries};
 
@@ -26,14 +26,14 @@ pub struct OpenCheckpoint {
 
 /// The checkpoint as it is stored now. This is replaced after a repair, or a lapse of the lease.
 struct Held {
-    maintenance: Maintenance,
+    client: StoreClient,
     holder: AttemptId,
     file: FileName,
     kept: KeptCheckpoint,
     image: OnceCell<Image>,
 }
 
-impl Maintenance {
+impl StoreClient {
     /// Opens the checkpoint of `file` that has the `wanted` number and attempt, or else the newest.
     ///
     /// # Errors
@@ -69,28 +69,22 @@ impl Maintenance {
         if saved_by.is_some_and(|saved_by| saved_by != kept.attempt) {
             return self.end(holder, Err(gone())).await;
         }
-        Ok(Held {
-            maintenance: self.clone(),
-            holder,
-            file: file.clone(),
-            kept,
-            image: OnceCell::new(),
-        })
+        Ok(Held { client: self.clone(), holder, file: file.clone(), kept, image: OnceCell::new() })
     }
 }
 
 /// Renews the lease. If it has lapsed, as after a long pause, takes a new hold while that is possible.
 async fn keep_holding(current: Arc<Mutex<Arc<Held>>>) {
     loop {
-        let (maintenance, holder, file, kept) = {
+        let (client, holder, file, kept) = {
             let held = current.lock();
-            (held.maintenance.clone(), held.holder, held.file.clone(), held.kept.clone())
+            (held.client.clone(), held.holder, held.file.clone(), held.kept.clone())
         };
-        let lease = maintenance.resume(holder).lease_holder();
-        let by_proxy = maintenance.context.renew_by_proxy(holder, lease.every, None);
+        let lease = client.resume(holder).lease_holder();
+        let by_proxy = client.context.renew_by_proxy(holder, lease.every, None);
         let lapsed: Result<(), _> = lease.during(by_proxy.map(|never| match never {})).await;
-        maintenance.end(holder, lapsed).await.ok();
-        match maintenance.hold(&file, Some((kept.number, kept.attempt))).await {
+        client.end(holder, lapsed).await.ok();
+        match client.hold(&file, Some((kept.number, kept.attempt))).await {
             Ok(held) => *current.lock() = Arc::new(held),
             Err(failure) if failure.status == Status::Expired => {
                 return tracing::warn!("the hold on an open file has lapsed, and {failure}");
@@ -103,7 +97,7 @@ async fn keep_holding(current: Arc<Mutex<Arc<Held>>>) {
 impl Held {
     async fn image(&self) -> Result<&Image, SheafError> {
         let read = async {
-            let reader = self.maintenance.context.reader();
+            let reader = self.client.context.reader();
             let manifest = reader.manifest(&self.kept.root).await?;
             Ok(Image::new(reader, manifest))
         };
@@ -125,29 +119,23 @@ impl Held {
 
     /// The checkpoint as the catalog has it now, if it is still kept.
     async fn as_kept_now(&self) -> Result<Option<KeptCheckpoint>, SheafError> {
-        let kept = self.maintenance.file(&self.file).await?.kept;
+        let kept = self.client.file(&self.file).await?.kept;
         Ok(kept.into_iter().find(|kept| kept.attempt == self.kept.attempt))
     }
 
     /// The same checkpoint, if it has been repaired or the cluster file has changed.
     async fn renewed(&self) -> Option<Self> {
-        let Self { maintenance, holder, file, kept, .. } = self;
-        let context = maintenance.context.renewed().await;
+        let Self { client, holder, file, kept, .. } = self;
+        let context = client.context.renewed().await;
         let kept = match self.as_kept_now().await {
             Ok(Some(now)) if now.root != kept.root => {
-                maintenance.context.ledger.hold_anew(*holder, file, kept).await.unwrap_or(now)
+                client.context.ledger.hold_anew(*holder, file, kept).await.unwrap_or(now)
             }
             _ if context.is_some() => kept.clone(),
             _ => return None,
         };
-        let maintenance = context.map_or_else(|| maintenance.clone(), Maintenance::within);
-        Some(Self {
-            maintenance,
-            holder: *holder,
-            file: file.clone(),
-            kept,
-            image: OnceCell::new(),
-        })
+        let client = context.map_or_else(|| client.clone(), StoreClient::within);
+        Some(Self { client, holder: *holder, file: file.clone(), kept, image: OnceCell::new() })
     }
 }
 
@@ -183,8 +171,8 @@ impl OpenCheckpoint {
         into: &mut [u8],
         memory: &Budget,
     ) -> Result<(), SheafError> {
-        let maintenance = self.held().maintenance.clone();
-        let mut tries = tries(&maintenance.context);
+        let client = self.held().client.clone();
+        let mut tries = tries(&client.context);
         loop {
             let held = self.held();
             match held.read(offset, into, memory).await {
@@ -200,8 +188,8 @@ impl OpenCheckpoint {
         range: ByteRange,
         limit: usize,
     ) -> Result<(u64, Vec<ByteRange>), SheafError> {
-        let maintenance = self.held().maintenance.clone();
-        let mut tries = tries(&maintenance.context);
+        let client = self.held().client.clone();
+        let mut tries = tries(&client.context);
         loop {
             let held = self.held();
             match held.list(range, limit).await {
@@ -228,8 +216,8 @@ impl OpenCheckpoint {
                 return Ok(());
             }
         }
-        let Held { maintenance, file, kept, .. } = &**failed;
-        let SheafError { status, message } = maintenance.context.servers.explain(failure);
+        let Held { client, file, kept, .. } = &**failed;
+        let SheafError { status, message } = client.context.servers.explain(failure);
         tries.bear(status.because(format!("checkpoint {} of {file}: {message}", kept.number))).await
     }
 
@@ -237,12 +225,12 @@ impl OpenCheckpoint {
     pub async fn close(&self) {
         self.lease.lock().take();
         let held = self.held();
-        let context = &held.maintenance.context;
-        held.maintenance.end(held.holder, Ok(())).await.ok();
+        let context = &held.client.context;
+        held.client.end(held.holder, Ok(())).await.ok();
         if let (Some(folder), None) = (&context.folder, context.ledger.refusal())
             && held.as_kept_now().await == Ok(None)
         {
-            held.maintenance.reclaim_folder(folder, &[held.file.clone()].into()).await.ok();
+            held.client.context.reclaim_folder(folder, &[held.file.clone()].into()).await.ok();
         }
     }
 }

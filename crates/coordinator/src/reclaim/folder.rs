@@ -8,15 +8,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sheaf_catalog::Snapshot;
-use sheaf_core::folder::{Format, flat_image};
+use sheaf_core::folder::flat_image;
 use sheaf_core::image::Part;
-use sheaf_core::records::File;
 use sheaf_core::{AttemptId, Epoch, FileName, SheafError};
 use sheaf_net::{Step, Watched};
 use sheaf_store::Folder;
 
-use super::Maintenance;
-use super::reclaim::attempts_of;
+use super::attempts_of;
 use crate::Context;
 
 /// The reclaiming that a job does in the background, after its calls. Clones share it.
@@ -39,8 +37,8 @@ impl Context {
             std::mem::replace(&mut state.is_reclaiming, true)
         });
         if !was_reclaiming {
-            let maintenance = Maintenance::within(self.clone());
-            self.host.task(async move { maintenance.work_off_backlog(&folder).await }).detach();
+            let context = self.clone();
+            self.host.task(async move { context.work_off_backlog(&folder).await }).detach();
         }
     }
 
@@ -48,15 +46,13 @@ impl Context {
     pub async fn finish_reclaiming(&self) {
         self.backlog.0.wait_until(|state| !state.is_reclaiming).await;
     }
-}
 
-impl Maintenance {
     async fn work_off_backlog(&self, folder: &Folder) {
         let next = |state: &mut BacklogState| {
             state.is_reclaiming = !state.files.is_empty();
             state.is_reclaiming.then(|| std::mem::take(&mut state.files))
         };
-        while let Some(files) = self.context.backlog.0.update(next) {
+        while let Some(files) = self.backlog.0.update(next) {
             if let Err(why) = self.reclaim_folder(folder, &files).await {
                 tracing::warn!("cannot free space: {why}");
             }
@@ -65,7 +61,7 @@ impl Maintenance {
 
     /// Frees all that can be freed, and what the open `attempt` wrote under its `revoked` epochs.
     /// If it `may_wait`, that includes finding out whether the other open attempts are dead.
-    pub(super) async fn make_room_in(
+    pub(crate) async fn make_room_in(
         &self,
         folder: &Folder,
         attempt: AttemptId,
@@ -87,7 +83,7 @@ impl Maintenance {
 
     /// Deletes the attempts that nothing names. Of those that `files` name, it also deletes single
     /// objects, which takes reading manifests. Gives the catalog as it was found.
-    pub(super) async fn reclaim_folder(
+    pub(crate) async fn reclaim_folder(
         &self,
         folder: &Folder,
         files: &BTreeSet<FileName>,
@@ -112,7 +108,7 @@ impl Maintenance {
             garbage.extend(objects.map(|object| (Part::IN_FOLDER, object)));
         }
         self.spare_needed(&snapshot, &partly_needed, &mut garbage).await;
-        self.context.host.step(Step::Reclaiming).await;
+        self.host.step(Step::Reclaiming).await;
         let mut result = Ok(());
         for &attempt in ended.difference(&named) {
             result = result.and(folder.delete_attempt(attempt).await);
@@ -133,22 +129,5 @@ impl Maintenance {
             true => self.snapshot().await,
             false => Ok(snapshot),
         }
-    }
-
-    /// The ordinary file goes first. If a save gets in between, its checkpoint is removed as well.
-    pub(super) async fn remove_from(
-        &self,
-        folder: &Folder,
-        name: &FileName,
-        mut file: File,
-    ) -> Result<(), SheafError> {
-        while let Some(newest) = file.kept.last().map(|kept| kept.attempt) {
-            if file.format() == Format::Flat {
-                folder.unpublish(newest, name).await?;
-                self.context.host.step(Step::Unpublished).await;
-            }
-            file = self.persistently(|| self.context.ledger.remove_if_newest(name, newest)).await?;
-        }
-        self.reclaim_folder(folder, &BTreeSet::new()).await.map(drop)
     }
 }

@@ -16,7 +16,7 @@ use sheaf_core::last_seen::Judgement;
 use sheaf_core::records::{OpenAttempt, Purpose};
 use sheaf_core::{RunId, SheafError, Status};
 
-use super::Maintenance;
+use crate::Context;
 
 /// The slack for an open attempt. By default that is ten minutes, as for a rank that is late.
 const LEASES: u32 = 20;
@@ -47,11 +47,11 @@ fn taken_for_dead(open: &OpenAttempt, when: &str) -> SheafError {
     ))
 }
 
-impl Maintenance {
+impl Context {
     /// Ends the saves that cannot commit, and what dead jobs have left in the catalog. Says whether
     /// it may have ended any attempt that `snapshot` has.
-    pub(super) async fn end_dead_attempts(&self, snapshot: &Snapshot) -> Result<bool, SheafError> {
-        let (ledger, mut has_ended) = (&self.context.ledger, false);
+    pub(crate) async fn end_dead_attempts(&self, snapshot: &Snapshot) -> Result<bool, SheafError> {
+        let (ledger, mut has_ended) = (&self.ledger, false);
         for OpenAttempt { id, file, .. } in
             snapshot.open.iter().filter(|it| is_overtaken(it, snapshot))
         {
@@ -72,7 +72,7 @@ impl Maintenance {
         sighting: &Sighting,
         snapshot: &Snapshot,
     ) -> Result<bool, SheafError> {
-        let (ledger, today) = (&self.context.ledger, self.context.host.date());
+        let (ledger, today) = (&self.ledger, self.host.date());
         let slack = sighting.open.as_ref().map_or(BETWEEN_CALLS, |open| open.lease * LEASES);
         let is_old = sighting.seen.is_old(today, slack);
         let failure = match (sighting.seen.judge(today, slack), &sighting.open) {
@@ -94,12 +94,12 @@ impl Maintenance {
 
     /// Watches the attempts of other runs than `own`, until each has shown life or has been ended.
     /// Only time in which this process was awake and the catalog answered counts.
-    pub(super) async fn evict_silent_attempts(&self, own: RunId) -> Result<(), SheafError> {
-        let (ledger, mut watched) = (&self.context.ledger, Duration::ZERO);
+    pub(crate) async fn evict_silent_attempts(&self, own: RunId) -> Result<(), SheafError> {
+        let (ledger, mut watched) = (&self.ledger, Duration::ZERO);
         let mut silent = self.persistently(|| ledger.sightings()).await?;
         silent.retain(|sighting| sighting.run != own && sighting.open.is_some());
         while !silent.is_empty() {
-            self.context.host.sleep(self.tick()).await;
+            self.host.sleep(self.tick()).await;
             let now = self.persistently(|| ledger.sightings()).await?;
             silent =
                 now.into_iter().filter(|it| silent.iter().any(|old| old.open == it.open)).collect();

@@ -9,7 +9,7 @@ use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, FileName, ServerId, SheafError};
 use sheaf_store::{Reader, SegmentReader};
 
-use super::Maintenance;
+use super::StoreClient;
 use crate::hold::reclaimed_under_reader;
 
 /// Segments that are verified at a time.
@@ -77,7 +77,7 @@ async fn read_through(
     verdict
 }
 
-impl Maintenance {
+impl StoreClient {
     /// Has every stripe of every kept checkpoint of `file` read against its checksums.
     /// `progress` is given the bytes done and the bytes in all, of the checkpoint at hand.
     pub async fn verify(

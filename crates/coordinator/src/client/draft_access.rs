@@ -23,7 +23,7 @@ use sheaf_core::{ObjectId, Rank, RunId, Status};
 use sheaf_net::Backoff;
 use sheaf_store::{Image, SegmentReader, SegmentWriter, Writer};
 
-use super::Maintenance;
+use super::StoreClient;
 
 /// The epoch of rank zero. Those that a coordinator grants are all below it.
 pub const FIRST_RANK_EPOCH: Epoch = Epoch(1 << 31);
@@ -42,7 +42,7 @@ pub struct DraftTicket {
 /// One rank's way to a draft. Clones share their numbering of objects.
 #[derive(Clone)]
 pub struct DraftAccess {
-    maintenance: Maintenance,
+    client: StoreClient,
     owner: AttemptId,
     parity: u8,
     epoch: Epoch,
@@ -73,39 +73,33 @@ impl Change {
     }
 }
 
-impl Maintenance {
+impl StoreClient {
     /// The access of one `rank` of the open that has this `ticket`.
     pub fn access(self, ticket: &DraftTicket, rank: Rank) -> DraftAccess {
         let (owner, epoch) = (ticket.owner, Epoch(FIRST_RANK_EPOCH.0 + rank.0));
-        DraftAccess {
-            maintenance: self,
-            owner,
-            parity: ticket.parity,
-            epoch,
-            serials: Arc::default(),
-        }
+        DraftAccess { client: self, owner, parity: ticket.parity, epoch, serials: Arc::default() }
     }
 }
 
 impl DraftAccess {
     /// Starts to use the servers that the cluster file has now.
     pub async fn update(&mut self) {
-        self.maintenance = self.maintenance.up_to_date().await;
+        self.client = self.client.up_to_date().await;
     }
 
     /// A reader of the draft's segments.
     pub fn reader(&self) -> Arc<dyn SegmentReader> {
-        self.maintenance.context.reader()
+        self.client.context.reader()
     }
 
     /// Whether some reads will have to be rebuilt from parity.
     pub fn is_degraded(&self) -> bool {
-        !self.maintenance.context.servers.down().is_empty()
+        !self.client.context.servers.down().is_empty()
     }
 
     /// A writer of a new object.
     pub fn writer(&self) -> Arc<dyn SegmentWriter> {
-        let (context, serial) = (&self.maintenance.context, self.serials.fetch_add(1, Relaxed));
+        let (context, serial) = (&self.client.context, self.serials.fetch_add(1, Relaxed));
         let object = ObjectId { attempt: self.owner, epoch: self.epoch, serial };
         match &context.folder {
             Some(folder) => folder.writer(object, Format::Segments),
@@ -120,14 +114,14 @@ impl DraftAccess {
         &self,
         mut step: impl FnMut() -> F,
     ) -> Result<T, SheafError> {
-        let mut tries = self.maintenance.resume(self.owner).patience.tries(1);
+        let mut tries = self.client.resume(self.owner).patience.tries(1);
         loop {
             let failure = match step().await {
                 Ok(done) => return Ok(done),
-                Err(failure) => self.maintenance.context.servers.explain(failure),
+                Err(failure) => self.client.context.servers.explain(failure),
             };
             if failure.status == Status::NoSpace {
-                self.maintenance.make_room(self.owner, &BTreeSet::new(), true).await.ok();
+                self.client.context.make_room(self.owner, &BTreeSet::new(), true).await.ok();
             }
             tries.bear(failure).await?;
         }
@@ -162,7 +156,7 @@ impl DraftAccess {
         let mut segment = match writer.finish(&entries, &parts.concat()).await {
             Ok(segment) => segment,
             // A sync that has failed may have dropped the bytes, and must not be tried again.
-            Err(failure) if self.maintenance.context.folder.is_some() => return Err(failure),
+            Err(failure) if self.client.context.folder.is_some() => return Err(failure),
             Err(_) => {
                 let parts = [parts.concat(), writer.close().await?].concat();
                 let apart = async || self.writer().finish(&entries, &parts).await;
@@ -175,8 +169,8 @@ impl DraftAccess {
 
     /// In a folder, closing the writer has synced them.
     async fn seal(&self, parts: &mut [Part]) {
-        if self.maintenance.context.folder.is_none() {
-            let lacking = self.maintenance.context.servers.seal(parts.iter().copied()).await;
+        if self.client.context.folder.is_none() {
+            let lacking = self.client.context.servers.seal(parts.iter().copied()).await;
             let unsealed = |part: &&mut Part| lacking.contains_key(&(part.server, part.object));
             parts.iter_mut().filter(unsealed).for_each(|part| part.boot = Boot(0));
         }
@@ -184,12 +178,12 @@ impl DraftAccess {
 
     /// The newest revision of the `draft`.
     pub async fn newest(&self, draft: RunId, syncs: bool) -> Result<Revision, SheafError> {
-        self.maintenance.context.ledger.draft(self.owner, draft, syncs).await
+        self.client.context.ledger.draft(self.owner, draft, syncs).await
     }
 
     /// For a read-only open of `file`, takes in what has been synced or committed since.
     pub async fn follow(&self, file: &FileName, job: JobDraft) -> Result<Revision, SheafError> {
-        self.maintenance.context.ledger.follow_draft(self.owner, file, job).await
+        self.client.context.ledger.follow_draft(self.owner, file, job).await
     }
 
     /// Makes one revision after `known`, or after a newer one, and takes what that has out of
@@ -199,7 +193,7 @@ impl DraftAccess {
         mut known: Revision,
         change: &mut Change,
     ) -> Result<(Revision, u64), SheafError> {
-        let context = &self.maintenance.context;
+        let context = &self.client.context;
         let mut backoff = Backoff::up_to(context.cluster.suspicion() / 16);
         loop {
             change.overlay.take_if(|(generation, ..)| *generation <= known.overlay);
@@ -247,19 +241,19 @@ impl DraftAccess {
         let attempt = AttemptId { call: Call(number.0), ..self.owner };
         let (root, arrays) = (self.store(&image).await?, Default::default());
         let kept = KeptCheckpoint { number, attempt, size, root, arrays, ..old.kept.clone() };
-        let excess = image.excess(&self.maintenance.context.cluster, size);
+        let excess = image.excess(&self.client.context.cluster, size);
         Ok((Revision { kept, overlay, ..old.clone() }, count - small.len(), excess))
     }
 
     /// Zero unless `revision` should be folded before more is added. Folding makes it less.
     pub async fn excess(&self, revision: &Revision) -> Result<u64, SheafError> {
         let image = self.manifest(&revision.kept.root).await?;
-        Ok(image.excess(&self.maintenance.context.cluster, revision.kept.size))
+        Ok(image.excess(&self.client.context.cluster, revision.kept.size))
     }
 
     /// Reads a manifest, waiting a while for servers to return if that is what it takes.
     pub async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
-        self.maintenance.resume(self.owner).manifest(root).await
+        self.client.resume(self.owner).manifest(root).await
     }
 
     /// The long ranges of which `new` has every byte, if `old` may have enough there to matter.
@@ -270,8 +264,7 @@ impl DraftAccess {
     ) -> Result<Vec<ByteRange>, SheafError> {
         /// Extents that are read of each layer at a time.
         const BATCH: usize = 1024;
-        let (stripe, mut hidden) =
-            (self.maintenance.context.cluster.stripe, Vec::<ByteRange>::new());
+        let (stripe, mut hidden) = (self.client.context.cluster.stripe, Vec::<ByteRange>::new());
         let (image, mut rest) = (Image::new(self.reader(), new.clone()), ByteRange::ALL);
         let is_worth_it = old.bytes_under(new) >= stripe;
         while is_worth_it && !rest.is_empty() {
@@ -294,7 +287,7 @@ impl DraftAccess {
             let mut root = self.writer().root(manifest).await?;
             self.seal(&mut root.parts).await;
             // Another member may commit these files, and it syncs only the names of its own.
-            if let Some(folder) = &self.maintenance.context.folder {
+            if let Some(folder) = &self.client.context.folder {
                 folder.sync_names(self.owner).await?;
             }
             Ok(root)

@@ -14,7 +14,7 @@ use sheaf_core::{AttemptId, ByteRange, Checkpoint, Epoch, FileName, ObjectId, Sh
 use sheaf_net::{Budget, JoinHandle};
 use sheaf_store::{Folder, Image};
 
-use super::Maintenance;
+use super::StoreClient;
 use crate::attempt::Attempt;
 
 /// Extents of an image that are listed at a time.
@@ -22,7 +22,7 @@ const BATCH: usize = 16;
 
 /// One open of a flat file for writing. Dropping it is like dying.
 pub struct FlatAttempt {
-    maintenance: Maintenance,
+    client: StoreClient,
     id: AttemptId,
     file_policy: Option<FilePolicy>,
     file: FileName,
@@ -33,14 +33,14 @@ pub struct FlatAttempt {
 /// A checkpoint that one process reads by itself, against its checksums.
 pub struct CheckedImage(Image);
 
-impl Maintenance {
+impl StoreClient {
     /// Whether `file` is a flat one, or would be made as one; and if so its newest checkpoint.
     pub async fn flat_newest(
         &self,
         file: &FileName,
     ) -> Result<Option<Option<KeptCheckpoint>>, SheafError> {
         let Some(options) = self.context.cluster.folder else { return Ok(None) };
-        let mut record = self.persistently(|| self.context.ledger.file(file)).await?;
+        let mut record = self.context.persistently(|| self.context.ledger.file(file)).await?;
         let is_flat = options.policy_for(file, record.policy).format == Format::Flat;
         Ok(is_flat.then(|| record.kept.pop()))
     }
@@ -48,16 +48,15 @@ impl Maintenance {
     /// Begins the next checkpoint of the flat `file`.
     pub async fn begin_flat(&self, file: &FileName) -> Result<FlatAttempt, SheafError> {
         let (attempt, mut holds) = self.begin(file, Purpose::Draft).await?;
-        let (id, maintenance) = (attempt.id, self.clone());
+        let (id, client) = (attempt.id, self.clone());
         if attempt.flat_folder().is_none() {
             let changed = Status::Conflict.because(format!("{file} has just changed its format"));
             return self.end(id, Err(changed)).await;
         }
-        let keep_lease = async move {
-            maintenance.resume(id).lease_holder().during(std::future::pending()).await
-        };
+        let keep_lease =
+            async move { client.resume(id).lease_holder().during(std::future::pending()).await };
         Ok(FlatAttempt {
-            maintenance: self.clone(),
+            client: self.clone(),
             id,
             file_policy: attempt.file_policy,
             file: file.clone(),
@@ -109,7 +108,7 @@ impl FlatAttempt {
         self.base.as_ref()
     }
 
-    /// What [`Maintenance::checked_image`] needs of the base, for other processes.
+    /// What [`StoreClient::checked_image`] needs of the base, for other processes.
     pub fn encoded_base(&self) -> Vec<u8> {
         self.base.as_ref().map_or(Vec::new(), |base| encode(&base.root))
     }
@@ -131,22 +130,22 @@ impl FlatAttempt {
         let number = base.map_or(0, |base| base.number.0).checked_add(1).ok_or_else(|| {
             Status::Conflict.because(format!("{file} has used the highest checkpoint number"))
         })?;
-        let mut attempt =
-            Attempt { file_policy: self.file_policy, ..self.maintenance.resume(self.id) };
+        let mut attempt = Attempt { file_policy: self.file_policy, ..self.client.resume(self.id) };
         let report = &mut attempt.report;
         (report.checkpoint, report.file_size, report.bytes) = (Checkpoint(number), size, declared);
         let slices: Vec<_> = segments.into_iter().map(Slice::whole).collect();
         let manifest = Manifest { layers: Vec::from_iter((!slices.is_empty()).then_some(slices)) };
         attempt.create_image(file, size, base, &arrays).await?;
-        let root = attempt.make_durable_in(self.maintenance.flat_store(), &manifest).await?;
+        let root = attempt.make_durable_in(self.client.flat_store(), &manifest).await?;
         attempt.commit_checkpoint(file, base, root, arrays).await.map(drop)
     }
 
     /// Ends the attempt, and frees what it or its file no longer needs.
     pub async fn end(self) {
-        self.maintenance.end(self.id, Ok(())).await.ok();
-        self.maintenance
-            .reclaim_folder(self.maintenance.flat_store(), &[self.file].into())
+        self.client.end(self.id, Ok(())).await.ok();
+        self.client
+            .context
+            .reclaim_folder(self.client.flat_store(), &[self.file].into())
             .await
             .ok();
     }

@@ -11,7 +11,7 @@ use sheaf_core::quorum::{Fork, Quorums};
 use sheaf_core::{ServerId, SheafError, Status};
 use sheaf_net::Backoff;
 
-use super::Maintenance;
+use super::StoreClient;
 use crate::Context;
 
 /// What a recovery did.
@@ -56,7 +56,7 @@ impl Survey {
     }
 }
 
-impl Maintenance {
+impl StoreClient {
     /// Rebuilds the catalog, unless it has all that the servers have. Calls in progress then fail,
     /// and may be made again. Whatever only the servers that are `given_up` have is lost.
     ///
@@ -65,27 +65,34 @@ impl Maintenance {
     /// reported commit. It is always safe to try again.
     pub async fn recover(&self, given_up: &BTreeSet<ServerId>) -> Result<Recovered, SheafError> {
         let Context { cluster, ledger, .. } = &self.context;
-        let incarnation = self.persistently(|| ledger.incarnation()).await?;
+        let incarnation = self.context.persistently(|| ledger.incarnation()).await?;
         let survey = self.survey(given_up, None).await?;
         let positions = Vec::from_iter(survey.histories.values().map(History::position));
-        if self.persistently(|| ledger.is_current(&cluster.id, incarnation, &positions)).await? {
+        if self
+            .context
+            .persistently(|| ledger.is_current(&cluster.id, incarnation, &positions))
+            .await?
+        {
             if !survey.absent.is_empty() || !given_up.is_empty() {
-                self.persistently(|| ledger.mark_verified(incarnation)).await?;
+                self.context.persistently(|| ledger.mark_verified(incarnation)).await?;
             }
             return Ok(Recovered { source: None, missing: survey.absent });
         }
-        let recovery = self.persistently(|| ledger.begin_recovery()).await?;
+        let recovery = self.context.persistently(|| ledger.begin_recovery()).await?;
         // No copy can move any more, so these are final.
         let survey = self.survey(given_up, Some(recovery.mark())).await?;
         let source = survey.best_copy()?;
         let history = &survey.histories[&source];
-        self.persistently(|| recovery.clear()).await?;
+        self.context.persistently(|| recovery.clear()).await?;
         let policy = self.restore(&recovery, source, history).await?;
         let finish = || recovery.finish(history, policy.clone(), survey.generation, incarnation);
-        self.persistently(finish).await?;
+        self.context.persistently(finish).await?;
         tracing::warn!(event = "recovery", server = source.0, "rebuilt the catalog from a copy");
         // Reading it has the servers take in the new generation.
-        self.snapshot().await.map(|_| Recovered { source: Some(source), missing: survey.absent })
+        self.context
+            .snapshot()
+            .await
+            .map(|_| Recovered { source: Some(source), missing: survey.absent })
     }
 
     /// Waits until the cluster could lose a server and see its catalog restart, and still go on. Only
@@ -157,7 +164,7 @@ impl Maintenance {
                 Status::Unavailable.because(format!("server {source} failed during the recovery"))
             })?;
             let Some((last, _)) = page.records.last() else { return Ok(page.policy) };
-            self.persistently(|| recovery.restore(&page.records)).await?;
+            self.context.persistently(|| recovery.restore(&page.records)).await?;
             after = Some(last.clone());
         }
     }

@@ -9,7 +9,7 @@
 //! base is still the newest. If the lease lapses instead, the real file has never been touched.
 
 use futures::FutureExt;
-use sheaf_catalog::{DraftStart, Opening, Snapshot};
+use sheaf_catalog::{DraftStart, Opening};
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 use sheaf_core::folder::FilePolicy;
@@ -21,7 +21,7 @@ use sheaf_net::JoinHandle;
 
 #[cfg(doc)]
 use super::DraftAccess;
-use super::{DraftTicket, Maintenance};
+use super::{DraftTicket, StoreClient};
 use crate::attempt::Attempt;
 use crate::events;
 use crate::hold::Hold;
@@ -29,7 +29,7 @@ use crate::secure::Fallback;
 
 /// One open's membership of a draft. Dropping it is like dying: it ends when its lease lapses.
 pub struct Draft {
-    maintenance: Maintenance,
+    client: StoreClient,
     id: AttemptId,
     draft: RunId,
     policy: Policy,
@@ -40,7 +40,7 @@ pub struct Draft {
     _lease: JoinHandle<Result<(), SheafError>>,
 }
 
-impl Maintenance {
+impl StoreClient {
     /// Begins a draft of the next checkpoint of `file`, which no other open shares.
     pub async fn draft(&self, file: &FileName, opening: Opening) -> Result<Draft, SheafError> {
         Ok(self.draft_in(None, file, opening).await?.0)
@@ -56,14 +56,14 @@ impl Maintenance {
     ) -> Result<(Draft, DraftTicket), SheafError> {
         let (Attempt { id, policy, file_policy, .. }, mut holds) =
             self.begin(file, Purpose::Draft).await?;
-        let maintenance = self.clone();
+        let client = self.clone();
         let keep_lease = async move {
-            let lease = maintenance.resume(id).lease_holder();
-            let by_proxy = maintenance.context.renew_by_proxy(id, lease.every, None);
+            let lease = client.resume(id).lease_holder();
+            let by_proxy = client.context.renew_by_proxy(id, lease.every, None);
             lease.during(by_proxy.map(|never| match never {})).await
         };
         let mut draft = Draft {
-            maintenance: self.clone(),
+            client: self.clone(),
             id,
             draft: id.run,
             policy,
@@ -82,23 +82,6 @@ impl Maintenance {
             Err(failure) => self.end(id, Err(failure)).await,
         }
     }
-
-    /// Removes the drafts that have no open member in `snapshot`, and says whether there were any.
-    /// A later round frees their objects.
-    pub(super) async fn remove_abandoned_drafts(
-        &self,
-        snapshot: &Snapshot,
-    ) -> Result<bool, SheafError> {
-        let is_gone = |owner| snapshot.open.iter().all(|open| open.id.run != owner);
-        let is_abandoned = |(name, file): &(&FileName, &File)| {
-            name.draft_owner().is_some_and(is_gone) && file.members().all(is_gone)
-        };
-        let abandoned: Vec<_> = snapshot.files.iter().filter(is_abandoned).collect();
-        for (name, file) in &abandoned {
-            self.persistently(|| self.context.ledger.remove_draft(name, file)).await?;
-        }
-        Ok(!abandoned.is_empty())
-    }
 }
 
 impl Draft {
@@ -109,12 +92,7 @@ impl Draft {
 
     fn attempt(&self) -> Attempt<'_> {
         let (policy, last_epoch) = (self.policy.clone(), self.last_epoch);
-        Attempt {
-            policy,
-            file_policy: self.file_policy,
-            last_epoch,
-            ..self.maintenance.resume(self.id)
-        }
+        Attempt { policy, file_policy: self.file_policy, last_epoch, ..self.client.resume(self.id) }
     }
 
     async fn start(
@@ -130,7 +108,7 @@ impl Draft {
         let job = job.filter(|_| self.attempt().flat_folder().is_none());
         let (real, held, blank) = (&self.file, self.base.as_ref(), blank.as_ref());
         let start = DraftStart { real, opening, held, blank, job };
-        self.maintenance.context.ledger.start_draft(self.id, &start).await
+        self.client.context.ledger.start_draft(self.id, &start).await
     }
 
     async fn blank(&mut self) -> Result<KeptCheckpoint, SheafError> {
@@ -153,7 +131,7 @@ impl Draft {
     /// As [`Self::commit`], and leaves it to the caller to [clear up](Self::clear_up).
     pub async fn commit_and_leave(&mut self, declared: u64) -> Result<(), SheafError> {
         // The saves may have used servers that were added after the draft began.
-        self.maintenance = self.maintenance.up_to_date().await;
+        self.client = self.client.up_to_date().await;
         let outcome = self.secure_and_commit(self.attempt(), declared).await;
         self.leave(outcome.is_err()).await;
         outcome
@@ -164,7 +142,7 @@ impl Draft {
         mut attempt: Attempt<'_>,
         declared: u64,
     ) -> Result<(), SheafError> {
-        let (file, context) = (&self.file, &self.maintenance.context);
+        let (file, context) = (&self.file, &self.client.context);
         let revision = context.ledger.hold_draft(self.id, self.draft).await?;
         if revision.is_committed {
             return Ok(());
@@ -224,17 +202,17 @@ impl Draft {
     /// Stops being a member of the draft. One that may have left only some of its writes there
     /// `spoils` it for the others.
     pub async fn leave(&self, spoils: bool) {
-        let leave = || self.maintenance.context.ledger.leave_draft(self.id.run, self.draft, spoils);
-        self.maintenance.persistently(leave).await.ok();
+        let leave = || self.client.context.ledger.leave_draft(self.id.run, self.draft, spoils);
+        self.client.context.persistently(leave).await.ok();
     }
 
     /// Ends the attempt of an open that has left, and frees what it no longer needs. Whatever the
     /// catalog does not take now, the keeper clears up later.
     pub async fn clear_up(self) {
-        let Self { maintenance, id, .. } = &self;
-        maintenance.end(*id, Ok(())).await.ok();
-        if let Some(folder) = &maintenance.context.folder {
-            maintenance.reclaim_folder(folder, &[self.file.clone()].into()).await.ok();
+        let Self { client, id, .. } = &self;
+        client.end(*id, Ok(())).await.ok();
+        if let Some(folder) = &client.context.folder {
+            client.context.reclaim_folder(folder, &[self.file.clone()].into()).await.ok();
         }
     }
 }

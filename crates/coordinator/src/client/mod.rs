@@ -1,0 +1,169 @@
+//! A process's own access to a store, outside any job's collective call.
+//!
+//! The command, the mount, MPI-IO and maintenance use it to list, read, verify and remove files, to
+//! keep drafts, and to recover the catalog.
+
+mod draft;
+mod draft_access;
+mod extents;
+mod flat_attempt;
+mod open_checkpoint;
+mod recover;
+mod redundancy;
+mod verify;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
+use std::sync::Arc;
+
+pub use draft::Draft;
+pub(crate) use draft_access::FIRST_RANK_EPOCH;
+pub use draft_access::{Change, DraftAccess, DraftTicket};
+pub use flat_attempt::{CheckedImage, FlatAttempt};
+pub use open_checkpoint::OpenCheckpoint;
+pub use recover::Recovered;
+pub(crate) use redundancy::Degraded;
+use sheaf_catalog::Ledger;
+use sheaf_core::catalog_log::Policy;
+use sheaf_core::folder::Format;
+use sheaf_core::records::{File, KeptCheckpoint, Purpose};
+use sheaf_core::{AttemptId, Call, Cluster, FileName, RunId, SheafError, Status};
+use sheaf_net::{Host, Step};
+use sheaf_store::Folder;
+pub use verify::Verdict;
+
+use crate::Context;
+use crate::attempt::Attempt;
+use crate::pool::AggregatorPool;
+
+/// The job name under which a client's own attempts are recorded.
+const JOB: &str = "(keeper)";
+
+/// A client of a cluster or of a folder. Clones share their links.
+#[derive(Clone)]
+pub struct StoreClient {
+    pub(crate) context: Context,
+    pool: Arc<AggregatorPool>,
+}
+
+impl StoreClient {
+    /// Nothing is dialled until it is needed.
+    pub fn new(host: &Host, cluster: Arc<Cluster>, ledger: Ledger) -> Self {
+        Self::within(Context::new(host, cluster, ledger))
+    }
+
+    pub(crate) fn within(context: Context) -> Self {
+        let context = context.or_with_aggregators(Cluster::with_aggregators_in_servers);
+        Self { pool: Arc::new(AggregatorPool::new(&context, Vec::new())), context }
+    }
+
+    /// A client of the servers and aggregators that the cluster file has now.
+    pub async fn up_to_date(&self) -> Self {
+        self.context.renewed().await.map_or_else(|| self.clone(), Self::within)
+    }
+
+    /// Every file, with its kept checkpoints. Drafts are left out.
+    pub async fn files(&self) -> Result<BTreeMap<FileName, File>, SheafError> {
+        let mut files = self.context.snapshot().await?.files;
+        files.retain(|name, _| name.draft_owner().is_none());
+        Ok(files)
+    }
+
+    /// A file's record, which is empty if there is no such file.
+    pub async fn file(&self, name: &FileName) -> Result<File, SheafError> {
+        self.context.persistently(|| self.context.ledger.file(name)).await
+    }
+
+    /// Removes a file, and frees the space that no attempt in progress still needs.
+    pub async fn remove(&self, name: &FileName) -> Result<(), SheafError> {
+        let file = self.file(name).await?;
+        if file.kept.is_empty() {
+            if let Some(folder) = &self.context.folder {
+                // A job may have died in the file's first save.
+                self.context.reclaim_folder(folder, &BTreeSet::new()).await.ok();
+            }
+            // An earlier removal may have found no quorum, and a rollback would then undo it.
+            self.context.persistently(|| self.context.ledger.require_durable()).await?;
+            return Err(Status::NotCommitted.because(format!("there is no file {name}")));
+        }
+        if let Some(folder) = &self.context.folder {
+            return self.remove_from(folder, name, file).await;
+        }
+        let in_doubt = |SheafError { status, message }| {
+            status.because(format!(
+                "{message}. {name} may have been removed all the same, and then its space is freed \
+                 later: see `sheaf ls`"
+            ))
+        };
+        self.context.persistently(|| self.context.ledger.remove(name)).await.map_err(in_doubt)?;
+        self.context.reclaim_under(&file).await
+    }
+
+    /// The ordinary file goes first. If a save gets in between, its checkpoint is removed as well.
+    async fn remove_from(
+        &self,
+        folder: &Folder,
+        name: &FileName,
+        mut file: File,
+    ) -> Result<(), SheafError> {
+        while let Some(newest) = file.kept.last().map(|kept| kept.attempt) {
+            if file.format() == Format::Flat {
+                folder.unpublish(newest, name).await?;
+                self.context.host.step(Step::Unpublished).await;
+            }
+            file = self
+                .context
+                .persistently(|| self.context.ledger.remove_if_newest(name, newest))
+                .await?;
+        }
+        self.context.reclaim_folder(folder, &BTreeSet::new()).await.map(drop)
+    }
+
+    /// Deletes every object that nothing needs any more.
+    pub async fn reclaim(&self) -> Result<(), SheafError> {
+        self.context.reclaim().await
+    }
+
+    /// The cluster's policy, after setting how many checkpoints to `keep` if that is given.
+    pub async fn policy(&self, keep: Option<NonZero<u32>>) -> Result<Policy, SheafError> {
+        let change = |policy: Option<Policy>| {
+            policy.map(|policy| Policy { keep: keep.map_or(policy.keep, u32::from), ..policy })
+        };
+        let policy =
+            self.context.persistently(|| self.context.ledger.change_policy(change)).await?;
+        policy.ok_or_else(|| Status::Unavailable.because("no server has started yet"))
+    }
+
+    /// Starts a run of one attempt, and opens that. Gives it, and the checkpoints that it holds.
+    pub(crate) async fn begin(
+        &self,
+        file: &FileName,
+        purpose: Purpose,
+    ) -> Result<(Attempt<'_>, Vec<KeptCheckpoint>), SheafError> {
+        let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
+        let (mut attempt, ledger) = (self.resume(id), &self.context.ledger);
+        // This stands for a job's joining, and so outwaits a hiccup as that does.
+        let patience = attempt.patience.length(Status::Unavailable);
+        ledger.ask_for(patience, || ledger.start_run(JOB, id.run, None)).await?;
+        match attempt.open(file, purpose).await {
+            Ok(holds) => Ok((attempt, holds)),
+            Err(failure) => self.end(id, Err(failure)).await,
+        }
+    }
+
+    /// The attempt of such a run.
+    fn resume(&self, id: AttemptId) -> Attempt<'_> {
+        Attempt::new(&self.context, &self.pool, id, self.context.cluster.suspicion() * 5)
+    }
+
+    /// Ends such a run. Nobody else will ask for its outcome, so its record can go.
+    pub(crate) async fn end<T>(
+        &self,
+        id: AttemptId,
+        result: Result<T, SheafError>,
+    ) -> Result<T, SheafError> {
+        // If this fails, the attempt's lease will lapse instead.
+        self.context.ledger.forget_run(JOB, id.run).await.ok();
+        result
+    }
+}

@@ -1,0 +1,118 @@
+//! Finding the files that lack some of their redundancy.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use sheaf_catalog::Snapshot;
+use sheaf_core::image::Part;
+use sheaf_core::message::server::Health;
+use sheaf_core::records::{File, KeptCheckpoint};
+use sheaf_core::{FileName, ServerId, SheafError};
+
+use super::StoreClient;
+use crate::queries::manifest_batches;
+
+/// Parts that are gathered before the servers are asked to confirm them.
+const PARTS_AT_ONCE: usize = 1 << 16;
+
+/// What a file lacks of its full redundancy.
+#[derive(Default)]
+struct Damage {
+    parts: BTreeSet<Part>,
+    /// The size of checkpoints whose manifests cannot be read, so that nothing is known of them.
+    unknown_bytes: u64,
+}
+
+impl Damage {
+    fn bytes(&self) -> u64 {
+        self.parts.iter().map(|part| part.bytes).sum::<u64>() + self.unknown_bytes
+    }
+}
+
+/// What is remembered of a file that lacks redundancy.
+pub(crate) struct Degraded {
+    pub bytes: u64,
+    /// The servers that do not vouch for their parts.
+    pub servers: BTreeSet<ServerId>,
+}
+
+impl StoreClient {
+    /// How each server is, of those that answer.
+    pub async fn server_health(&self) -> BTreeMap<ServerId, Health> {
+        self.context.servers.health().await
+    }
+
+    /// How many stored bytes of kept checkpoints no server in service can vouch for just now.
+    pub async fn degraded_bytes(&self) -> Result<u64, SheafError> {
+        // The catalog may move on, and the reclaiming with it, while the servers are asked.
+        const TRIES: usize = 3;
+        let mut snapshot = self.context.snapshot().await?;
+        let mut degraded =
+            self.check_files(&snapshot, snapshot.files.keys().cloned().collect()).await;
+        for _ in 1..TRIES {
+            if degraded.is_empty() {
+                break;
+            }
+            let update = self.context.ledger.update(&mut snapshot).await?;
+            let is_stale = |name: &&FileName| update.is_whole || update.files.contains_key(*name);
+            let stale: BTreeSet<_> = degraded.keys().filter(is_stale).cloned().collect();
+            stale.iter().for_each(|name| _ = degraded.remove(name));
+            degraded.extend(self.check_files(&snapshot, stale).await);
+        }
+        Ok(degraded.values().map(|file| file.bytes).sum())
+    }
+
+    /// Those of the files `names` that lack redundancy.
+    pub(crate) async fn check_files(
+        &self,
+        snapshot: &Snapshot,
+        names: BTreeSet<FileName>,
+    ) -> BTreeMap<FileName, Degraded> {
+        let files = names.iter().filter_map(|name| snapshot.files.get_key_value(name));
+        let weighed = files.map(|(name, file)| {
+            ((name, file), file.kept.iter().map(|kept| kept.root.blob.length()).sum())
+        });
+        let (mut degraded, mut unconfirmed, mut parts) = (BTreeMap::new(), Vec::new(), 0);
+        for batch in manifest_batches(weighed) {
+            let reads = batch.into_iter().map(|(name, file)| self.parts_of(name, file));
+            for (name, damage) in join_all(reads).await {
+                parts += damage.parts.len();
+                unconfirmed.push((name, damage));
+            }
+            if parts >= PARTS_AT_ONCE {
+                degraded.append(&mut self.confirm(std::mem::take(&mut unconfirmed)).await);
+                parts = 0;
+            }
+        }
+        degraded.append(&mut self.confirm(unconfirmed).await);
+        degraded
+    }
+
+    /// All the parts of a file, none of them confirmed yet.
+    async fn parts_of(&self, name: &FileName, file: &File) -> (FileName, Damage) {
+        let mut damage = Damage::default();
+        for KeptCheckpoint { root, declared, .. } in &file.kept {
+            damage.parts.extend(&root.parts);
+            match self.context.parts_under(root).await {
+                Some(parts) => damage.parts.extend(parts),
+                None => damage.unknown_bytes += declared.max(&1),
+            }
+        }
+        (name.clone(), damage)
+    }
+
+    /// Asks the servers for the parts of all these files at once, and gives those that lack any.
+    async fn confirm(&self, files: Vec<(FileName, Damage)>) -> BTreeMap<FileName, Degraded> {
+        let parts: Vec<_> = files.iter().flat_map(|(_, damage)| damage.parts.clone()).collect();
+        let lacking = self.context.servers.confirm(parts.into_iter()).await;
+        let summarise = |(name, mut damage): (FileName, Damage)| {
+            damage.parts.retain(|part| {
+                self.context.is_retired(part.server)
+                    || lacking.contains_key(&(part.server, part.object))
+            });
+            let (bytes, servers) = (damage.bytes(), damage.parts.iter().map(|part| part.server));
+            (bytes > 0).then(|| (name, Degraded { bytes, servers: servers.collect() }))
+        };
+        files.into_iter().filter_map(summarise).collect()
+    }
+}
