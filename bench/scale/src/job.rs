@@ -12,7 +12,7 @@ use sheaf_core::extents::Extents;
 use sheaf_core::listing::NodeLists;
 use sheaf_core::message::job::{FAN_IN, Node};
 use sheaf_core::plan::{Census, Domains};
-use sheaf_core::summary::{Demand, Intent};
+use sheaf_core::summary::{CallSummary, Intent};
 use sheaf_core::table::{Overlaps, Table};
 use sheaf_core::{
     AggregatorId, ByteRange, Checkpoint, Cluster, FileName, NodeId, Piece, Rank, ServerId,
@@ -99,10 +99,11 @@ impl Job {
         let file = FileName::new("scale").expect("the name is good");
         let (number, size, arrays) = (Checkpoint(1), self.size(), Default::default());
         let intent = Intent::Save { file, number, size, inherit: true, arrays, replicated: 0 };
-        let merge = |a: Demand, b| a.merge(b).expect("the ranks agree");
+        let merge = |a: CallSummary, b| a.merge(b).expect("the ranks agree");
         let places = self.places();
         let of_node = |node| {
-            let demand = |(rank, table)| Demand::new(rank, intent.clone(), &table, cluster.stripe);
+            let demand =
+                |(rank, table)| CallSummary::new(rank, intent.clone(), &table, cluster.stripe);
             self.tables(node, &places).map(demand).reduce(merge).expect("a node has ranks")
         };
         self.gather(of_node, merge).iter().map(encode).collect()

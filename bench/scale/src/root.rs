@@ -17,7 +17,7 @@ use sheaf_core::message::server::Confirm;
 use sheaf_core::placement::Placement;
 use sheaf_core::plan::gather::gather;
 use sheaf_core::plan::{self, Census, Domains, Tally};
-use sheaf_core::summary::Demand;
+use sheaf_core::summary::CallSummary;
 use sheaf_core::{
     AttemptId, Boot, ByteRange, Call, Cluster, Epoch, NodeId, ObjectId, RunId, ServerId,
 };
@@ -67,8 +67,8 @@ fn receive<T: DeserializeOwned>(messages: &[Vec<u8>]) -> impl Iterator<Item = T>
     Vec::from(messages).into_iter().map(|message| decode(&message).expect("it was just encoded"))
 }
 
-pub fn merge(demands: &[Vec<u8>]) -> Demand {
-    let merge = |a: Demand, b| a.merge(b).expect("the ranks agree");
+pub fn merge(demands: &[Vec<u8>]) -> CallSummary {
+    let merge = |a: CallSummary, b| a.merge(b).expect("the ranks agree");
     receive(demands).reduce(merge).expect("a job has a node")
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use sheaf::Memory;
+use sheaf::RankMemory;
 
 use crate::datatype::{Element, Representation};
 use crate::error::{Class, Result};
@@ -47,7 +47,7 @@ impl Buffer {
         Self { layout: Layout::default(), converted: None }
     }
 
-    pub fn memory(&self) -> Arc<dyn Memory> {
+    pub fn memory(&self) -> Arc<dyn RankMemory> {
         self.converted.clone().map_or_else(|| Arc::new(Addresses) as _, |converted| converted as _)
     }
 

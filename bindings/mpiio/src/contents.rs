@@ -6,8 +6,8 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use sheaf::Memory;
-use sheaf::drafts::{FileName, RunId, Span};
+use sheaf::RankMemory;
+use sheaf::drafts::{FileName, MemorySpan, RunId};
 
 use crate::budget::BUDGET;
 use crate::draft;
@@ -48,7 +48,7 @@ impl fmt::Display for Name {
 /// The runs of one access. Those of a write do not overlap each other.
 pub trait Runs: Sync {
     /// Each run with its position in memory, in the order of the view.
-    fn spans(&self) -> Box<dyn Iterator<Item = Span> + Send + '_>;
+    fn spans(&self) -> Box<dyn Iterator<Item = MemorySpan> + Send + '_>;
 
     /// How many bytes they have.
     fn length(&self) -> u64 {
@@ -56,14 +56,14 @@ pub trait Runs: Sync {
     }
 }
 
-impl Runs for Span {
-    fn spans(&self) -> Box<dyn Iterator<Item = Span> + Send + '_> {
+impl Runs for MemorySpan {
+    fn spans(&self) -> Box<dyn Iterator<Item = MemorySpan> + Send + '_> {
         Box::new(std::iter::once(*self))
     }
 }
 
 impl Runs for Access {
-    fn spans(&self) -> Box<dyn Iterator<Item = Span> + Send + '_> {
+    fn spans(&self) -> Box<dyn Iterator<Item = MemorySpan> + Send + '_> {
         Box::new(self.spans())
     }
 
@@ -88,10 +88,10 @@ pub trait Contents: Send {
 
     /// Writes `runs`, and makes the file as long as that needs. Where the runs of several ranks
     /// overlap, each byte is that of one of them.
-    fn write(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<()>;
+    fn write(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<()>;
 
     /// Reads `runs` up to the end of the file, and says how many bytes that was.
-    fn read(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<u64>;
+    fn read(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<u64>;
 
     /// Lets other processes see what the ranks of `comm` have written, and lets those ranks see
     /// what others have published. It need not be durable. Without this call a read may be stale.

@@ -23,7 +23,7 @@ mod team;
 
 use std::sync::Arc;
 
-use sheaf::Memory;
+use sheaf::RankMemory;
 use sheaf::drafts::{ByteRange, Draft, FIRST_REVISION, FileName, MAX_DEPTH, Opening, RunId};
 use sheaf::drafts::{decode, encode};
 
@@ -110,7 +110,7 @@ impl DraftContents {
     }
 
     /// Takes a write that only this rank need see for now.
-    fn write_alone(&mut self, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<()> {
+    fn write_alone(&mut self, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<()> {
         if is_fine_grained(runs) && !self.stored.is_late() {
             self.buffer.flush(&mut self.stored)?;
             self.stored.add_alone(false)?;
@@ -119,7 +119,7 @@ impl DraftContents {
         self.buffer.write(&mut self.stored, runs, &*memory)
     }
 
-    fn write_independent(&mut self, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<()> {
+    fn write_independent(&mut self, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<()> {
         if !self.stored.has_one_rank() && self.order.note_independent(hull_of(runs)) {
             self.buffer.flush(&mut self.stored)?;
             self.stored.become_late();
@@ -131,7 +131,7 @@ impl DraftContents {
         &mut self,
         comm: Comm,
         runs: &dyn Runs,
-        memory: Arc<dyn Memory>,
+        memory: Arc<dyn RankMemory>,
     ) -> Result<()> {
         let is_large = runs.length() >= BULK || is_fine_grained(runs);
         // No rank can have more than this without being large.
@@ -214,7 +214,12 @@ impl DraftContents {
         Ok(!is_direct || is_fine_grained(runs) || (comm.size > 1 && is_shared_work()))
     }
 
-    fn read_stored(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<u64> {
+    fn read_stored(
+        &mut self,
+        comm: Comm,
+        runs: &dyn Runs,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<u64> {
         let ready = self.stored.prepare_read(runs).and_then(|()| self.needs_load(comm, runs));
         if comm.max(comm.agree(ready)?.into()) == 0 {
             return comm.agree(self.stored.read_directly(runs, &*memory));
@@ -261,7 +266,7 @@ impl Contents for DraftContents {
         self.stored.resize(comm, size, only_grows)
     }
 
-    fn write(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<()> {
+    fn write(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<()> {
         self.unless_ended()?;
         self.has_changed |= runs.length() > 0;
         if comm.size == 1 {
@@ -275,7 +280,7 @@ impl Contents for DraftContents {
         self.publish_to(comm, Goal::Visible)
     }
 
-    fn read(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<u64> {
+    fn read(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<u64> {
         self.unless_ended()?;
         if comm.size > 1 && self.mode.writes {
             self.publish_to(comm, Goal::Visible)?;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf::Memory;
+use sheaf::RankMemory;
 
 use crate::error::{Class, Result};
 use crate::layout::Layout;
@@ -126,13 +126,13 @@ pub struct Converted {
     signature: Signature,
     /// Where in `memory` the data is.
     layout: Layout,
-    memory: Arc<dyn Memory>,
+    memory: Arc<dyn RankMemory>,
     /// Numbers of which only some bytes have been read, with a bit for each of those.
     incomplete: Mutex<BTreeMap<u64, ([u8; WIDEST], u32)>>,
 }
 
 impl Converted {
-    pub fn new(signature: Signature, layout: Layout, memory: Arc<dyn Memory>) -> Self {
+    pub fn new(signature: Signature, layout: Layout, memory: Arc<dyn RankMemory>) -> Self {
         Self { signature, layout, memory, incomplete: Mutex::default() }
     }
 
@@ -187,7 +187,7 @@ impl Converted {
     }
 }
 
-impl Memory for Converted {
+impl RankMemory for Converted {
     fn read(&self, mut position: u64, mut into: &mut [u8]) {
         let (mut native, mut external) = ([0; BATCH * WIDEST], [0; BATCH * WIDEST]);
         while !into.is_empty() {
@@ -263,7 +263,7 @@ mod tests {
 
     struct Bytes(Mutex<Vec<u8>>);
 
-    impl Memory for Bytes {
+    impl RankMemory for Bytes {
         fn read(&self, position: u64, into: &mut [u8]) {
             into.copy_from_slice(&self.0.lock()[position as usize..][..into.len()]);
         }

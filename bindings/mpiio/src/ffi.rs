@@ -9,7 +9,7 @@ use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use parking_lot::Mutex;
-use sheaf::Memory;
+use sheaf::RankMemory;
 use sheaf::drafts::FileName;
 
 use crate::background::Completion;
@@ -232,7 +232,7 @@ extern "C" fn core_capacity(file: &Handle, wanted: Option<&u64>) -> u64 {
 /// buffer has ended, at the addresses that the call's arguments describe.
 pub struct Addresses;
 
-impl Memory for Addresses {
+impl RankMemory for Addresses {
     fn read(&self, address: u64, into: &mut [u8]) {
         let from = std::ptr::with_exposed_provenance::<u8>(address as usize);
         // SAFETY: MPI requires those addresses to be readable; and `into` is the library's own.

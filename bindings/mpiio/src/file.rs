@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf::Memory;
+use sheaf::RankMemory;
 use sheaf::drafts::{MAX_FILE_SIZE, RunId};
 
 use crate::budget::{self, State};
@@ -247,7 +247,7 @@ impl File {
         &mut self,
         Transfer { writes, together }: Transfer,
         access: Result<Access>,
-        memory: Arc<dyn Memory>,
+        memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         self.with(together, |share, comm| share.transfer(comm, writes, access, memory))
     }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use sheaf::Memory;
+use sheaf::RankMemory;
 
 use crate::contents::Contents;
 use crate::error::{Error, Result};
@@ -73,20 +73,30 @@ impl Share {
         comm: Comm,
         writes: bool,
         access: Result<Access>,
-        memory: Arc<dyn Memory>,
+        memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let access = comm.agree(self.check().and(access))?;
         if writes { self.write(comm, &access, memory) } else { self.read(comm, &access, memory) }
     }
 
-    pub fn read(&mut self, comm: Comm, access: &Access, memory: Arc<dyn Memory>) -> Result<u64> {
+    pub fn read(
+        &mut self,
+        comm: Comm,
+        access: &Access,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<u64> {
         if let Some(file) = self.contents.as_ordinary() {
             return file.read_access(comm, access, &*memory);
         }
         self.contents.read(comm, access, memory)
     }
 
-    pub fn write(&mut self, comm: Comm, access: &Access, memory: Arc<dyn Memory>) -> Result<u64> {
+    pub fn write(
+        &mut self,
+        comm: Comm,
+        access: &Access,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<u64> {
         self.declared += access.length;
         self.is_unsynced |= access.length > 0;
         let written = match self.contents.as_ordinary() {

@@ -5,7 +5,7 @@ mod parts;
 use std::ops::Range;
 
 use sheaf::Piece;
-use sheaf::drafts::{MAX_FILE_SIZE, Span};
+use sheaf::drafts::{MAX_FILE_SIZE, MemorySpan};
 
 use crate::datatype::{Element, Representation};
 use crate::error::{Class, Result};
@@ -150,7 +150,7 @@ impl Access {
     }
 
     /// The runs that are contiguous both in the file and in memory, each with its address.
-    pub fn spans(&self) -> impl Iterator<Item = Span> {
+    pub fn spans(&self) -> impl Iterator<Item = MemorySpan> {
         let mut done = 0;
         std::iter::from_fn(move || {
             (done < self.length).then(|| {

@@ -17,7 +17,7 @@ use crate::shared::LocalPart;
 use crate::walker::{Sources, Walker};
 
 pub async fn load(walker: Arc<Walker>) -> Result<Done, AggregatorError> {
-    let (mut walk, mut pipeline) = (walker.walk(Overlaps::Echo), Pipeline::new());
+    let (mut walk, mut pipeline) = (walker.walk(Overlaps::Allow), Pipeline::new());
     while let Some((window, room)) = walker.next_window(&mut walk).await? {
         pipeline.push(walker.aggregator.host.task(load_window(walker.clone(), window, room)))?;
     }
@@ -88,7 +88,7 @@ async fn deliver(walker: &Walker, window: &[u8], parcel: Parcel) -> Result<(), A
     let (node, permit) = (walker.holders[parcel.source], walker.room_for(&parcel).await);
     let mut bytes = Buffer::new(parcel.bytes).holding(permit);
     parcel.gather(window, &mut bytes);
-    let request = Deliver(Pull { attempt: walker.attempt, shares: parcel.shares });
+    let request = Deliver(Pull { attempt: walker.attempt, ranks: parcel.ranks });
     walker.nodes.ask(node, request, vec![bytes.freeze()]).await?;
     walker.count(node, parcel.bytes, 0);
     Ok(())

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use sheaf_core::message::Request;
 use sheaf_core::message::job::{
-    Deliver, DeliverWindow, Direction, List, Listed, Node, PingRanks, Pull, PullWindow, Sharing,
+    CopyResult, Deliver, DeliverWindow, Direction, List, Listed, Node, PingRanks, Pull, PullWindow,
     Stale, WindowMap,
 };
 use sheaf_net::{Buffer, Lease};
@@ -33,7 +33,7 @@ pub trait LocalNode: Send + Sync {
         map: WindowMap,
         direction: Direction,
         lease: Lease,
-    ) -> Result<Sharing, Stale>;
+    ) -> Result<CopyResult, Stale>;
 
     /// Ends once every rank of the node has answered.
     async fn ping_ranks(&self) -> Result<(), Stale>;
@@ -112,26 +112,26 @@ impl NodeRequest for PingRanks {
 
 /// The leader in this process is asked to [`LocalNode::copy_shared`] instead.
 impl NodeRequest for PullWindow {
-    type Answer = Sharing;
+    type Answer = CopyResult;
 
     async fn ask_directly(
         self,
         _: &dyn LocalNode,
         _: Vec<Bytes>,
-    ) -> Result<(Sharing, Bytes), Stale> {
-        Ok((Sharing::Unavailable, Bytes::new()))
+    ) -> Result<(CopyResult, Bytes), Stale> {
+        Ok((CopyResult::Unavailable, Bytes::new()))
     }
 }
 
 /// The leader in this process is asked to [`LocalNode::copy_shared`] instead.
 impl NodeRequest for DeliverWindow {
-    type Answer = Sharing;
+    type Answer = CopyResult;
 
     async fn ask_directly(
         self,
         _: &dyn LocalNode,
         _: Vec<Bytes>,
-    ) -> Result<(Sharing, Bytes), Stale> {
-        Ok((Sharing::Unavailable, Bytes::new()))
+    ) -> Result<(CopyResult, Bytes), Stale> {
+        Ok((CopyResult::Unavailable, Bytes::new()))
     }
 }

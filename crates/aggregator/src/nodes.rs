@@ -114,7 +114,7 @@ impl Nodes {
                 listings.lock().confirm(attempt, known.edition);
                 Ok((known.listing, 0))
             }
-            (Listed::Anew(edition, listing), _) if listing.answers(range, limit) => {
+            (Listed::Changed(edition, listing), _) if listing.answers(range, limit) => {
                 let sent = listing.ranks.iter().map(|(_, extents)| extents.encoded_len()).sum();
                 let listing = Arc::new(listing);
                 listings.lock().keep(attempt, edition, range, &listing, room);

@@ -96,7 +96,7 @@ async fn pull(
     mut parcel: Parcel,
 ) -> Result<(Parcel, Bytes, Permit), AggregatorError> {
     let (node, permit) = (walker.holders[parcel.source], walker.room_for(&parcel).await);
-    let request = Pull { attempt: walker.attempt, shares: std::mem::take(&mut parcel.shares) };
+    let request = Pull { attempt: walker.attempt, ranks: std::mem::take(&mut parcel.ranks) };
     let ((), bytes) = walker.nodes.ask(node, request, Vec::new()).await?;
     if bytes.len() != parcel.bytes {
         return Err(AggregatorError::Node(format!(

@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use sheaf_core::NodeId;
 use sheaf_core::message::aggregator::AggregatorError;
-use sheaf_core::message::job::{DeliverWindow, Direction, PullWindow, Sharing, WindowMap};
+use sheaf_core::message::job::{CopyResult, DeliverWindow, Direction, PullWindow, WindowMap};
 use sheaf_core::window::Window;
 use sheaf_net::{Buffer, Lease};
 
@@ -28,7 +28,7 @@ pub struct LocalPart<'a> {
 
 impl Walker {
     fn map(&self, window: &Window, source: usize) -> Option<WindowMap> {
-        let ranks = window.placements(source, &self.aggregator.cluster)?;
+        let ranks = window.places_of(source, &self.aggregator.cluster)?;
         Some(WindowMap { attempt: self.attempt, length: window.extents.bytes() as u32, ranks })
     }
 
@@ -75,7 +75,7 @@ impl Walker {
     pub async fn pull_whole(&self, window: &Window) -> Result<Option<Bytes>, AggregatorError> {
         let Some((node, map)) = self.sole_holder(window) else { return Ok(None) };
         let (sharing, bytes) = self.nodes.ask(node, PullWindow(map), Vec::new()).await?;
-        if sharing == Sharing::Copied && bytes.len() as u64 != window.extents.bytes() {
+        if sharing == CopyResult::Copied && bytes.len() as u64 != window.extents.bytes() {
             return Err(AggregatorError::Node(format!(
                 "node {node} sent other bytes than it had listed"
             )));
@@ -96,11 +96,11 @@ impl Walker {
     }
 
     /// Counts `bytes` if they were copied, and says whether they were.
-    fn note(&self, node: NodeId, sharing: Sharing, bytes: usize) -> bool {
+    fn note(&self, node: NodeId, sharing: CopyResult, bytes: usize) -> bool {
         match sharing {
-            Sharing::Copied => self.count(node, bytes, 0),
-            Sharing::Unavailable => self.nodes.use_only_parcels(node),
+            CopyResult::Copied => self.count(node, bytes, 0),
+            CopyResult::Unavailable => self.nodes.use_only_parcels(node),
         }
-        sharing == Sharing::Copied
+        sharing == CopyResult::Copied
     }
 }

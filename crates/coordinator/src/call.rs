@@ -14,7 +14,7 @@ use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::job::Node;
 use sheaf_core::plan::{Census, Domains};
 use sheaf_core::records::{KeptCheckpoint, Purpose};
-use sheaf_core::summary::{Demand, Intent, Summary};
+use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::{AttemptId, ByteRange, Call, Checkpoint, FileName, Outcome, SheafError, Status};
 use sheaf_net::Step;
 
@@ -68,7 +68,7 @@ impl Coordinator {
     pub async fn conduct(
         &mut self,
         id: AttemptId,
-        summary: Summary,
+        summary: SummaryResult,
         tree: &dyn CensusSource,
     ) -> Outcome {
         self.follow_cluster_file().await;
@@ -130,7 +130,7 @@ struct Conduct<'a> {
 
 impl<'a> Conduct<'a> {
     /// Gives an outcome that is on record.
-    async fn decide(&mut self, summary: Summary) -> Outcome {
+    async fn decide(&mut self, summary: SummaryResult) -> Outcome {
         let context = self.attempt.context;
         let pings = keep_pinging(context, self.tree, self.attempt.patience.clone());
         let result = tokio::select! {
@@ -145,7 +145,7 @@ impl<'a> Conduct<'a> {
     }
 
     /// Gives an outcome that is on record, or a failure that has yet to be.
-    async fn run(&mut self, summary: Summary) -> Result<Outcome, SheafError> {
+    async fn run(&mut self, summary: SummaryResult) -> Result<Outcome, SheafError> {
         let demand = summary?;
         (self.attempt.report.bytes, self.attempt.report.pieces) = (demand.bytes, demand.pieces);
         let lease = self.attempt.lease_holder();
@@ -182,7 +182,7 @@ impl<'a> Conduct<'a> {
     async fn save_over(
         &mut self,
         file: &FileName,
-        demand: Demand,
+        demand: CallSummary,
         size: u64,
         base: Option<&KeptCheckpoint>,
     ) -> Result<Root, SheafError> {
@@ -193,7 +193,7 @@ impl<'a> Conduct<'a> {
 
     async fn save(
         &mut self,
-        demand: Demand,
+        demand: CallSummary,
         size: u64,
         base: Option<&KeptCheckpoint>,
     ) -> Result<Root, SheafError> {
@@ -244,7 +244,7 @@ impl<'a> Conduct<'a> {
         Ok(Hold::new(&self.attempt, file, found?))
     }
 
-    async fn load(&mut self, demand: Demand, kept: &KeptCheckpoint) -> Result<(), SheafError> {
+    async fn load(&mut self, demand: CallSummary, kept: &KeptCheckpoint) -> Result<(), SheafError> {
         (self.attempt.report.checkpoint, self.attempt.report.file_size) = (kept.number, kept.size);
         self.attempt.report.saved_by = Some(kept.attempt);
         demand.check_size(kept.size)?;

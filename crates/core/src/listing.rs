@@ -36,7 +36,7 @@ impl RankList {
 #[derive(Debug, Clone, Default)]
 pub struct NodeLists {
     ranks: BTreeMap<Rank, Arc<RankList>>,
-    edition: ListVersion,
+    version: ListVersion,
 }
 
 impl NodeLists {
@@ -44,7 +44,7 @@ impl NodeLists {
     /// past those before it, as it must.
     #[must_use]
     pub fn describe(&mut self, rank: Rank, first: bool, batch: Extents) -> bool {
-        self.edition.0 += 1;
+        self.version.0 += 1;
         let list = self.ranks.entry(rank).or_default();
         if first {
             *list = Arc::default();
@@ -53,8 +53,8 @@ impl NodeLists {
     }
 
     /// Whatever was worked out from the lists holds for as long as this stays the same.
-    pub fn edition(&self) -> ListVersion {
-        self.edition
+    pub fn version(&self) -> ListVersion {
+        self.version
     }
 
     /// How much of each cell this node holds.

@@ -87,7 +87,7 @@ impl fmt::Display for Intent {
 
 /// What some ranks ask for, all of them alike.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Demand {
+pub struct CallSummary {
     /// The lowest of the ranks.
     pub rank: Rank,
     /// What they ask for.
@@ -103,9 +103,9 @@ pub struct Demand {
 }
 
 /// A demand, or the first thing found wrong with it.
-pub type Summary = Result<Demand, SheafError>;
+pub type SummaryResult = Result<CallSummary, SheafError>;
 
-impl Demand {
+impl CallSummary {
     /// What one rank asks for.
     pub fn new(rank: Rank, intent: Intent, table: &Table, stripe: u64) -> Self {
         let (bytes, pieces) = table.totals();
@@ -121,7 +121,7 @@ impl Demand {
     }
 
     /// What two sets of ranks ask for together.
-    pub fn merge(self, other: Self) -> Summary {
+    pub fn merge(self, other: Self) -> SummaryResult {
         let (mut low, high) = if self.rank <= other.rank { (self, other) } else { (other, self) };
         if low.intent != high.intent {
             let [ours, theirs] = low.intent.contrast(&high.intent);

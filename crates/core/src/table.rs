@@ -31,7 +31,7 @@ pub enum Overlaps {
     /// In a write, it is an error.
     Refuse,
     /// In a read, the byte is fetched once and then copied.
-    Echo,
+    Allow,
 }
 
 /// What is wrong with a list of pieces. Reads well after "rank 17's".
@@ -55,7 +55,7 @@ pub struct Table {
     /// it. Then the pieces that only repeat bytes of those.
     placed: Vec<Placed>,
     primaries: usize,
-    has_echoes: bool,
+    has_overlaps: bool,
     /// Of [`Self::ranges`]. A long table is larger than any cache, so they get no pass of their own.
     bytes: u64,
     range_count: u64,
@@ -96,12 +96,12 @@ impl Table {
         }
         placed.sort_unstable_by_key(|placed| placed.range.start);
         let mut table = Self { placed, ..Self::default() };
-        table.separate_echoes(overlaps)?;
+        table.separate_repeats(overlaps)?;
         Ok(table)
     }
 
     /// Moves each piece that is the first to cover some byte to the front, in order.
-    fn separate_echoes(&mut self, overlaps: Overlaps) -> Result<(), BadPiece> {
+    fn separate_repeats(&mut self, overlaps: Overlaps) -> Result<(), BadPiece> {
         let mut last = ByteRange::default();
         for index in 0..self.placed.len() {
             let range = self.placed[index].range;
@@ -109,7 +109,7 @@ impl Table {
                 if overlaps == Overlaps::Refuse {
                     return Err(BadPiece::Overlap(range, last));
                 }
-                self.has_echoes = true;
+                self.has_overlaps = true;
             }
             if range.end > last.end {
                 self.bytes += range.end - range.start.max(last.end);
@@ -137,9 +137,9 @@ impl Table {
     }
 
     /// The copies that complete a read: from a position, to a position, and how many bytes.
-    pub fn echoes(&self) -> impl Iterator<Item = (u64, u64, u64)> + '_ {
+    pub fn overlap_copies(&self) -> impl Iterator<Item = (u64, u64, u64)> + '_ {
         let (primaries, whole) = self.placed.split_at(self.primaries);
-        let pairs = if self.has_echoes { primaries } else { &[] }.windows(2);
+        let pairs = if self.has_overlaps { primaries } else { &[] }.windows(2);
         let heads = pairs.filter_map(|pair| pair[1].cut_to(pair[0].range));
         heads.chain(whole.iter().copied()).flat_map(|echo| {
             self.within(echo.range).map(move |source| {
@@ -169,7 +169,7 @@ impl Table {
 
     /// Whether building it again for this size and these rules would succeed.
     pub fn suits(&self, file_size: u64, overlaps: Overlaps) -> bool {
-        (overlaps == Overlaps::Echo || !self.has_echoes)
+        (overlaps == Overlaps::Allow || !self.has_overlaps)
             && self.furthest().is_none_or(|range| range.end <= file_size)
     }
 
@@ -194,7 +194,7 @@ mod tests {
         fn a_read_fills_every_piece_however_they_overlap(
             list in prop::collection::vec((0..200u64, 0..40u64), 0..40),
         ) {
-            let table = Table::of_buffer(&pieces(&list), 240, Overlaps::Echo).unwrap();
+            let table = Table::of_buffer(&pieces(&list), 240, Overlaps::Allow).unwrap();
             let expected: Vec<u64> = list.iter().flat_map(|&(at, length)| at..at + length).collect();
             let mut memory = vec![u64::MAX; expected.len()];
             for Placed { range, position } in table.within(ByteRange::ALL) {
@@ -202,7 +202,7 @@ mod tests {
                     memory[position as usize + step] = offset;
                 }
             }
-            for (from, to, length) in table.echoes() {
+            for (from, to, length) in table.overlap_copies() {
                 memory.copy_within(ByteRange::at(from, length).indices(), to as usize);
             }
             prop_assert_eq!(memory, expected);

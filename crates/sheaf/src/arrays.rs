@@ -17,7 +17,7 @@ use sheaf_core::{AttemptId, Checkpoint, Outcome, Piece, Rank, SheafError, Status
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::memory::{Borrowed, Region};
-use crate::{Job, Member, Request, View, ViewMut};
+use crate::{CallArguments, Job, Member, View, ViewMut};
 
 /// A table of more rows than this would take more memory than is likely to be there.
 const MAX_ROWS: u64 = 1 << 28;
@@ -113,7 +113,7 @@ impl Job {
         let rows = holdings.rows(&pinned.arrays, |_| true);
         // SAFETY: the views are borrowed exclusively for the whole call.
         let outcome = self.run(async |member| unsafe {
-            call_with_rows(member, Request::LoadPinned(pinned), rows).await
+            call_with_rows(member, CallArguments::LoadPinned(pinned), rows).await
         });
         self.loaded = outcome.is_ok().then(|| pinned.arrays.clone());
         outcome
@@ -127,7 +127,9 @@ impl Job {
     /// As [`Self::read_all`], from a checkpoint that has been found already.
     pub fn read_pinned(&mut self, pinned: &Pinned, pieces: &[Piece], buffer: &mut [u8]) -> Outcome {
         // SAFETY: the buffer is borrowed exclusively for the whole call.
-        unsafe { self.call(Request::LoadPinned(pinned), pieces, buffer.as_mut_ptr(), buffer.len()) }
+        unsafe {
+            self.call(CallArguments::LoadPinned(pinned), pieces, buffer.as_mut_ptr(), buffer.len())
+        }
     }
 }
 
@@ -188,8 +190,12 @@ pub(crate) async unsafe fn save(
         Err(why) => return member.refuse(Status::Invalid.because(why)).await,
     };
     let rows = holdings.rows(&arrays, |block| rank == Rank(0) || !block.is_replicated());
-    let request =
-        Request::SaveArrays { file, number, arrays: &arrays, replicated: holdings.replicated() };
+    let request = CallArguments::SaveArrays {
+        file,
+        number,
+        arrays: &arrays,
+        replicated: holdings.replicated(),
+    };
     // SAFETY: the rows lie within the regions, and a save never writes to them.
     unsafe { call_with_rows(member, request, rows).await }
 }
@@ -198,7 +204,7 @@ pub(crate) async unsafe fn save(
 /// The rows' positions must be addresses that stay valid for the request until this ends.
 async unsafe fn call_with_rows(
     member: &mut Member,
-    request: Request<'_>,
+    request: CallArguments<'_>,
     blocks: Result<Vec<Rows>, String>,
 ) -> Outcome {
     let counted = blocks.and_then(|blocks| {

@@ -17,7 +17,7 @@ use crate::exiting::block_on;
 use crate::job::{call_with_buffer, internal_error};
 use crate::log::log_failure;
 use crate::memory::Region;
-use crate::{Job, Member, Metadata, Request, View};
+use crate::{CallArguments, Job, Member, Metadata, View};
 
 /// Copies begin at multiples of this, which suits every type and the processor's cache.
 const ALIGNMENT: usize = 64;
@@ -168,8 +168,12 @@ impl Job {
         }
         let ([pieces, buffer], count) = (regions, pieces.len());
         self.begin(async move |member| {
-            let request =
-                Request::Save { file: &file, number: checkpoint, size: file_size, inherit: true };
+            let request = CallArguments::Save {
+                file: &file,
+                number: checkpoint,
+                size: file_size,
+                inherit: true,
+            };
             // SAFETY: as in `begin_save_from`; and a copy is aligned as well as the original.
             unsafe {
                 let pieces = std::slice::from_raw_parts(pieces.pointer().cast(), count);

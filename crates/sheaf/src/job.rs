@@ -17,7 +17,7 @@ use sheaf_net::os::{Location, Runtime, Site};
 use crate::background::Background;
 use crate::exiting::block_on;
 use crate::memory::{Borrowed, Region};
-use crate::{Member, Request, Settings};
+use crate::{CallArguments, Member, Settings};
 
 /// This process's place in a job. Dropping it without [`Job::leave`] is like dying.
 pub struct Job {
@@ -75,7 +75,8 @@ impl Job {
         pieces: &[Piece],
         buffer: &[u8],
     ) -> Outcome {
-        let request = Request::Save { file, number: checkpoint, size: file_size, inherit: true };
+        let request =
+            CallArguments::Save { file, number: checkpoint, size: file_size, inherit: true };
         self.write(request, pieces, buffer)
     }
 
@@ -88,11 +89,12 @@ impl Job {
         pieces: &[Piece],
         buffer: &[u8],
     ) -> Outcome {
-        let request = Request::Save { file, number: checkpoint, size: file_size, inherit: false };
+        let request =
+            CallArguments::Save { file, number: checkpoint, size: file_size, inherit: false };
         self.write(request, pieces, buffer)
     }
 
-    fn write(&mut self, request: Request<'_>, pieces: &[Piece], buffer: &[u8]) -> Outcome {
+    fn write(&mut self, request: CallArguments<'_>, pieces: &[Piece], buffer: &[u8]) -> Outcome {
         // SAFETY: the buffer is borrowed for the whole call, and a save never writes to it.
         unsafe { self.call(request, pieces, buffer.as_ptr().cast_mut(), buffer.len()) }
     }
@@ -106,7 +108,7 @@ impl Job {
         pieces: &[Piece],
         buffer: &mut [u8],
     ) -> Outcome {
-        let request = Request::Load { file, number: checkpoint };
+        let request = CallArguments::Load { file, number: checkpoint };
         // SAFETY: the buffer is borrowed exclusively for the whole call.
         unsafe { self.call(request, pieces, buffer.as_mut_ptr(), buffer.len()) }
     }
@@ -116,7 +118,7 @@ impl Job {
     /// the pieces' lengths, whichever is less: for reading in a save, and for writing in a load.
     pub(crate) unsafe fn call(
         &mut self,
-        request: Request<'_>,
+        request: CallArguments<'_>,
         pieces: &[Piece],
         start: *mut u8,
         length: usize,
@@ -151,7 +153,7 @@ impl Job {
 /// As for [`Job::call`].
 pub(crate) async unsafe fn call_with_buffer(
     member: &mut Member,
-    request: Request<'_>,
+    request: CallArguments<'_>,
     pieces: &[Piece],
     Region { start, length }: Region,
 ) -> Outcome {

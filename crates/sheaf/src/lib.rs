@@ -20,6 +20,7 @@
 //! [`Job`] is a blocking wrapper around [`Member`], which is one rank, and which runs its node's
 //! leader too if it is the first on the node to arrive.
 
+mod arguments;
 mod arrays;
 mod background;
 pub mod drafts;
@@ -32,18 +33,17 @@ mod loan;
 mod log;
 mod member;
 mod memory;
-mod request;
 mod settings;
 mod view;
 
+pub use arguments::CallArguments;
 pub use arrays::Pinned;
 pub use background::{Buffers, Saving};
 pub use job::Job;
 pub use launcher::{launch_name, launch_rank};
 pub use log::log_to_stderr;
 pub use member::Member;
-pub use memory::Memory;
-pub use request::Request;
+pub use memory::RankMemory;
 pub use settings::Settings;
 pub use sheaf_core::arrays::{
     Array, ArrayMetadata, Attributes, Block, Contents, Element, Metadata, Order, Value,
@@ -53,4 +53,4 @@ pub use sheaf_core::plan::Domains;
 pub use sheaf_core::{Checkpoint, Outcome, Piece, Rank, Report, SheafError, Status};
 pub use sheaf_net::Interface;
 pub use sheaf_net::os::Location;
-pub use view::{Cell, View, ViewMut};
+pub use view::{ArrayElement, View, ViewMut};

@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use sheaf_core::message::job::{
-    CopyShared, Deliver, Direction, PingRanks, Placement, Pull, RankRanges, SharedName, Sharing,
-    Stale,
+    CopyResult, CopyShared, Deliver, Direction, PingRanks, Pull, RankPlaces, RankRanges,
+    SharedName, Stale,
 };
 use sheaf_core::table::Table;
 use sheaf_core::{AttemptId, ByteRange};
 use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, SharedMemory, Step};
 
-use crate::Memory;
+use crate::RankMemory;
 
 /// Tiny, unsorted pieces each miss the processor's cache, so each is fetched this many pieces
 /// early.
@@ -31,7 +31,7 @@ pub enum Access {
 struct Loan {
     attempt: AttemptId,
     table: Arc<Table>,
-    memory: Arc<dyn Memory>,
+    memory: Arc<dyn RankMemory>,
     access: Access,
 }
 
@@ -75,7 +75,7 @@ impl Lender {
         &self,
         attempt: AttemptId,
         table: Arc<Table>,
-        memory: Arc<dyn Memory>,
+        memory: Arc<dyn RankMemory>,
         access: Access,
     ) -> LoanGuard<'_> {
         *self.loan.lock() = Some(Loan { attempt, table, memory, access });
@@ -90,7 +90,7 @@ impl Lender {
         let mut bytes = self.budget.buffer(length).await;
         self.host.step(Step::RankCopying).await;
         let copied =
-            self.copy(request.attempt, &request.shares, Access::Read, |memory, position, range| {
+            self.copy(request.attempt, &request.ranks, Access::Read, |memory, position, range| {
                 memory.read(position, &mut bytes[range]);
             });
         match copied {
@@ -107,7 +107,7 @@ impl Lender {
             return Err(Stale);
         }
         self.host.step(Step::RankCopying).await;
-        self.copy(request.0.attempt, &request.0.shares, Access::Write, |memory, position, range| {
+        self.copy(request.0.attempt, &request.0.ranks, Access::Write, |memory, position, range| {
             memory.write(position, &bulk[range])
         })
     }
@@ -115,13 +115,13 @@ impl Lender {
     async fn copy_shared(
         self: Arc<Self>,
         Incoming { request, .. }: Incoming<CopyShared>,
-    ) -> Result<Sharing, Stale> {
-        let CopyShared { attempt, direction, memory, placement } = request;
-        let Placement { share, places } = placement;
+    ) -> Result<CopyResult, Stale> {
+        let CopyShared { attempt, direction, memory, rank_places } = request;
+        let RankPlaces { ranges: share, places } = rank_places;
         if places.bytes() != u64::from(share.bytes) || places.hull().end > memory.length.into() {
             return Err(Stale);
         }
-        let Some(mut window) = self.map(memory) else { return Ok(Sharing::Unavailable) };
+        let Some(mut window) = self.map(memory) else { return Ok(CopyResult::Unavailable) };
         self.host.step(Step::RankCopying).await;
         let access = if direction == Direction::ToWindow { Access::Read } else { Access::Write };
         let (mut places, mut place) = (places.iter(), ByteRange::default());
@@ -140,7 +140,7 @@ impl Lender {
                 (place.start, rest.start) = (now.end, rest.start + now.len());
             }
         })?;
-        Ok(Sharing::Copied)
+        Ok(CopyResult::Copied)
     }
 
     fn map(&self, name: SharedName) -> Option<SharedMemory> {
@@ -159,7 +159,7 @@ impl Lender {
         attempt: AttemptId,
         shares: &[RankRanges],
         access: Access,
-        mut copy: impl FnMut(&dyn Memory, u64, Range<usize>),
+        mut copy: impl FnMut(&dyn RankMemory, u64, Range<usize>),
     ) -> Result<(), Stale> {
         let loan = self.loan.lock();
         let is_for = |loan: &&Loan| loan.attempt == attempt && loan.access == access;
@@ -186,10 +186,10 @@ impl Lender {
 }
 
 /// Completes a read in which the rank asked for some bytes more than once.
-pub fn echo(table: &Table, memory: &dyn Memory) {
+pub fn echo(table: &Table, memory: &dyn RankMemory) {
     const STEP: usize = 16 << 10;
     let mut scratch = [0; STEP];
-    for (from, to, length) in table.echoes() {
+    for (from, to, length) in table.overlap_copies() {
         for done in (0..length).step_by(STEP) {
             let scratch = &mut scratch[..(length - done).min(STEP as u64) as usize];
             memory.read(from + done, scratch);

@@ -10,7 +10,7 @@ use futures::future::OptionFuture;
 use sheaf_coordinator::Context;
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave, Welcome};
 use sheaf_core::records::RunOutcomes;
-use sheaf_core::summary::{Demand, Intent, Summary};
+use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
 use sheaf_core::{AttemptId, Call, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status};
 use sheaf_net::{Address, Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step};
@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::leader::Leader;
 use crate::loan::{Access, Lender, echo};
-use crate::{Memory, Request, Settings};
+use crate::{CallArguments, RankMemory, Settings};
 
 /// How long leaving waits for the other ranks, so that the run's record can be removed.
 const FAREWELL: Duration = Duration::from_secs(5);
@@ -29,7 +29,7 @@ struct Layout {
     digest: u128,
     table: Arc<Table>,
     /// Its intent is that of the first call, and is replaced in each.
-    demand: Demand,
+    demand: CallSummary,
 }
 
 /// One rank of a job, on any [`sheaf_net::Machine`].
@@ -60,7 +60,7 @@ impl Member {
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
         let address = Address::Local(format!("sheaf-{:032x}", xxh3_128(&name)));
-        let (link, Welcome { run, refusal }, leader) =
+        let (link, Welcome { run, catalog_error: refusal }, leader) =
             greet_leader(&context, settings, &address, lender.service()).await?;
         if let Some(refusal) = refusal {
             context.ledger = context.ledger.with_fallback();
@@ -69,7 +69,7 @@ impl Member {
         let Settings { rank, size, .. } = *settings;
         let (call, layout, fate) = Default::default();
         let mut member = Self { context, rank, run, call, link, lender, layout, fate, leader };
-        let arrival = Arrive { rank, ticket: member.context.host.random(), size, crowd: 1 };
+        let arrival = Arrive { rank, ticket: member.context.host.random(), size, node_ranks: 1 };
         let joined = match member.link.call(&arrival).await {
             Ok(false) => {
                 let job = &settings.job;
@@ -95,9 +95,9 @@ impl Member {
     /// Makes a collective call, with `pieces` that lie back to back in `memory`.
     pub async fn call(
         &mut self,
-        request: Request<'_>,
+        request: CallArguments<'_>,
         pieces: &[Piece],
-        memory: Arc<dyn Memory>,
+        memory: Arc<dyn RankMemory>,
     ) -> Outcome {
         let digest = xxh3_128(bytemuck::cast_slice(pieces));
         let build = |size, overlaps| Table::of_buffer(pieces, size, overlaps);
@@ -108,10 +108,10 @@ impl Member {
     /// last call had the same `digest`.
     pub async fn call_with(
         &mut self,
-        request: Request<'_>,
+        request: CallArguments<'_>,
         digest: u128,
         build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
-        memory: Arc<dyn Memory>,
+        memory: Arc<dyn RankMemory>,
     ) -> Outcome {
         let (demand, table) = match self.describe(request, digest, build).await {
             Ok(described) => described,
@@ -140,14 +140,14 @@ impl Member {
     /// Checks the call's arguments, and sees to it that the leader has its pieces.
     async fn describe(
         &mut self,
-        request: Request<'_>,
+        request: CallArguments<'_>,
         digest: u128,
         build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
-    ) -> Result<(Demand, Arc<Table>), SheafError> {
+    ) -> Result<(CallSummary, Arc<Table>), SheafError> {
         let intent = request.check().map_err(|failure| self.blame(failure))?;
         let (size, overlaps) = match intent {
             Intent::Save { size, .. } => (size, Overlaps::Refuse),
-            Intent::Load { .. } => (MAX_FILE_SIZE, Overlaps::Echo),
+            Intent::Load { .. } => (MAX_FILE_SIZE, Overlaps::Allow),
         };
         // The old table is dropped before a new one is built.
         let repeated = self
@@ -162,13 +162,17 @@ impl Member {
                 })?;
                 // If this fails the link is closed, which entering the call will find.
                 self.send_list(&table).await.ok();
-                let demand =
-                    Demand::new(self.rank, intent.clone(), &table, self.context.cluster.stripe);
+                let demand = CallSummary::new(
+                    self.rank,
+                    intent.clone(),
+                    &table,
+                    self.context.cluster.stripe,
+                );
                 Layout { digest, table: Arc::new(table), demand }
             }
         };
         let Layout { table, demand, .. } = self.layout.insert(layout);
-        Ok((Demand { intent, ..demand.clone() }, table.clone()))
+        Ok((CallSummary { intent, ..demand.clone() }, table.clone()))
     }
 
     async fn send_list(&self, table: &Table) -> Result<(), LinkError> {
@@ -183,7 +187,7 @@ impl Member {
     }
 
     /// Enters the next call, and waits for its outcome. Joining is the call without a summary.
-    async fn enter(&mut self, summary: Option<Summary>) -> Outcome {
+    async fn enter(&mut self, summary: Option<SummaryResult>) -> Outcome {
         let (host, call) = (&self.context.host, self.call);
         self.call.0 += 1;
         host.step(Step::RankEntering).await;

@@ -1,12 +1,12 @@
 //! The application's memory, as the library reaches it.
 //!
-//! Every byte that is saved or loaded passes through a [`Memory`], and only during its
+//! Every byte that is saved or loaded passes through a [`RankMemory`], and only during its
 //! [loan](crate::loan). [`Borrowed`] is the one that stands for real addresses.
 
 #![allow(unsafe_code)]
 
 /// Where a rank's bytes are. Positions are those of its [table](sheaf_core::table::Table).
-pub trait Memory: Send + Sync {
+pub trait RankMemory: Send + Sync {
     /// A hint that the bytes at `position` are about to be copied.
     fn anticipate(&self, _position: u64) {}
     /// Copies bytes out.
@@ -55,7 +55,7 @@ impl Borrowed {
     }
 }
 
-impl Memory for Borrowed {
+impl RankMemory for Borrowed {
     #[cfg(target_arch = "x86_64")]
     fn anticipate(&self, position: u64) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

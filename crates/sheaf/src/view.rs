@@ -11,14 +11,14 @@ use sheaf_core::arrays::{Block, Element};
 use crate::memory::Region;
 
 /// A type of which arrays can be made. A complex number is a pair, with its real part first.
-pub trait Cell: bytemuck::Pod {
+pub trait ArrayElement: bytemuck::Pod {
     /// What a checkpoint calls it.
     const ELEMENT: Element;
 }
 
 macro_rules! cells {
     ($($cell:ty => $element:ident),*) => {
-        $(impl Cell for $cell { const ELEMENT: Element = Element::$element; })*
+        $(impl ArrayElement for $cell { const ELEMENT: Element = Element::$element; })*
     };
 }
 
@@ -42,7 +42,7 @@ pub struct ViewMut<'a>(pub(crate) View<'a>);
 
 impl<'a> View<'a> {
     /// `cells` are the block with its halo. If they do not fit it, the call fails on all ranks.
-    pub fn new<T: Cell>(block: &'a Block, cells: &'a [T]) -> Self {
+    pub fn new<T: ArrayElement>(block: &'a Block, cells: &'a [T]) -> Self {
         Self { block, region: Region::of(cells), element: T::ELEMENT, cells: PhantomData }
     }
 
@@ -73,7 +73,7 @@ impl<'a> View<'a> {
 
 impl<'a> ViewMut<'a> {
     /// `cells` are the block with its halo. If they do not fit it, the call fails on all ranks.
-    pub fn new<T: Cell>(block: &'a Block, cells: &'a mut [T]) -> Self {
+    pub fn new<T: ArrayElement>(block: &'a Block, cells: &'a mut [T]) -> Self {
         let region = Region::new(cells.as_mut_ptr().cast(), size_of_val(cells));
         Self(View { block, region, element: T::ELEMENT, cells: PhantomData })
     }

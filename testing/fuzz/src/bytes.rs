@@ -86,7 +86,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
     requests: Identify, Renew, aggregator::Introduce, aggregator::RunTask,
         job::Greet, job::JoinTree, job::Attach, job::Arrive, job::Describe, job::Enter, job::CallStarted,
         job::TakeCensus, job::RunLost, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
-        job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::Echo,
+        job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::PingLeader,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
         server::Replicate, server::Hello, server::DescribeCopy, server::FetchCopy,
         server::LocateCopy, server::Inventory, server::Delete, server::Probe, Swap,

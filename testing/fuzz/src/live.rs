@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use sheaf::{Domains, Member, Memory, Request, Settings};
+use sheaf::{CallArguments, Domains, Member, RankMemory, Settings};
 use sheaf_catalog::{Ledger, Swap, embedded};
 use sheaf_coordinator::{Context, StoreClient};
 use sheaf_core::message::{Request as _, aggregator, job, server};
@@ -99,7 +99,7 @@ async fn story(host: &Host, dice: &mut Dice) -> Result<bool, SheafError> {
     let whole = [Piece { offset: 0, length: SIZE }];
     let buffers: [_; RANKS] =
         std::array::from_fn(|_| Arc::new(Buffer(vec![0xee; SIZE as usize].into())));
-    let load = Request::Load { file: "f", number: None };
+    let load = CallArguments::Load { file: "f", number: None };
     let loads = ranks
         .iter_mut()
         .zip(&buffers)
@@ -149,7 +149,7 @@ async fn save(
         pieces.push(Piece { offset: range.start, length: range.len() });
         bytes.extend(&image[range.indices()]);
     }
-    let save = Request::Save { file: "f", number, size: SIZE, inherit: true };
+    let save = CallArguments::Save { file: "f", number, size: SIZE, inherit: true };
     let saves = ranks.iter_mut().zip(&shares).map(|(rank, (pieces, bytes))| {
         rank.call(save, pieces, Arc::new(Buffer(bytes.clone().into())))
     });
@@ -159,7 +159,7 @@ async fn save(
 /// A rank's memory. Where the real one would be overrun, this panics.
 struct Buffer(Mutex<Vec<u8>>);
 
-impl Memory for Buffer {
+impl RankMemory for Buffer {
     fn read(&self, position: u64, into: &mut [u8]) {
         into.copy_from_slice(&self.0.lock()[position as usize..][..into.len()]);
     }

@@ -8,7 +8,7 @@ use sheaf_core::image::{Index, Manifest, Segment, Slice};
 use sheaf_core::layers::{plan_compactions, stack};
 use sheaf_core::listing::NodeLists;
 use sheaf_core::plan::{Census, Domains, Schedule, Sketch, cut, deal, gather, work};
-use sheaf_core::summary::{Demand, Intent};
+use sheaf_core::summary::{CallSummary, Intent};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Walk, Window};
 use sheaf_core::{ByteRange, Checkpoint, Epoch, FileName, NodeId, Rank};
@@ -53,7 +53,7 @@ fn manifest(dice: &mut Dice) -> Manifest {
     hostile
 }
 
-fn demand(dice: &mut Dice) -> Option<Demand> {
+fn demand(dice: &mut Dice) -> Option<CallSummary> {
     let file = FileName::new("f").ok()?;
     let intent = Intent::Save {
         replicated: 0,
@@ -69,14 +69,14 @@ fn demand(dice: &mut Dice) -> Option<Demand> {
     let ranges = dice.extents(8, 900);
     let mut sketch = Sketch::of(ranges.iter(), work(ranges.bytes(), ranges.count() as u64), 64, 0);
     sketch.merge(decode(&encode(&points)).ok()?);
-    let honest = Demand { rank: Rank(0), intent, furthest: None, bytes: 1, pieces: 1, sketch };
+    let honest = CallSummary { rank: Rank(0), intent, furthest: None, bytes: 1, pieces: 1, sketch };
     let hostile = dice.corrupt(&honest);
     hostile.clone().merge(hostile).ok()
 }
 
 /// A coordinator's planning: from demands, a manifest and censuses to a schedule and a new manifest.
 pub fn plans(dice: &mut Dice) {
-    let Some(Demand { intent: Intent::Save { size, .. }, sketch, .. }) = demand(dice) else {
+    let Some(CallSummary { intent: Intent::Save { size, .. }, sketch, .. }) = demand(dice) else {
         return;
     };
     let old = manifest(dice);
@@ -113,7 +113,7 @@ pub fn plans(dice: &mut Dice) {
 pub fn walks(dice: &mut Dice) {
     let [extents, pieces, lookahead] = [8; 3].map(|most| 1 + dice.below(most));
     let limits = Limits { bytes: 300, extents, pieces, lookahead };
-    let overlaps = if dice.flip() { Overlaps::Refuse } else { Overlaps::Echo };
+    let overlaps = if dice.flip() { Overlaps::Refuse } else { Overlaps::Allow };
     let (cell, nodes) = (dice.corrupt(&ByteRange::new(10, 3000)), [node(dice), node(dice)]);
     let mut walk = Walk::new(cell, nodes.len(), overlaps, limits);
     for _ in 0..200 {

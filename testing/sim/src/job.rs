@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use sheaf::{Domains, Member, Request, Settings};
+use sheaf::{CallArguments, Domains, Member, Settings};
 use sheaf_coordinator::Context;
 use sheaf_core::summary::Intent;
 use sheaf_core::{Checkpoint, Rank, SheafError, Status};
@@ -272,17 +272,17 @@ impl Job {
         plan: &'a Plan,
         rank: usize,
         on_draft: Option<&'a Intent>,
-    ) -> Request<'a> {
+    ) -> CallArguments<'a> {
         let file = match (plan.defect, on_draft) {
             (Some(Defect::Name(name)), _) if rank + 1 == self.nodes.len() => name,
-            (_, Some(intent)) => return Request::Draft(intent),
+            (_, Some(intent)) => return CallArguments::Draft(intent),
             _ => &plan.file.name,
         };
         match plan.verb {
             Verb::Save { number, inherit } => {
-                Request::Save { file, number, size: plan.file.size(plan.size), inherit }
+                CallArguments::Save { file, number, size: plan.file.size(plan.size), inherit }
             }
-            Verb::Load(number) => Request::Load { file, number },
+            Verb::Load(number) => CallArguments::Load { file, number },
         }
     }
 

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf::drafts::Span;
-use sheaf::{Memory, Piece};
+use sheaf::drafts::MemorySpan;
+use sheaf::{Piece, RankMemory};
 
 use super::stored::Stored;
 use crate::budget;
@@ -32,8 +32,8 @@ impl Ahead {
     pub fn read(
         &mut self,
         stored: &mut Stored,
-        span: Span,
-        memory: Arc<dyn Memory>,
+        span: MemorySpan,
+        memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let ((Piece { offset, length }, address), mut moved) = (span, 0);
         let block_size = 1 << budget::equal_part().clamp(LEAST_BLOCK, BLOCK).ilog2();
@@ -89,7 +89,7 @@ fn fetch(stored: &mut Stored, piece: Piece) -> Result<Mapped> {
 /// A block while it arrives.
 struct Landing(Mutex<Mapped>);
 
-impl Memory for Landing {
+impl RankMemory for Landing {
     fn read(&self, _: u64, _: &mut [u8]) {
         unreachable!("one piece is never read twice")
     }

@@ -1,6 +1,6 @@
 //! A rank's small writes to one file, within the [`budget`] that all its files share.
 
-use sheaf::Memory;
+use sheaf::RankMemory;
 use sheaf::drafts::RunId;
 
 use super::pending::Pending;
@@ -49,7 +49,7 @@ impl Buffer {
         &mut self,
         stored: &mut Stored,
         runs: &dyn Runs,
-        memory: &dyn Memory,
+        memory: &dyn RankMemory,
     ) -> Result<()> {
         let length = runs.length();
         if length <= self.capacity && !self.has_room(length) {

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use sheaf::drafts::{Revision, decode, encode};
-use sheaf::{Memory, Piece};
+use sheaf::{Piece, RankMemory};
 
 use super::pending::{Pending, RUN_BYTES};
 use crate::contents::Runs;

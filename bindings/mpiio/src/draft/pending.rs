@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use sheaf::drafts::Span;
-use sheaf::{Memory, Piece};
+use sheaf::drafts::MemorySpan;
+use sheaf::{Piece, RankMemory};
 
 use crate::contents::Runs;
 use crate::mapped::Mapped;
@@ -90,13 +90,13 @@ impl Pending {
         self.runs.last_key_value().map_or(0, |(_, run)| run.end)
     }
 
-    pub fn spans(&self) -> impl Iterator<Item = Span> {
+    pub fn spans(&self) -> impl Iterator<Item = MemorySpan> {
         let piece = |offset, run: &Run| Piece { offset, length: run.end - offset };
         self.runs.iter().map(move |(offset, run)| (piece(*offset, run), run.position))
     }
 
     /// Copies what it has of `piece` to where that lies in `memory`.
-    fn paint(&self, (Piece { offset, length }, address): Span, memory: &dyn Memory) {
+    fn paint(&self, (Piece { offset, length }, address): MemorySpan, memory: &dyn RankMemory) {
         let before_end = self.runs.range(..offset + length).rev();
         for (&start, run) in before_end.take_while(|(_, run)| run.end > offset) {
             let (from, to) = (start.max(offset), run.end.min(offset + length));
@@ -113,7 +113,7 @@ pub fn read_over(
     size: u64,
     runs: &dyn Runs,
     stored: u64,
-    memory: &dyn Memory,
+    memory: &dyn RankMemory,
 ) -> u64 {
     static ZEROS: [u8; 4096] = [0; _];
     if stored == runs.length() && layers.iter().all(|layer| layer.runs.is_empty()) {
@@ -132,12 +132,12 @@ pub fn read_over(
 }
 
 impl Runs for Pending {
-    fn spans(&self) -> Box<dyn Iterator<Item = Span> + Send + '_> {
+    fn spans(&self) -> Box<dyn Iterator<Item = MemorySpan> + Send + '_> {
         Box::new(self.spans())
     }
 }
 
-impl Memory for Pending {
+impl RankMemory for Pending {
     fn read(&self, position: u64, into: &mut [u8]) {
         into.copy_from_slice(&self.bytes[position as usize..][..into.len()]);
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sheaf::drafts::{Appender, Change, DirectReader, DraftAccess, DraftTicket, FileName, Revision};
 use sheaf::drafts::{RunId, Segment, Session, decode, encode};
-use sheaf::{Memory, Rank};
+use sheaf::{Rank, RankMemory};
 
 use super::hull_of;
 use super::overlay::Overlay;
@@ -188,7 +188,7 @@ impl Stored {
         self.appender.count() > 0 || self.is_late()
     }
 
-    pub fn append(&mut self, runs: &dyn Runs, memory: &dyn Memory) -> Result<()> {
+    pub fn append(&mut self, runs: &dyn Runs, memory: &dyn RankMemory) -> Result<()> {
         self.appender.write(runs.spans(), runs.length(), memory)?;
         if self.appender.count() > MAX_SEGMENTS { self.add_alone(false) } else { Ok(()) }
     }
@@ -313,7 +313,7 @@ impl Stored {
     }
 
     /// Has the aggregators store `runs`. The draft must have all that the ranks wrote before.
-    pub fn save(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<()> {
+    pub fn save(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<()> {
         self.is_stale = true;
         self.with_team(comm, |team| team.write(runs.spans(), memory))
     }
@@ -350,7 +350,7 @@ impl Stored {
         self.with_reader(|reader| Ok(reader.is_some()))
     }
 
-    pub fn read_directly(&mut self, runs: &dyn Runs, memory: &dyn Memory) -> Result<u64> {
+    pub fn read_directly(&mut self, runs: &dyn Runs, memory: &dyn RankMemory) -> Result<u64> {
         let read =
             self.with_reader(|it| Ok(it.map(|it| it.read(runs.spans(), memory)).transpose()?));
         match read? {
@@ -385,7 +385,12 @@ impl Stored {
     }
 
     /// Has the aggregators read `runs`.
-    pub fn load(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn Memory>) -> Result<u64> {
+    pub fn load(
+        &mut self,
+        comm: Comm,
+        runs: &dyn Runs,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<u64> {
         let size = self.revision.kept.size;
         self.with_team(comm, |team| team.read(runs.spans(), size, memory))
     }

@@ -6,8 +6,8 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf::drafts::{Batch, DraftAccess, Holder, Place, RunId, Span};
-use sheaf::{Member, Memory, Piece, Rank, SheafError, Status};
+use sheaf::drafts::{DraftAccess, MemorySpan, PermitHolder, RunId, SpanBatch, TransferPermit};
+use sheaf::{Member, Piece, Rank, RankMemory, SheafError, Status};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::pending::Pending;
@@ -15,7 +15,7 @@ use crate::error::{Class, Error, Result};
 use crate::mpi::Comm;
 use crate::session;
 
-/// The most bytes that a rank moves without a [`Place`]. Its own share covers so few.
+/// The most bytes that a rank moves without a [`TransferPermit`]. Its own share covers so few.
 const MODEST: u64 = 1 << 18;
 
 /// Jobs of this process alone that no call is using. Each has a leader and its connections, so all
@@ -44,21 +44,24 @@ impl Team {
 
     /// Saves nothing, which folds the layers of the draft wherever they are due for that.
     pub fn fold(&mut self) -> Result<()> {
-        self.save(&Batch::default(), &(Arc::new(Pending::default()) as _), 0)
+        self.save(&SpanBatch::default(), &(Arc::new(Pending::default()) as _), 0)
     }
 
     /// Saves `spans`. Where those of several ranks overlap, each byte is that of one of them.
     pub fn write(
         &mut self,
-        mut spans: impl Iterator<Item = Span>,
-        memory: Arc<dyn Memory>,
+        mut spans: impl Iterator<Item = MemorySpan>,
+        memory: Arc<dyn RankMemory>,
     ) -> Result<()> {
         while let Some(batch) = self.next_batch(&mut spans) {
             let _place = self.place_for(&batch)?;
             match self.extend(&batch, &memory) {
                 Err(overlap) if overlap.class == Class::ARGUMENT && self.comm.size > 1 => {
-                    let batch =
-                        if self.repeats_a_lower_rank(&batch) { Batch::default() } else { batch };
+                    let batch = if self.repeats_a_lower_rank(&batch) {
+                        SpanBatch::default()
+                    } else {
+                        batch
+                    };
                     self.write_in_turns(&batch, &memory, 0, 1)?
                 }
                 result => result?,
@@ -70,9 +73,9 @@ impl Team {
     /// Loads as much of `spans` as lies within `size`, and says how many bytes that was.
     pub fn read(
         &mut self,
-        spans: impl Iterator<Item = Span>,
+        spans: impl Iterator<Item = MemorySpan>,
         size: u64,
-        memory: Arc<dyn Memory>,
+        memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let (draft, mut moved) = (self.draft, 0);
         let cut = |(Piece { offset, length }, position)| {
@@ -89,8 +92,8 @@ impl Team {
     }
 
     /// This rank's next spans, for as long as any rank has some.
-    fn next_batch(&self, spans: &mut impl Iterator<Item = Span>) -> Option<Batch> {
-        let batch = Batch::take(spans);
+    fn next_batch(&self, spans: &mut impl Iterator<Item = MemorySpan>) -> Option<SpanBatch> {
+        let batch = SpanBatch::take(spans);
         (self.comm.max(batch.count as u64) > 0).then_some(batch)
     }
 
@@ -98,24 +101,24 @@ impl Team {
     ///
     /// A team waits for one node at a time, and meanwhile holds places only on nodes with higher
     /// numbers. So no two teams wait for each other.
-    fn place_for(&mut self, batch: &Batch) -> Result<Option<Place>> {
+    fn place_for(&mut self, batch: &SpanBatch) -> Result<Option<TransferPermit>> {
         let (session, comm, mut place) = (session()?, self.comm, None);
         if comm.max(batch.length) <= MODEST {
             return Ok(None);
         }
         let (node, holder) =
-            (session.node(), if comm.size == 1 { Holder::Alone } else { Holder::Team });
+            (session.node(), if comm.size == 1 { PermitHolder::Alone } else { PermitHolder::Team });
         let is_first = || !comm.gather(node)[..comm.rank as usize].contains(&node);
         let is_holder = *self.is_first_on_node.get_or_insert_with(is_first);
         loop {
-            if is_holder && place.as_ref().is_none_or(Place::has_expired) {
-                place = session.try_take_place(holder);
+            if is_holder && place.as_ref().is_none_or(TransferPermit::has_expired) {
+                place = session.try_take_permit(holder);
             }
             let awaited = comm.max(if is_holder && place.is_none() { node } else { 0 });
             match node.cmp(&awaited) {
                 _ if awaited == 0 => return Ok(place),
                 Ordering::Less => place = None,
-                Ordering::Equal if is_holder => place = Some(session.take_place(holder)),
+                Ordering::Equal if is_holder => place = Some(session.take_permit(holder)),
                 _ => {}
             }
             // The other nodes try again only once that wait is over.
@@ -124,7 +127,7 @@ impl Team {
     }
 
     /// The usual overlap is that many ranks write the very same bytes, and one is enough.
-    fn repeats_a_lower_rank(&self, batch: &Batch) -> bool {
+    fn repeats_a_lower_rank(&self, batch: &SpanBatch) -> bool {
         let mut digest = Xxh3::new();
         batch.spans().for_each(|(piece, _)| digest.update(bytemuck::bytes_of(&piece)));
         let mine = digest.digest128();
@@ -134,12 +137,12 @@ impl Team {
     /// Saves for every `stride`th rank from the `first`. If they overlap, every other goes first.
     fn write_in_turns(
         &mut self,
-        batch: &Batch,
-        memory: &Arc<dyn Memory>,
+        batch: &SpanBatch,
+        memory: &Arc<dyn RankMemory>,
         first: u32,
         stride: u32,
     ) -> Result<()> {
-        let mine = if self.comm.rank % stride == first { batch } else { &Batch::default() };
+        let mine = if self.comm.rank % stride == first { batch } else { &SpanBatch::default() };
         match self.extend(mine, memory) {
             Err(overlap) if overlap.class == Class::ARGUMENT && first + stride < self.comm.size => {
                 self.write_in_turns(batch, memory, first, stride * 2)?;
@@ -150,7 +153,7 @@ impl Team {
     }
 
     /// Saves a batch, making the draft as long as that needs.
-    fn extend(&mut self, batch: &Batch, memory: &Arc<dyn Memory>) -> Result<()> {
+    fn extend(&mut self, batch: &SpanBatch, memory: &Arc<dyn RankMemory>) -> Result<()> {
         match self.comm.max(batch.end) {
             0 => Ok(()),
             end => self.save(batch, memory, end),
@@ -158,7 +161,12 @@ impl Team {
     }
 
     /// Makes the next revision. A conflict means that another team has, so someone always gets on.
-    fn save(&mut self, batch: &Batch, memory: &Arc<dyn Memory>, least_size: u64) -> Result<()> {
+    fn save(
+        &mut self,
+        batch: &SpanBatch,
+        memory: &Arc<dyn RankMemory>,
+        least_size: u64,
+    ) -> Result<()> {
         let (session, draft, comm) = (session()?, self.draft, self.comm);
         loop {
             let [number, size] = comm.lead(|| {

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use sheaf::Memory;
+use sheaf::RankMemory;
 
 use super::bytes::Bytes;
 use crate::mapped::Mapped;
@@ -77,7 +77,7 @@ pub fn write(
     bytes: &mut Bytes,
     access: &Access,
     mut positions: Range<u64>,
-    memory: &dyn Memory,
+    memory: &dyn RankMemory,
 ) -> io::Result<()> {
     let (mut batch, mut scratch) = (Batch::default(), Scratch::default());
     while !positions.is_empty() {
@@ -107,7 +107,7 @@ pub fn read(
     bytes: &mut Bytes,
     access: &Access,
     mut positions: Range<u64>,
-    memory: &dyn Memory,
+    memory: &dyn RankMemory,
 ) -> io::Result<u64> {
     let (mut batch, mut scratch) = (Batch::default(), Scratch::default());
     while !positions.is_empty() {

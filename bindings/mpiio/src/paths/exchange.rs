@@ -7,7 +7,7 @@
 use std::io;
 use std::ops::Range;
 
-use sheaf::Memory;
+use sheaf::RankMemory;
 
 use super::bytes::Bytes;
 use super::direct;
@@ -35,7 +35,7 @@ pub struct Exchange<'a> {
     comm: Comm,
     file: &'a mut Bytes,
     access: &'a Access,
-    memory: &'a dyn Memory,
+    memory: &'a dyn RankMemory,
     writes: bool,
     /// For each domain, the positions of the access that are still to be moved.
     rest: Vec<Range<u64>>,
@@ -53,7 +53,7 @@ impl<'a> Exchange<'a> {
         (comm, stripe): (Comm, u64),
         file: &'a mut Bytes,
         (access, length): (&'a Access, u64),
-        memory: &'a dyn Memory,
+        memory: &'a dyn RankMemory,
         writes: bool,
     ) -> io::Result<()> {
         let (rest, window) = (domains(comm, stripe, access, length), Window::new());

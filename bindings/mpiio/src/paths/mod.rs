@@ -35,7 +35,7 @@ use std::ops::Range;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use sheaf::Memory;
+use sheaf::RankMemory;
 use sheaf::drafts::RunId;
 
 use self::draft::{Slot, inode_at};
@@ -80,7 +80,12 @@ impl PathFile {
         Ok(file)
     }
 
-    pub fn write_access(&mut self, comm: Comm, access: &Access, memory: &dyn Memory) -> Result<()> {
+    pub fn write_access(
+        &mut self,
+        comm: Comm,
+        access: &Access,
+        memory: &dyn RankMemory,
+    ) -> Result<()> {
         self.has_changed |= access.length > 0;
         self.needs_flush |= access.length > 0;
         let is_exchanged = self.is_exchanged(comm, access);
@@ -96,7 +101,7 @@ impl PathFile {
     }
 
     /// A write that finds the file system full is made again, once dead jobs' drafts are gone.
-    fn write_alone(&mut self, access: &Access, memory: &dyn Memory) -> io::Result<()> {
+    fn write_alone(&mut self, access: &Access, memory: &dyn RankMemory) -> io::Result<()> {
         let mut write = || direct::write(&mut self.opened.bytes, access, 0..access.length, memory);
         match write() {
             Err(error)
@@ -111,7 +116,12 @@ impl PathFile {
     }
 
     /// Reads up to the end of the file, and says how many bytes that was.
-    pub fn read_access(&mut self, comm: Comm, access: &Access, memory: &dyn Memory) -> Result<u64> {
+    pub fn read_access(
+        &mut self,
+        comm: Comm,
+        access: &Access,
+        memory: &dyn RankMemory,
+    ) -> Result<u64> {
         let (is_exchanged, all) = (self.is_exchanged(comm, access), 0..access.length);
         let bytes = &mut self.opened.bytes;
         let found = match is_exchanged {
@@ -164,11 +174,11 @@ impl Contents for PathFile {
         Some(self)
     }
 
-    fn write(&mut self, _: Comm, _: &dyn Runs, _: Arc<dyn Memory>) -> Result<()> {
+    fn write(&mut self, _: Comm, _: &dyn Runs, _: Arc<dyn RankMemory>) -> Result<()> {
         unreachable!("an ordinary file is given whole accesses")
     }
 
-    fn read(&mut self, _: Comm, _: &dyn Runs, _: Arc<dyn Memory>) -> Result<u64> {
+    fn read(&mut self, _: Comm, _: &dyn Runs, _: Arc<dyn RankMemory>) -> Result<u64> {
         unreachable!("an ordinary file is given whole accesses")
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use sheaf::Memory;
+use sheaf::RankMemory;
 
 use super::Access;
 use crate::layout::Strides;
@@ -37,12 +37,12 @@ impl Access {
     }
 
     /// Fills `packed` with the bytes from `position` on.
-    pub fn pack(&self, position: u64, memory: &dyn Memory, packed: &mut [u8]) {
+    pub fn pack(&self, position: u64, memory: &dyn RankMemory, packed: &mut [u8]) {
         self.walk_memory(position, packed.len(), |at, part| memory.read(at, &mut packed[part]));
     }
 
     /// Gives `packed` to the application, as the bytes from `position` on.
-    pub fn unpack(&self, position: u64, memory: &dyn Memory, packed: &[u8]) {
+    pub fn unpack(&self, position: u64, memory: &dyn RankMemory, packed: &[u8]) {
         self.walk_memory(position, packed.len(), |at, part| memory.write(at, &packed[part]));
     }
 

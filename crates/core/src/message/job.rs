@@ -13,7 +13,7 @@ use crate::codec::{at_most, checked};
 use crate::extents::Extents;
 use crate::plan::Census;
 use crate::records::RunOutcomes;
-use crate::summary::Summary;
+use crate::summary::SummaryResult;
 use crate::{
     AttemptId, ByteRange, Call, Cluster, NodeId, Outcome, Rank, RunId, SheafError, requests,
 };
@@ -33,7 +33,7 @@ pub struct Welcome {
     /// The run.
     pub run: RunId,
     /// Why the catalog has no record of the run, if it has none. The run can then only read.
-    pub refusal: Option<SheafError>,
+    pub catalog_error: Option<SheafError>,
 }
 
 /// A node's leader asks the root for a place in the tree.
@@ -88,7 +88,7 @@ pub struct Reattach(pub EdgeId);
 
 /// Asks a leader only to answer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Echo;
+pub struct PingLeader;
 
 /// A rank has arrived. Passed up to the root, which counts them, and refuses one too many.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -100,7 +100,7 @@ pub struct Arrive {
     /// How many it believes there to be.
     pub size: u32,
     /// The most ranks that any leader on its way has on its node.
-    pub crowd: usize,
+    pub node_ranks: usize,
 }
 
 /// A rank gives its leader the next batch of its piece list.
@@ -118,7 +118,7 @@ pub struct Enter {
     /// The call.
     pub call: Call,
     /// What they ask for. There is none in joining.
-    pub summary: Option<Summary>,
+    pub summary: Option<SummaryResult>,
 }
 
 /// Some rank has entered a call, so from now on silence anywhere matters. Spreads to all leaders.
@@ -160,7 +160,7 @@ pub enum Listed {
     /// Its lists are still of the known edition.
     Unchanged,
     /// They are of this edition, and start like this.
-    Anew(ListVersion, Listing),
+    Changed(ListVersion, Listing),
 }
 
 /// All that a node's ranks hold, from where they were asked up to some offset.
@@ -206,18 +206,18 @@ pub struct Pull {
     pub attempt: AttemptId,
     /// Which bytes: one share for each rank that has any, in the order of the ranks.
     #[serde(deserialize_with = "at_most::<MAX_NODE_RANKS, _, _>")]
-    pub shares: Vec<RankRanges>,
+    pub ranks: Vec<RankRanges>,
 }
 
 checked! {
     /// No rank is named twice, so one request to a leader cannot become a flood on a rank's link.
-    pull: Pull => pull.shares.is_sorted_by(|a, b| a.rank < b.rank)
+    pull: Pull => pull.ranks.is_sorted_by(|a, b| a.rank < b.rank)
 }
 
 impl Pull {
     /// How many bytes it is for, which is never more than a stripe's worth.
     pub fn length(&self) -> Result<usize, Stale> {
-        let length: u64 = self.shares.iter().map(|share| u64::from(share.bytes)).sum();
+        let length: u64 = self.ranks.iter().map(|ranges| u64::from(ranges.bytes)).sum();
         (length <= Cluster::MAX_STRIPE).then_some(length as usize).ok_or(Stale)
     }
 }
@@ -228,9 +228,9 @@ pub struct Deliver(pub Pull);
 
 /// One rank's bytes of a window, and where they lie in it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Placement {
+pub struct RankPlaces {
     /// The bytes.
-    pub share: RankRanges,
+    pub ranges: RankRanges,
     /// Their positions in the window, in the same order.
     pub places: Arc<Extents>,
 }
@@ -245,19 +245,19 @@ pub struct WindowMap {
     pub length: u32,
     /// Each rank that has any bytes in it, in order.
     #[serde(deserialize_with = "at_most::<MAX_NODE_RANKS, _, _>")]
-    pub ranks: Vec<Placement>,
+    pub ranks: Vec<RankPlaces>,
 }
 
 checked! {
     /// No rank is named twice, and every place is in the window.
-    map: WindowMap => map.ranks.is_sorted_by(|a, b| a.share.rank < b.share.rank)
+    map: WindowMap => map.ranks.is_sorted_by(|a, b| a.ranges.rank < b.ranges.rank)
         && map.ranks.iter().all(|rank| rank.places.hull().end <= map.length.into())
 }
 
 impl WindowMap {
     /// How many bytes the ranks copy. In a load, several may copy the same one.
     pub fn bytes(&self) -> usize {
-        self.ranks.iter().map(|rank| rank.share.bytes as usize).sum()
+        self.ranks.iter().map(|rank| rank.ranges.bytes as usize).sum()
     }
 }
 
@@ -279,7 +279,7 @@ pub struct CopyShared {
     /// The memory, at whose start the window lies.
     pub memory: SharedName,
     /// Which bytes.
-    pub placement: Placement,
+    pub rank_places: RankPlaces,
 }
 
 /// Which way a rank copies.
@@ -306,7 +306,7 @@ pub struct SharedName {
 
 /// Whether a window was moved through shared memory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Sharing {
+pub enum CopyResult {
     /// It was.
     Copied,
     /// The node cannot share memory, so the window must be moved in parcels.
@@ -335,12 +335,12 @@ requests! {
     40: RunLost => ();
     41: Leave => ();
     42: Reattach => bool;
-    43: Echo => ();
+    43: PingLeader => ();
     48: List => Result<Listed, Stale>;
     49: Pull => Result<(), Stale>;
     50: Deliver => Result<(), Stale>;
     51: PingRanks => Result<(), Stale>;
-    56: PullWindow => Result<Sharing, Stale>;
-    57: DeliverWindow => Result<Sharing, Stale>;
-    58: CopyShared => Result<Sharing, Stale>;
+    56: PullWindow => Result<CopyResult, Stale>;
+    57: DeliverWindow => Result<CopyResult, Stale>;
+    58: CopyShared => Result<CopyResult, Stale>;
 }

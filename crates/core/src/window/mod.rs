@@ -9,7 +9,7 @@
 
 mod builder;
 mod parcel;
-mod placement;
+mod places;
 #[cfg(test)]
 mod tests;
 mod walk;

@@ -18,7 +18,7 @@ pub struct Parcel {
     /// The node.
     pub source: usize,
     /// What to ask of it, or give to it.
-    pub shares: Vec<RankRanges>,
+    pub ranks: Vec<RankRanges>,
     /// How many bytes that is.
     pub bytes: usize,
     /// For each share: its rank's places in the window, and the range of the window that it covers.
@@ -69,7 +69,7 @@ impl Iterator for Parcels<'_> {
             let bytes = (places.bytes() - self.done).min((self.limit - parcel.bytes) as u64);
             let covered = places.unpack(ByteRange::at(self.done, bytes));
             let range = self.window.extents.unpack(covered);
-            parcel.shares.push(RankRanges { rank: *rank, range, bytes: bytes as u32 });
+            parcel.ranks.push(RankRanges { rank: *rank, range, bytes: bytes as u32 });
             parcel.places.push((places.clone(), covered));
             parcel.bytes += bytes as usize;
             self.done += bytes;

@@ -115,7 +115,7 @@ impl Scene {
         let mut buffer = vec![0; window.extents.bytes() as usize];
         for parcel in window.parcels(self.parcel, window.extents.bytes()) {
             let mut packed = Vec::new();
-            for share in &parcel.shares {
+            for share in &parcel.ranks {
                 let rank = share.rank.0 as usize;
                 let held = self.ranks[rank].range(share.range.start..share.range.end);
                 assert_eq!((rank % NODES, held.clone().count()), (parcel.source, share.bytes as _));
@@ -162,7 +162,7 @@ proptest! {
 
     #[test]
     fn a_load_gives_every_rank_its_bytes_however_they_overlap(scene in scenes()) {
-        scene.check(&scene.walk(Overlaps::Echo).unwrap());
+        scene.check(&scene.walk(Overlaps::Allow).unwrap());
     }
 
     #[test]

@@ -14,8 +14,8 @@ use sheaf_core::image::{Entry, Part, Segment};
 use sheaf_net::{Buffer, JoinHandle};
 use sheaf_store::SegmentWriter;
 
-use super::{Session, Span};
-use crate::{Memory, SheafError};
+use super::{MemorySpan, Session};
+use crate::{RankMemory, SheafError};
 
 /// A segment ends at these sizes of its data and of its index. Its sync then runs behind the writes.
 const SEGMENT_BYTES: u64 = 64 << 20;
@@ -76,7 +76,7 @@ struct Window {
 
 impl Window {
     /// Takes as much from the start of `range` as there is room for, and says how much that was.
-    fn take(&mut self, range: ByteRange, memory: &dyn Memory, position: u64) -> u64 {
+    fn take(&mut self, range: ByteRange, memory: &dyn RankMemory, position: u64) -> u64 {
         let length = range.len().min((self.buffer.len() - self.filled) as u64);
         memory.read(position, &mut self.buffer[self.filled..][..length as usize]);
         self.ranges.push(ByteRange::at(range.start, length));
@@ -111,9 +111,9 @@ impl Appender {
     /// Copies `spans`, which have `length` bytes in all. It waits only for memory.
     pub fn write(
         &mut self,
-        spans: impl Iterator<Item = Span>,
+        spans: impl Iterator<Item = MemorySpan>,
         mut length: u64,
-        memory: &dyn Memory,
+        memory: &dyn RankMemory,
     ) -> Result<(), SheafError> {
         let mut filling: Option<Window> = None;
         for (piece, mut position) in spans {

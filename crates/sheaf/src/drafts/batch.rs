@@ -5,7 +5,7 @@
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::Span;
+use super::MemorySpan;
 use crate::Piece;
 
 /// An access with more spans than this, or more series, takes several calls.
@@ -25,14 +25,14 @@ struct Series {
 }
 
 impl Series {
-    fn get(&self, index: u64) -> Span {
+    fn get(&self, index: u64) -> MemorySpan {
         let offset = self.offset.wrapping_add(index.wrapping_mul(self.offset_step));
         let position = self.position.wrapping_add(index.wrapping_mul(self.position_step));
         (Piece { offset, length: self.length }, position)
     }
 
     /// Adds `span` if it is the next of the series.
-    fn extend(&mut self, span: Span) -> bool {
+    fn extend(&mut self, span: MemorySpan) -> bool {
         if self.count == 1 {
             self.offset_step = span.0.offset.wrapping_sub(self.offset);
             self.position_step = span.1.wrapping_sub(self.position);
@@ -45,7 +45,7 @@ impl Series {
 
 /// See the module's description.
 #[derive(Default)]
-pub struct Batch {
+pub struct SpanBatch {
     series: Vec<Series>,
     /// How many spans it has.
     pub count: usize,
@@ -55,9 +55,9 @@ pub struct Batch {
     pub end: u64,
 }
 
-impl Batch {
+impl SpanBatch {
     /// As many of `spans` as one call takes.
-    pub fn take(spans: &mut impl Iterator<Item = Span>) -> Self {
+    pub fn take(spans: &mut impl Iterator<Item = MemorySpan>) -> Self {
         let mut batch = Self::default();
         while batch.count < MAX_SPANS
             && batch.series.len() < MAX_SERIES
@@ -81,7 +81,7 @@ impl Batch {
     }
 
     /// Every span, in the order in which they were taken.
-    pub fn spans(&self) -> impl Iterator<Item = Span> {
+    pub fn spans(&self) -> impl Iterator<Item = MemorySpan> {
         self.series.iter().flat_map(|series| (0..series.count).map(|index| series.get(index)))
     }
 
@@ -101,7 +101,7 @@ mod tests {
         let even = (0..1000).map(|index| span(64 * index, 8, 9000 - 8 * index));
         let spans: Vec<_> =
             even.chain([span(70_000, 8, 3), span(5, 1, 0), span(9, 2, 7)]).collect();
-        let batch = Batch::take(&mut spans.iter().copied());
+        let batch = SpanBatch::take(&mut spans.iter().copied());
         assert!(batch.spans().eq(spans));
         assert_eq!((batch.series.len(), batch.length, batch.end), (4, 8011, 70_008));
     }

@@ -17,8 +17,8 @@ use sheaf_store::Image;
 use super::append::Joined;
 use super::cache::CachingReader;
 use super::stream::{Pattern, Stream};
-use super::{Session, Span};
-use crate::{Memory, SheafError};
+use super::{MemorySpan, Session};
+use crate::{RankMemory, SheafError};
 
 /// The largest manifest that every rank may hold, and the most that the indexes of one read take.
 const MANIFEST_BYTES: u64 = 256 << 10;
@@ -95,11 +95,11 @@ impl DirectReader {
     /// Reads `spans` up to the end of the file, and says how many bytes that was.
     pub fn read(
         &self,
-        spans: impl Iterator<Item = Span> + Send,
-        memory: &dyn Memory,
+        spans: impl Iterator<Item = MemorySpan> + Send,
+        memory: &dyn RankMemory,
     ) -> Result<u64, SheafError> {
         let (size, mut moved) = (self.size, 0);
-        let cut = |(piece, position): Span| {
+        let cut = |(piece, position): MemorySpan| {
             let range =
                 ByteRange::at(piece.offset, piece.length).intersect(ByteRange::new(0, size))?;
             moved += range.len();
@@ -132,7 +132,7 @@ impl DirectReader {
         &self,
         range: ByteRange,
         position: u64,
-        memory: &dyn Memory,
+        memory: &dyn RankMemory,
     ) -> Result<(), SheafError> {
         let (start, mut blocks) = (range.start / BLOCK * BLOCK, self.blocks.lock());
         let kept = blocks.iter().position(|(offset, _)| *offset == start);
@@ -147,7 +147,7 @@ impl DirectReader {
     }
 
     /// Says whether the read was expected, and has been made. If it fails, it is made again as any other.
-    fn read_from_stream(&self, range: ByteRange, position: u64, memory: &dyn Memory) -> bool {
+    fn read_from_stream(&self, range: ByteRange, position: u64, memory: &dyn RankMemory) -> bool {
         let (session, mut pattern) = (self.session, self.pattern.lock());
         if !pattern.note(range) {
             return false;
@@ -163,7 +163,7 @@ impl DirectReader {
         is_read
     }
 
-    async fn read_window(&self, window: Window, memory: &dyn Memory) -> Result<(), SheafError> {
+    async fn read_window(&self, window: Window, memory: &dyn RankMemory) -> Result<(), SheafError> {
         let wanted = window.ranges.finish();
         self.session.make_way_for(wanted.bytes() as usize);
         let chunks = self.access.retrying(|| fetch(&self.image, &wanted)).await?;

@@ -13,7 +13,7 @@ mod batch;
 mod cache;
 mod direct;
 mod launch;
-pub(crate) mod places;
+pub(crate) mod permits;
 mod stream;
 
 use std::collections::VecDeque;
@@ -38,18 +38,20 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::allowance::Allowance;
 pub use self::append::Appender;
-pub use self::batch::Batch;
+pub use self::batch::SpanBatch;
 use self::cache::Cache;
 pub use self::direct::DirectReader;
 use self::launch::Launch;
-use self::places::Places;
-pub use self::places::{Holder, Place};
+use self::permits::TransferPermits;
+pub use self::permits::{PermitHolder, TransferPermit};
 use self::stream::Stream;
 use crate::exiting::{block_on, on_a_live_thread};
-use crate::{Checkpoint, Member, Memory, Outcome, Piece, Rank, Request, Settings, SheafError};
+use crate::{
+    CallArguments, Checkpoint, Member, Outcome, Piece, Rank, RankMemory, Settings, SheafError,
+};
 
-/// A piece, and its position in a [`Memory`].
-pub type Span = (Piece, u64);
+/// A piece, and its position in a [`RankMemory`].
+pub type MemorySpan = (Piece, u64);
 
 /// The most closes that a process clears up after at once.
 const MAX_CLOSING: usize = 2;
@@ -58,7 +60,7 @@ const MAX_CLOSING: usize = 2;
 pub struct Session {
     store: StoreClient,
     context: Context,
-    places: Places,
+    places: TransferPermits,
     allowance: Allowance,
     cache: Arc<Cache>,
     stream: Mutex<Option<Stream>>,
@@ -83,7 +85,7 @@ impl Session {
         let run = Settings::from_env().ok().map(|launched| launched.job);
         let name = xxh3_128(&encode(&(site.scope(), run, &settings.node)));
         let (host, patience) = (context.host.clone(), site.cluster.suspicion());
-        let places = Places { host, name, patience, calls: Arc::default() };
+        let places = TransferPermits { host, name, patience, calls: Arc::default() };
         let settings = Settings { memory_group: Some(!name), ..settings };
         let (allowance, launch) = (Allowance::from_env(), Launch::from_env());
         let cache = Arc::new(Cache::new(allowance.window));
@@ -172,12 +174,12 @@ impl Session {
 
     /// Waits until the node has room for a call that moves bulk data. Whoever holds a place must not
     /// wait for a rank to enter a call, nor for a place on a [`Self::node`] with a higher number.
-    pub fn take_place(&self, holder: Holder) -> Place {
+    pub fn take_permit(&self, holder: PermitHolder) -> TransferPermit {
         self.wait(self.places.take(holder))
     }
 
-    /// As [`Self::take_place`], if there is room now.
-    pub fn try_take_place(&self, holder: Holder) -> Option<Place> {
+    /// As [`Self::take_permit`], if there is room now.
+    pub fn try_take_permit(&self, holder: PermitHolder) -> Option<TransferPermit> {
         self.wait(async { self.places.try_take(holder) })
     }
 
@@ -199,8 +201,8 @@ impl Session {
         &self,
         member: &mut Member,
         (draft, number, size): (RunId, u64, u64),
-        batch: &Batch,
-        memory: Arc<dyn Memory>,
+        batch: &SpanBatch,
+        memory: Arc<dyn RankMemory>,
     ) -> Outcome {
         let (file, number) = (FileName::of_draft(draft), Checkpoint(number));
         let arrays = Default::default();
@@ -217,8 +219,8 @@ impl Session {
         &self,
         member: &mut Member,
         draft: RunId,
-        batch: &Batch,
-        memory: Arc<dyn Memory>,
+        batch: &SpanBatch,
+        memory: Arc<dyn RankMemory>,
     ) -> Outcome {
         let intent = Intent::Load { file: FileName::of_draft(draft), number: None, saved_by: None };
         self.call(member, &intent, batch, memory)
@@ -228,11 +230,11 @@ impl Session {
         &self,
         member: &mut Member,
         intent: &Intent,
-        batch: &Batch,
-        memory: Arc<dyn Memory>,
+        batch: &SpanBatch,
+        memory: Arc<dyn RankMemory>,
     ) -> Outcome {
         let build = |size, overlaps| Table::new(batch.spans(), batch.count, size, overlaps);
-        let call = member.call_with(Request::Draft(intent), batch.digest(), build, memory);
+        let call = member.call_with(CallArguments::Draft(intent), batch.digest(), build, memory);
         self.places.calls.update(|calls| *calls += 1);
         let outcome = self.wait(call);
         self.places.calls.update(|calls| *calls -= 1);

@@ -16,7 +16,7 @@ use sheaf_store::Image;
 use super::Session;
 use super::append::Joined;
 use super::direct::{WINDOW, fetch};
-use crate::{Memory, SheafError};
+use crate::{RankMemory, SheafError};
 
 /// Shorter reads are left to the cache.
 const LEAST_LENGTH: u64 = 8 << 10;
@@ -70,7 +70,7 @@ impl Stream {
     pub async fn read(
         &mut self,
         session: &Session,
-        memory: &dyn Memory,
+        memory: &dyn RankMemory,
         mut position: u64,
     ) -> Result<(), SheafError> {
         let end = position + self.next.len();

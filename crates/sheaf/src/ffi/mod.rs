@@ -18,7 +18,7 @@ use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
 use crate::exiting::on_a_live_thread;
 use crate::job::internal_error;
 use crate::log::{log_failure, log_to_stderr};
-use crate::{Job, Request, Settings};
+use crate::{CallArguments, Job, Settings};
 
 const DESCRIPTIONS: [&CStr; 10] = [
     c"success",
@@ -91,7 +91,7 @@ unsafe fn collective<'a>(
     file: *const c_char,
     (pieces, count): (*const Piece, usize),
     buffer: *mut c_void,
-    request: impl FnOnce(&'a str) -> Result<Request<'a>, &'static str>,
+    request: impl FnOnce(&'a str) -> Result<CallArguments<'a>, &'static str>,
 ) -> Outcome {
     // SAFETY: the header's requirements are passed on.
     let (job, file, pieces) =
@@ -162,7 +162,12 @@ unsafe extern "C" fn sheaf_write_all(
     buffer: *const c_void,
 ) -> c_int {
     let request = |file| {
-        Ok(Request::Save { file, number: Checkpoint(checkpoint), size: file_size, inherit: true })
+        Ok(CallArguments::Save {
+            file,
+            number: Checkpoint(checkpoint),
+            size: file_size,
+            inherit: true,
+        })
     };
     guarded(|| {
         // SAFETY: the header's requirements are passed on, and a save never writes to the buffer.
@@ -184,7 +189,7 @@ unsafe extern "C" fn sheaf_read_all(
         let checkpoint = unsafe { checkpoint.as_mut() };
         let wanted = checkpoint.as_deref().copied().ok_or("its checkpoint pointer is null");
         let request = |file| {
-            wanted.map(|number| Request::Load {
+            wanted.map(|number| CallArguments::Load {
                 file,
                 number: (number > 0).then_some(Checkpoint(number)),
             })

@@ -63,7 +63,7 @@ impl Roll {
     }
 
     /// Asking twice gets the same answer.
-    fn count(&mut self, Arrive { rank, ticket, size, crowd }: Arrive) -> bool {
+    fn count(&mut self, Arrive { rank, ticket, size, node_ranks }: Arrive) -> bool {
         if self.is_full() {
             return self.arrived.get(&rank) == Some(&ticket);
         }
@@ -75,7 +75,7 @@ impl Roll {
                 self.size
             )
         });
-        let crowded = (crowd > MAX_NODE_RANKS)
+        let crowded = (node_ranks > MAX_NODE_RANKS)
             .then(|| format!("a node may have at most {MAX_NODE_RANKS} ranks: see SHEAF_NODE"));
         let flaw = disagrees.or(twice).or(crowded);
         self.flaw = self.flaw.take().or(flaw.map(|flaw| Status::Invalid.because(flaw)));
@@ -256,7 +256,7 @@ impl Leader {
         });
         let run = self.own_run().await?;
         let refusal = self.context.ledger.refusal().filter(|why| !self.may_save_after(why));
-        Ok(Welcome { run, refusal })
+        Ok(Welcome { run, catalog_error: refusal })
     }
 
     pub(super) async fn enlist(
@@ -279,7 +279,7 @@ impl Leader {
         self: Arc<Self>,
         Incoming { mut request, .. }: Incoming<Arrive>,
     ) -> bool {
-        request.crowd = request.crowd.max(self.state.read(|state| state.ranks.len()));
+        request.node_ranks = request.node_ranks.max(self.state.read(|state| state.ranks.len()));
         let counted =
             self.state.update(|state| state.roll.as_mut().map(|roll| roll.count(request.clone())));
         if let Some(counted) = counted {
@@ -298,11 +298,11 @@ impl Leader {
 mod tests {
     use super::*;
 
-    fn is_admitted(nodes: usize, name_length: usize, crowd: usize) -> bool {
+    fn is_admitted(nodes: usize, name_length: usize, node_ranks: usize) -> bool {
         let node = Node { name: "n".repeat(name_length), address: "10.0.0.1:1".into() };
         let nodes = vec![(node, String::new()); nodes];
         let mut roll = Roll { size: 1, nodes, arrived: BTreeMap::new(), flaw: None, generation: 0 };
-        roll.count(Arrive { rank: Rank(0), ticket: 0, size: 1, crowd });
+        roll.count(Arrive { rank: Rank(0), ticket: 0, size: 1, node_ranks });
         roll.verdict().is_ok()
     }
 

@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use sheaf_coordinator::{Context, Coordinator};
 use sheaf_core::message::job::{CallStarted, EdgeId, Enter, Leave, RunLost, TreePosition};
-use sheaf_core::summary::Summary;
+use sheaf_core::summary::SummaryResult;
 use sheaf_core::{AttemptId, Call, NodeId, Outcome, Report, RunId, Status};
 use sheaf_net::{Incoming, Link, Step};
 
@@ -212,7 +212,7 @@ impl Leader {
     }
 
     /// What all the children ask for, once they have all entered `call`.
-    async fn gather(&self, call: Call) -> Option<Summary> {
+    async fn gather(&self, call: Call) -> Option<SummaryResult> {
         let all_entered = |state: &State| state.yet_to_enter(call).next().is_none();
         self.state.wait_for(|state| all_entered(state).then(|| state.summary.take())).await
     }

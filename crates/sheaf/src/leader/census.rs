@@ -21,7 +21,7 @@ use super::{Leader, State, ping_all, unless_breached};
 
 /// This node's part of a census, and all that it depends on.
 pub(super) struct Counted {
-    edition: ListVersion,
+    version: ListVersion,
     survey: Arc<TakeCensus>,
     census: Census,
 }
@@ -88,11 +88,11 @@ impl Leader {
         let (lists, last) = self.state.read(|state| (state.lists.clone(), state.counted.clone()));
         let stripe = self.context.cluster.stripe;
         self.context.host.task(async move {
-            let edition = lists.edition();
+            let version = lists.version();
             match last {
-                Some(last) if last.edition == edition && last.survey.0 == survey.0 => last,
+                Some(last) if last.version == version && last.survey.0 == survey.0 => last,
                 _ => Arc::new(Counted {
-                    edition,
+                    version,
                     census: lists.census(node, &survey.0, stripe),
                     survey,
                 }),

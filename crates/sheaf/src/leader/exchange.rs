@@ -12,14 +12,14 @@ use sheaf_aggregator::{LocalNode, Size};
 use sheaf_coordinator::Context;
 use sheaf_core::AttemptId;
 use sheaf_core::message::job::{
-    Deliver, DeliverWindow, Describe, Direction, List, Listed, PingRanks, Pull, RankRanges,
-    Sharing, Stale, WindowMap,
+    CopyResult, Deliver, DeliverWindow, Describe, Direction, List, Listed, PingRanks, Pull,
+    RankRanges, Stale, WindowMap,
 };
 use sheaf_net::{Answer, Buffer, Incoming, Lease, Link, Permit, Router, Service};
 
 use super::windows::ReleaseSlots;
 use super::{Leader, State, ping_all};
-use crate::drafts::places::{Holder, Places};
+use crate::drafts::permits::{PermitHolder, TransferPermits};
 
 /// The most pieces that one listing has, however many are asked for.
 const MAX_LISTED: u32 = 1 << 16;
@@ -76,11 +76,11 @@ impl Leader {
         self.state.read(|state| {
             let for_one = |share: &RankRanges| {
                 let link = state.ranks.get(&share.rank).ok_or(Stale)?;
-                Ok((link.clone(), Pull { attempt: request.attempt, shares: vec![*share] }))
+                Ok((link.clone(), Pull { attempt: request.attempt, ranks: vec![*share] }))
             };
             state
                 .is_in(request.attempt)
-                .then(|| request.shares.iter().map(for_one).collect())
+                .then(|| request.ranks.iter().map(for_one).collect())
                 .ok_or(Stale)?
         })
     }
@@ -88,7 +88,7 @@ impl Leader {
     /// Each rank's bytes, and the room that they take.
     async fn pull_shares(&self, request: &Pull) -> Result<(Vec<Bytes>, Permit), Stale> {
         let pulls = self.split(request)?;
-        let room = request.shares.iter().map(|share| Buffer::footprint(share.bytes as usize)).sum();
+        let room = request.ranks.iter().map(|share| Buffer::footprint(share.bytes as usize)).sum();
         let permit = self.budget.reserve(room).await;
         let pull = async |(link, pull): &(Link, Pull)| -> Result<Bytes, Stale> {
             let (reply, bytes) = link.exchange(pull, Vec::new()).await.map_err(|_| Stale)?;
@@ -114,11 +114,11 @@ impl LocalNode for Leader {
         let lists =
             self.state.read(|state| state.is_in(request.attempt).then(|| state.lists.clone()));
         let lists = lists.ok_or(Stale)?;
-        if request.known == Some(lists.edition()) {
+        if request.known == Some(lists.version()) {
             return Ok(Listed::Unchanged);
         }
         let listing = lists.list(request.range, request.limit.min(MAX_LISTED) as usize);
-        Ok(Listed::Anew(lists.edition(), listing))
+        Ok(Listed::Changed(lists.version(), listing))
     }
 
     async fn pull(&self, request: Pull) -> Result<Bytes, Stale> {
@@ -139,7 +139,7 @@ impl LocalNode for Leader {
             return Err(Stale);
         }
         let deliveries = self.split(&request)?.into_iter().map(|(link, pull)| {
-            let bytes = bytes.split_to(pull.shares[0].bytes as usize);
+            let bytes = bytes.split_to(pull.ranks[0].bytes as usize);
             async move { link.exchange(&Deliver(pull), vec![bytes]).await.map_err(|_| Stale)?.0 }
         });
         try_join_all(deliveries).await.map(drop)
@@ -160,15 +160,15 @@ impl LocalNode for Leader {
         map: WindowMap,
         direction: Direction,
         lease: Lease,
-    ) -> Result<Sharing, Stale> {
+    ) -> Result<CopyResult, Stale> {
         self.have_ranks_copy(map, direction, Some(lease)).await
     }
 
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync> {
         let Some(name) = self.settings.memory_group else { return Box::new(()) };
         let (host, patience) = (self.context.host.clone(), self.context.cluster.suspicion());
-        let places = Places { host, name, patience, calls: Arc::default() };
-        Box::new((ReleaseSlots(self.arenas.clone()), places.take(Holder::Alone).await))
+        let places = TransferPermits { host, name, patience, calls: Arc::default() };
+        Box::new((ReleaseSlots(self.arenas.clone()), places.take(PermitHolder::Alone).await))
     }
 
     async fn ping_ranks(&self) -> Result<(), Stale> {

@@ -32,9 +32,9 @@ use futures::{FutureExt, StreamExt};
 use sheaf_catalog::JobFiles;
 use sheaf_coordinator::Context;
 use sheaf_core::listing::NodeLists;
-use sheaf_core::message::job::{Echo, Node, PingRanks, Stale};
+use sheaf_core::message::job::{Node, PingLeader, PingRanks, Stale};
 use sheaf_core::records::RunOutcomes;
-use sheaf_core::summary::Summary;
+use sheaf_core::summary::SummaryResult;
 use sheaf_core::{Call, NodeId, Rank, RunId, SheafError, Status};
 use sheaf_net::{
     Budget, Incoming, Interface, JoinHandle, Link, Listener, Router, Service, Watched,
@@ -83,7 +83,7 @@ struct State {
     /// The last call that any rank is known to have entered.
     stirred: Call,
     /// What the children that have entered the call ask for.
-    summary: Option<Summary>,
+    summary: Option<SummaryResult>,
     /// The last outcome, and whether the run is lost. Only ever a copy of what the catalog has.
     fate: RunOutcomes,
     /// Why no call can be completed, if a neighbour in the tree is gone.
@@ -214,7 +214,7 @@ impl Leader {
         let assembling = router.on(Self::greet).on(Self::enlist).on(Self::attach).on(Self::arrive);
         let calling = assembling.on(Self::describe).on(Self::enter).on(Self::stir).on(Self::survey);
         let watching = calling.on(Self::ping_subtree).on(Self::reattach).on(Self::renew);
-        let watching = watching.on(|_, _: Incoming<Echo>| std::future::ready(()));
+        let watching = watching.on(|_, _: Incoming<PingLeader>| std::future::ready(()));
         watching.on(Self::mourn).on(Self::leave).build()
     }
 

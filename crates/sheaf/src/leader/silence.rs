@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use sheaf_core::RunId;
-use sheaf_core::message::job::{Echo, EdgeId};
+use sheaf_core::message::job::{EdgeId, PingLeader};
 use sheaf_net::Watched;
 
 use super::neighbour::Neighbour;
@@ -164,7 +164,8 @@ impl Leader {
 
     async fn probe_neighbours(&self) -> bool {
         let neighbours = self.state.read(State::leaders);
-        let echoes: FuturesUnordered<_> = neighbours.iter().map(|one| one.call(&Echo)).collect();
+        let echoes: FuturesUnordered<_> =
+            neighbours.iter().map(|one| one.call(&PingLeader)).collect();
         echoes.any(|echo| std::future::ready(echo.is_ok())).await
     }
 }

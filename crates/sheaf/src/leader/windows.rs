@@ -11,7 +11,7 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 use sheaf_core::Cluster;
 use sheaf_core::message::job::{
-    CopyShared, DeliverWindow, Direction, Placement, PullWindow, Sharing, Stale, WindowMap,
+    CopyResult, CopyShared, DeliverWindow, Direction, PullWindow, RankPlaces, Stale, WindowMap,
 };
 use sheaf_net::{Answer, Arena, Host, Incoming, InjectedBug, Lease, Link};
 
@@ -74,13 +74,13 @@ impl Leader {
     pub(super) async fn pull_window(
         self: Arc<Self>,
         Incoming { request: PullWindow(map), .. }: Incoming<PullWindow>,
-    ) -> Answer<Result<Sharing, Stale>> {
+    ) -> Answer<Result<CopyResult, Stale>> {
         let Some(window) = self.arenas.guests.buffer(map.length as usize).await else {
-            return Ok(Sharing::Unavailable).into();
+            return Ok(CopyResult::Unavailable).into();
         };
         let lease = self.arenas.guests.lease(&window);
         match self.have_ranks_copy(map, Direction::ToWindow, lease).await {
-            Ok(Sharing::Copied) => Answer::with_bulk(Ok(Sharing::Copied), window.freeze()),
+            Ok(CopyResult::Copied) => Answer::with_bulk(Ok(CopyResult::Copied), window.freeze()),
             other => other.into(),
         }
     }
@@ -89,7 +89,7 @@ impl Leader {
     pub(super) async fn deliver_window(
         self: Arc<Self>,
         Incoming { request: DeliverWindow(map), bulk, .. }: Incoming<DeliverWindow>,
-    ) -> Result<Sharing, Stale> {
+    ) -> Result<CopyResult, Stale> {
         if map.length as usize != bulk.len() {
             return Err(Stale);
         }
@@ -103,8 +103,8 @@ impl Leader {
         map: WindowMap,
         direction: Direction,
         lease: Option<Lease>,
-    ) -> Result<Sharing, Stale> {
-        let Some(lease) = lease else { return Ok(Sharing::Unavailable) };
+    ) -> Result<CopyResult, Stale> {
+        let Some(lease) = lease else { return Ok(CopyResult::Unavailable) };
         let requests = self.address(map, direction, &lease)?;
         let (host, arenas) = (&self.context.host, self.arenas.clone());
         let lease = (!host.flawed(InjectedBug::EarlySlotReuse)).then_some(lease);
@@ -126,9 +126,9 @@ impl Leader {
         lease: &Lease,
     ) -> Result<Vec<(Link, CopyShared)>, Stale> {
         self.state.read(|state| {
-            let for_one = |placement: Placement| {
-                let link = state.ranks.get(&placement.share.rank).ok_or(Stale)?.clone();
-                Ok((link, CopyShared { attempt, direction, memory: lease.name(), placement }))
+            let for_one = |rank_places: RankPlaces| {
+                let link = state.ranks.get(&rank_places.ranges.rank).ok_or(Stale)?.clone();
+                Ok((link, CopyShared { attempt, direction, memory: lease.name(), rank_places }))
             };
             state.is_in(attempt).then(|| ranks.into_iter().map(for_one).collect()).ok_or(Stale)?
         })
@@ -136,14 +136,14 @@ impl Leader {
 }
 
 /// Returns only when every rank has answered, or has lost its link.
-async fn ask_ranks(requests: &[(Link, CopyShared)], arenas: &Arenas) -> Result<Sharing, Stale> {
+async fn ask_ranks(requests: &[(Link, CopyShared)], arenas: &Arenas) -> Result<CopyResult, Stale> {
     let answers = join_all(requests.iter().map(|(link, request)| link.call(request))).await;
-    let mut outcome = Ok(Sharing::Copied);
+    let mut outcome = Ok(CopyResult::Copied);
     for answer in answers {
-        if matches!(answer, Err(_) | Ok(Ok(Sharing::Unavailable))) {
+        if matches!(answer, Err(_) | Ok(Ok(CopyResult::Unavailable))) {
             arenas.close();
         }
-        if outcome.is_ok() && answer != Ok(Ok(Sharing::Copied)) {
+        if outcome.is_ok() && answer != Ok(Ok(CopyResult::Copied)) {
             outcome = answer.unwrap_or(Err(Stale));
         }
     }

@@ -28,7 +28,7 @@ impl Loan {
     }
 }
 
-impl sheaf::Memory for Loan {
+impl sheaf::RankMemory for Loan {
     fn read(&self, position: u64, into: &mut [u8]) {
         match &*self.bytes.lock() {
             Some(bytes) => into.copy_from_slice(&bytes[position as usize..][..into.len()]),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Holder, Window};
 use crate::extents::Extents;
-use crate::message::job::{Placement, RankRanges};
+use crate::message::job::{RankPlaces, RankRanges};
 use crate::{ByteRange, Cluster};
 
 /// A list of places is sent to its rank, which pays only if the mean piece is at least this part of
@@ -14,19 +14,19 @@ const PIECES_IN_STRIPE: u64 = 4096;
 impl Window {
     /// Where the bytes of `source`'s ranks lie in the window, if they are worth a slot of shared
     /// memory: a quarter of a full window or more, in pieces that are not tiny.
-    pub fn placements(&self, source: usize, cluster: &Cluster) -> Option<Vec<Placement>> {
+    pub fn places_of(&self, source: usize, cluster: &Cluster) -> Option<Vec<RankPlaces>> {
         let held = self.holdings.iter().filter(|(holder, _)| holder.source == source);
         let bytes: u64 = held.clone().map(|(_, places)| places.bytes()).sum();
         let pieces: u64 = held.clone().map(|(_, places)| places.count() as u64).sum();
         let is_worth = bytes >= cluster.group_bytes().div_ceil(4)
             && bytes >= pieces * (cluster.stripe / PIECES_IN_STRIPE);
-        is_worth.then(|| held.map(|(holder, places)| self.placement(holder, places)).collect())
+        is_worth.then(|| held.map(|(holder, places)| self.rank_places(holder, places)).collect())
     }
 
-    fn placement(&self, holder: &Holder, places: &Arc<Extents>) -> Placement {
+    fn rank_places(&self, holder: &Holder, places: &Arc<Extents>) -> RankPlaces {
         let range = self.extents.unpack(places.unpack(ByteRange::at(0, places.bytes())));
-        let share = RankRanges { rank: holder.rank, range, bytes: places.bytes() as u32 };
-        Placement { share, places: places.clone() }
+        let ranges = RankRanges { rank: holder.rank, range, bytes: places.bytes() as u32 };
+        RankPlaces { ranges, places: places.clone() }
     }
 
     /// The source whose ranks hold every byte of the window, if there is one.

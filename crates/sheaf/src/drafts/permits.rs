@@ -21,7 +21,7 @@ use sheaf_net::{Address, Backoff, Host, JoinHandle, Listener, Watched};
 const PLACES: usize = 4;
 
 /// A node's places.
-pub struct Places {
+pub struct TransferPermits {
     pub host: Host,
     /// The same for all the processes that share them.
     pub name: u128,
@@ -33,7 +33,7 @@ pub struct Places {
 
 /// Whose call a place is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Holder {
+pub enum PermitHolder {
     /// This process's alone.
     Alone,
     /// That of several ranks. If another of them is paused, this one may wait for it without end.
@@ -43,21 +43,21 @@ pub enum Holder {
 
 /// Permission to move bulk data, until this is dropped.
 #[must_use = "a place is given up when it is dropped"]
-pub struct Place {
+pub struct TransferPermit {
     /// The task that answers for the place, and what tells whether it still does.
     answering: Option<(JoinHandle<()>, Weak<()>)>,
 }
 
-impl Place {
-    /// Whether it has been given up because its [`Holder::Team`] stalled.
+impl TransferPermit {
+    /// Whether it has been given up because its [`PermitHolder::Team`] stalled.
     pub fn has_expired(&self) -> bool {
         self.answering.as_ref().is_some_and(|(_, held)| held.strong_count() == 0)
     }
 }
 
-impl Places {
+impl TransferPermits {
     /// Waits for a place.
-    pub async fn take(&self, holder: Holder) -> Place {
+    pub async fn take(&self, holder: PermitHolder) -> TransferPermit {
         let mut count = PLACES;
         loop {
             tokio::select! {
@@ -69,11 +69,11 @@ impl Places {
     }
 
     /// Takes a place if one is free now.
-    pub fn try_take(&self, holder: Holder) -> Option<Place> {
+    pub fn try_take(&self, holder: PermitHolder) -> Option<TransferPermit> {
         (0..PLACES).find_map(|index| self.occupy(index, holder))
     }
 
-    async fn first_free(&self, count: usize, holder: Holder) -> Place {
+    async fn first_free(&self, count: usize, holder: PermitHolder) -> TransferPermit {
         let mut backoff = Backoff::up_to(Duration::from_millis(50));
         loop {
             if let Some(place) = (0..count).find_map(|index| self.occupy(index, holder)) {
@@ -83,21 +83,27 @@ impl Places {
         }
     }
 
-    fn occupy(&self, index: usize, holder: Holder) -> Option<Place> {
+    fn occupy(&self, index: usize, holder: PermitHolder) -> Option<TransferPermit> {
         match self.host.listen(&self.address(index)) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => None,
             // Any other trouble, such as a lack of descriptors, is the call's to report.
-            taken => Some(Place { answering: taken.ok().map(|place| self.hold(place, holder)) }),
+            taken => {
+                Some(TransferPermit { answering: taken.ok().map(|place| self.hold(place, holder)) })
+            }
         }
     }
 
-    fn hold(&self, listener: Box<dyn Listener>, holder: Holder) -> (JoinHandle<()>, Weak<()>) {
+    fn hold(
+        &self,
+        listener: Box<dyn Listener>,
+        holder: PermitHolder,
+    ) -> (JoinHandle<()>, Weak<()>) {
         let (held, stall) = (Arc::new(()), self.stall());
         let witness = Arc::downgrade(&held);
         let task = self.host.task(async move {
             tokio::select! {
                 () = answer(listener) => {}
-                () = stall, if holder == Holder::Team => drop(held),
+                () = stall, if holder == PermitHolder::Team => drop(held),
             }
         });
         (task, witness)

@@ -1,6 +1,6 @@
 //! What a rank is asked to do, and the checks that it can make alone.
 //!
-//! A [`Request`] that passes them becomes an [`Intent`], on which all ranks must then agree.
+//! A [`CallArguments`] that passes them becomes an [`Intent`], on which all ranks must then agree.
 
 use sheaf_core::arrays::Contents;
 use sheaf_core::summary::Intent;
@@ -10,7 +10,7 @@ use crate::Pinned;
 
 /// The arguments of a collective call, not yet checked.
 #[derive(Debug, Clone, Copy)]
-pub enum Request<'a> {
+pub enum CallArguments<'a> {
     /// Save a checkpoint.
     Save {
         /// The file.
@@ -46,7 +46,7 @@ pub enum Request<'a> {
     Draft(&'a Intent),
 }
 
-impl Request<'_> {
+impl CallArguments<'_> {
     pub(crate) fn check(self) -> Result<Intent, SheafError> {
         match self {
             Self::Save { number: Checkpoint(0), .. }
