@@ -52,14 +52,16 @@ struct Stream {
 impl Flow<'_> {
     /// The seconds until every cell is written, if the first aggregator goes silent at `pause`.
     pub fn run(&self, pause: Option<f64>) -> f64 {
-        let (tallies, queues) = (Vec::from_iter(&self.plan.tallies), self.plan.domains.clone());
-        let mut schedule = Schedule::of(self.cluster, &tallies, queues, Epoch(0));
+        let (cell_stats, queues) =
+            (Vec::from_iter(&self.plan.cell_stats), self.plan.domains.clone());
+        let mut schedule = Schedule::of(self.cluster, &cell_stats, queues, Epoch(0));
         let (mut streams, mut now) = (BTreeMap::new(), 0.0);
         while !schedule.is_done() {
             let time = Duration::from_secs_f64(now);
             let grants = std::iter::from_fn(|| schedule.grant(time));
             streams.extend(grants.map(|grant| (grant.epoch, self.stream(grant))));
-            let is_stuck = |grant: &Grant| grant.worker == 0 && pause.is_some_and(|at| now >= at);
+            let is_stuck =
+                |grant: &Grant| grant.aggregator == 0 && pause.is_some_and(|at| now >= at);
             let (stuck, mut moving): (Vec<_>, Vec<_>) =
                 streams.values_mut().partition(|stream| is_stuck(&stream.grant));
             let silence = |grant: Grant| now - grant.since.as_secs_f64().max(pause.unwrap_or(0.0));
@@ -80,16 +82,17 @@ impl Flow<'_> {
     }
 
     fn stream(&self, grant: Grant) -> Stream {
-        let (Self { job, speeds, .. }, tally) = (self, &self.plan.tallies[grant.task]);
-        let share = 1.0 / tally.nodes.iter().count() as f64;
-        let serving = tally.nodes.iter().map(|node| (node.0, share / speeds.serve));
-        let (home, servers) = (job.home(grant.worker).0, self.neighbourhoods[grant.worker].iter());
+        let (Self { job, speeds, .. }, stats) = (self, &self.plan.cell_stats[grant.task]);
+        let share = 1.0 / stats.nodes.iter().count() as f64;
+        let serving = stats.nodes.iter().map(|node| (node.0, share / speeds.serve));
+        let (home, servers) =
+            (job.home(grant.aggregator).0, self.neighbourhoods[grant.aggregator].iter());
         let storing = servers.map(|(server, share)| {
             (job.nodes + u32::from(server.0), share * self.redundancy() / speeds.server)
         });
         let costs = serving.chain(storing).chain([(home, 1.0 / speeds.aggregate)]);
         let costs = costs.map(|(resource, cost)| (resource, cost as f32)).collect();
-        Stream { grant, megabytes_left: tally.bytes as f64 / 1e6, rate: 0.0, costs }
+        Stream { grant, megabytes_left: stats.bytes as f64 / 1e6, rate: 0.0, costs }
     }
 
     fn redundancy(&self) -> f64 {

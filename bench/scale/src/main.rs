@@ -79,7 +79,7 @@ fn count_links(job: &Job, plan: &Plan) -> (usize, usize) {
     let (mut most_nodes, mut callers) = (0, vec![0; job.nodes as usize]);
     for domain in &plan.domains {
         let mut nodes = NodeSet::default();
-        domain.iter().for_each(|cell| nodes.merge(&plan.tallies[*cell].nodes));
+        domain.iter().for_each(|cell| nodes.merge(&plan.cell_stats[*cell].nodes));
         nodes.iter().for_each(|node| callers[node.0 as usize] += 1);
         most_nodes = most_nodes.max(nodes.iter().count());
     }
@@ -96,11 +96,11 @@ impl Findings {
         let to_nodes = over_all(walked.lists + walked.pulls);
         let to_servers = over_all(walked.windows) * (Cluster::NARROW_WIDTH as u64 + 1);
         // An introduction; a task for each cell; a seal, a confirmation and two replications.
-        let of_root = aggregators + plan.tallies.len() + 4 * servers + 2 * children;
+        let of_root = aggregators + plan.cell_stats.len() + 4 * servers + 2 * children;
         let at_root = aggregators + servers + children + self.aggregators_of_one;
         let rows = [
             ("pieces", plan.pieces.to_string()),
-            ("cells", plan.tallies.len().to_string()),
+            ("cells", plan.cell_stats.len().to_string()),
             ("seconds", format!("{:.1}", self.seconds)),
             ("seconds, an aggregator paused", format!("{:.1}", self.seconds_with_pause)),
             ("largest sketch", size(self.sketch_size)),
@@ -143,7 +143,7 @@ mod tests {
     fn the_scarcest_thing_sets_the_time() {
         let small = "scale --ranks 640 --nodes 40 --aggregators 20 --servers 10 --bytes 20GB";
         let slow_servers = findings(&format!("{small} --server 1 --serve 1e9 --aggregate 1e9"));
-        let planned: u64 = slow_servers.plan.tallies.iter().map(|tally| tally.bytes).sum();
+        let planned: u64 = slow_servers.plan.cell_stats.iter().map(|stats| stats.bytes).sum();
         assert_eq!(planned, 20_000_000_000);
         assert!((2250.0..2400.0).contains(&slow_servers.seconds), "{}", slow_servers.seconds);
 

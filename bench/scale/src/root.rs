@@ -16,7 +16,7 @@ use sheaf_core::message::aggregator::{Cell, Introduce};
 use sheaf_core::message::server::Confirm;
 use sheaf_core::placement::Placement;
 use sheaf_core::plan::gather::gather;
-use sheaf_core::plan::{self, Census, Domains, Tally};
+use sheaf_core::plan::{self, CellStats, Census, Domains};
 use sheaf_core::summary::CallSummary;
 use sheaf_core::{
     AttemptId, Boot, ByteRange, Call, Cluster, Epoch, NodeId, ObjectId, RunId, ServerId,
@@ -37,7 +37,7 @@ pub type Neighbourhood = Vec<(ServerId, f64)>;
 #[derive(Default)]
 pub struct Plan {
     pub pieces: u64,
-    pub tallies: Vec<Tally>,
+    pub cell_stats: Vec<CellStats>,
     pub domains: Vec<Vec<usize>>,
     pub introduction_size: usize,
     pub task_size: usize,
@@ -88,12 +88,12 @@ impl Plan {
             let (stretches, mut census) = (job.stretches(cluster, &cells), Census::default());
             receive(censuses).for_each(|part| census.merge(part));
             let holdings = std::mem::take(&mut census.holdings);
-            let cells = plan::settle(cluster, &cells, &stretches, census);
+            let cells = plan::merge_stretches(cluster, &cells, &stretches, census);
             let cells = match gather(cluster, job.domains, &cells, &holdings) {
                 Some(cells) => {
-                    cells.into_iter().map(|it| (it.range, it.tally, Some(it.owner))).collect()
+                    cells.into_iter().map(|it| (it.range, it.stats, Some(it.owner))).collect()
                 }
-                None => cells.into_iter().map(|(range, tally)| (range, tally, None)).collect(),
+                None => cells.into_iter().map(|(range, stats)| (range, stats, None)).collect(),
             };
             let manifest = plan.transfer(job, cluster, cells, neighbourhoods);
             plan.secure(&manifest);
@@ -107,17 +107,17 @@ impl Plan {
         &mut self,
         job: &Job,
         cluster: &Cluster,
-        mut cells: Vec<(ByteRange, Tally, Option<Fingerprint>)>,
+        mut cells: Vec<(ByteRange, CellStats, Option<Fingerprint>)>,
         neighbourhoods: &[Neighbourhood],
     ) -> Manifest {
-        cells.retain(|(_, tally, _)| tally.bytes > 0);
-        self.tallies = cells.iter().map(|(_, tally, _)| tally.clone()).collect();
+        cells.retain(|(_, stats, _)| stats.bytes > 0);
+        self.cell_stats = cells.iter().map(|(_, stats, _)| stats.clone()).collect();
         let homes: Vec<_> = (0..neighbourhoods.len()).map(|one| Some(job.home(one))).collect();
-        self.domains = plan::deal(job.domains, &Vec::from_iter(&self.tallies), &homes);
+        self.domains = plan::assign_domains(job.domains, &Vec::from_iter(&self.cell_stats), &homes);
         let mut written = BTreeMap::new();
         for (domain, neighbourhood) in self.domains.iter().zip(neighbourhoods) {
             for &number in domain {
-                let (range, Tally { bytes, ref nodes, .. }, owner) = cells[number];
+                let (range, CellStats { bytes, ref nodes, .. }, owner) = cells[number];
                 let task =
                     encode(&Cell { range, nodes: nodes.clone(), image: Manifest::default() });
                 self.task_size = self.task_size.max(task.len());

@@ -63,13 +63,13 @@ impl Drop for Reservation {
 }
 
 /// Whether a task may hold more bytes than the limit of a single rank has room for.
-fn is_large(task: &RunTask, stripe: u64) -> bool {
-    let inherited = match &*task.work {
+fn is_large(request: &RunTask, stripe: u64) -> bool {
+    let inherited = match &*request.task {
         Task::Save(cell) => cell.image.estimated_bytes(),
         Task::Load(_) | Task::Check(_) => 0,
         Task::Rebuild(..) => return true,
     };
-    task.goal.saturating_add(inherited) > stripe / 2
+    request.goal.saturating_add(inherited) > stripe / 2
 }
 
 impl Hosted {
@@ -83,7 +83,11 @@ impl Hosted {
         let (meter, (started, reservation)) = (Meter::new(host), Default::default());
         let hosted =
             Self { host: host.clone(), cluster, home, size, writer, meter, started, reservation };
-        Router::new(Arc::new(hosted)).on(Self::introduce).on(Self::task).on(Self::probe).build()
+        Router::new(Arc::new(hosted))
+            .on(Self::introduce)
+            .on(Self::on_run_task)
+            .on(Self::probe)
+            .build()
     }
 
     /// A coordinator makes new links when its cluster file changes, so this looks at its own.
@@ -115,14 +119,17 @@ impl Hosted {
         Aggregator::new(&self.host, self.cluster.clone(), home, writer, memory, meter)
     }
 
-    async fn task(self: Arc<Self>, incoming: Incoming<RunTask>) -> Result<Done, AggregatorError> {
+    async fn on_run_task(
+        self: Arc<Self>,
+        incoming: Incoming<RunTask>,
+    ) -> Result<Done, AggregatorError> {
         let aggregator = self.current().await.ok_or_else(crate::not_introduced)?;
         let _reservation = self.reserve_for(&incoming.request).await;
-        aggregator.task(incoming).await
+        aggregator.on_run_task(incoming).await
     }
 
-    async fn reserve_for(&self, task: &RunTask) -> Option<Arc<Reservation>> {
-        let is_needed = self.size == Size::Small && is_large(task, self.cluster.stripe);
+    async fn reserve_for(&self, request: &RunTask) -> Option<Arc<Reservation>> {
+        let is_needed = self.size == Size::Small && is_large(request, self.cluster.stripe);
         let (_, node) = self.home.local.as_ref().filter(|_| is_needed)?;
         let mut shared = self.reservation.lock().await;
         let reservation = match shared.upgrade() {

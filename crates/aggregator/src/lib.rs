@@ -64,7 +64,7 @@ pub async fn run(
     let aggregator = Aggregator::new(host, cluster.clone(), home, writer, memory, Meter::new(host));
     let service = Router::new(Arc::new(aggregator))
         .on(Aggregator::introduce)
-        .on(Aggregator::task)
+        .on(Aggregator::on_run_task)
         .on(Aggregator::probe)
         .identifying(host)
         .build();
@@ -134,15 +134,15 @@ impl Aggregator {
         self.host.spawn(forget.boxed());
     }
 
-    async fn task(
+    async fn on_run_task(
         self: Arc<Self>,
-        Incoming { request: task, link, .. }: Incoming<RunTask>,
+        Incoming { request, link, .. }: Incoming<RunTask>,
     ) -> Result<Done, AggregatorError> {
-        let (nodes, metered) = (self.nodes_of(&link)?, self.meter.begin(&task));
-        let done = self.run_task(&task, &nodes, metered.counter()).await;
+        let (nodes, metered) = (self.nodes_of(&link)?, self.meter.begin(&request));
+        let done = self.run_task(&request, &nodes, metered.counter()).await;
         self.host.step(Step::TaskDone).await;
         metered.end(done.is_ok());
-        let (attempt, epoch) = (task.attempt, task.epoch.0);
+        let (attempt, epoch) = (request.attempt, request.epoch.0);
         done.inspect_err(|reason| {
             tracing::warn!(event = "task_failure", %attempt, epoch, %reason, "a task failed")
         })
@@ -150,19 +150,19 @@ impl Aggregator {
 
     async fn run_task(
         self: &Arc<Self>,
-        task: &RunTask,
+        request: &RunTask,
         nodes: &Arc<Nodes>,
         counter: ByteCounter,
     ) -> Result<Done, AggregatorError> {
-        let holders = nodes.holders(&task.work);
+        let holders = nodes.holders(&request.task);
         let _admitted = self.admit(nodes, &holders).await?;
         let work = async {
-            let walker = |cell| Walker::new(self, task, cell, nodes, holders, counter.clone());
-            match &*task.work {
-                Task::Save(cell) => save::save(walker(cell), task).await,
+            let walker = |cell| Walker::new(self, request, cell, nodes, holders, counter.clone());
+            match &*request.task {
+                Task::Save(cell) => save::save(walker(cell), request).await,
                 Task::Load(cell) => load::load(walker(cell)).await,
                 Task::Check(cell) => save::check(walker(cell)).await,
-                Task::Rebuild(segment, lost) => self.mend(task, segment, lost, counter).await,
+                Task::Rebuild(segment, lost) => self.mend(request, segment, lost, counter).await,
             }
         };
         let others_wait = || self.is_in_the_way(nodes);
@@ -209,12 +209,12 @@ impl Aggregator {
 
     async fn mend(
         &self,
-        task: &RunTask,
+        request: &RunTask,
         segment: &Arc<Segment>,
         lost: &Lost,
         counter: ByteCounter,
     ) -> Result<Done, AggregatorError> {
-        let (reader, writer) = (self.server_reader(task), self.server_writer(task, 0));
+        let (reader, writer) = (self.server_reader(request), self.server_writer(request, 0));
         let room = &self.memory.windows;
         let mended = sheaf_store::mend(segment, lost, &reader, &writer, room).await?;
         counter.count(segment.bytes);
@@ -226,27 +226,27 @@ impl Aggregator {
         self.meter.activity()
     }
 
-    fn reader(&self, task: &RunTask) -> Arc<dyn SegmentReader> {
+    fn reader(&self, request: &RunTask) -> Arc<dyn SegmentReader> {
         match &self.folder {
             Some(folder) => folder.reader(),
-            None => Arc::new(self.server_reader(task)),
+            None => Arc::new(self.server_reader(request)),
         }
     }
 
-    fn writer(&self, task: &RunTask, serial: u32) -> Arc<dyn SegmentWriter> {
+    fn writer(&self, request: &RunTask, serial: u32) -> Arc<dyn SegmentWriter> {
         match &self.folder {
-            Some(folder) => folder.writer(task.object(serial), task.format),
-            None => Arc::new(self.server_writer(task, serial)),
+            Some(folder) => folder.writer(request.object(serial), request.format),
+            None => Arc::new(self.server_writer(request, serial)),
         }
     }
 
-    fn server_reader(&self, task: &RunTask) -> Reader {
-        Reader::new(&self.servers, task.avoid.clone())
+    fn server_reader(&self, request: &RunTask) -> Reader {
+        Reader::new(&self.servers, request.avoid.clone())
     }
 
-    fn server_writer(&self, task: &RunTask, serial: u32) -> Writer {
-        Writer::new(&self.servers, task.object(serial), task.avoid.clone())
-            .with_parity(task.parity)
-            .narrowing(task.may_narrow)
+    fn server_writer(&self, request: &RunTask, serial: u32) -> Writer {
+        Writer::new(&self.servers, request.object(serial), request.avoid.clone())
+            .with_parity(request.parity)
+            .narrowing(request.may_narrow)
     }
 }

@@ -49,18 +49,18 @@ impl Meter {
         Self { host: host.clone(), counts: Arc::default() }
     }
 
-    pub fn begin(&self, task: &RunTask) -> MeteredTask {
-        let labour = match *task.work {
+    pub fn begin(&self, request: &RunTask) -> MeteredTask {
+        let labour = match *request.task {
             Task::Save(_) | Task::Check(_) => TaskKind::Save,
             Task::Load(_) => TaskKind::Load,
             Task::Rebuild(..) => TaskKind::Rebuild,
         };
-        let key = (task.attempt, labour);
+        let key = (request.attempt, labour);
         self.counts.lock().admit(key, self.host.now());
         self.update(key, |totals, effort| {
             totals.running += 1;
             effort.running += 1;
-            effort.goal = task.goal;
+            effort.goal = request.goal;
         });
         let counter =
             ByteCounter { meter: self.clone(), key, bytes: Arc::new(Mutex::new(Some(0))) };

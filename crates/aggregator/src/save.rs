@@ -21,11 +21,11 @@ use crate::walker::{Sources, Walker};
 /// About what an entry takes in an index, without its extents.
 const ENTRY_SIZE: usize = 256;
 
-pub async fn save(walker: Arc<Walker>, task: &RunTask) -> Result<Done, AggregatorError> {
+pub async fn save(walker: Arc<Walker>, request: &RunTask) -> Result<Done, AggregatorError> {
     let mut walk = walker.walk(Overlaps::Refuse);
     let (mut segments, mut written) = (Vec::new(), 0);
     loop {
-        let writer = walker.aggregator.writer(task, segments.len() as u32);
+        let writer = walker.aggregator.writer(request, segments.len() as u32);
         let entries = fill_segment(&walker, &mut walk, &writer).await?;
         if entries.is_empty() {
             let mut done = Done { segments, ..walker.done() };

@@ -50,7 +50,7 @@ enum Page {
 impl Walker {
     pub fn new(
         aggregator: &Arc<Aggregator>,
-        task: &RunTask,
+        request: &RunTask,
         cell: &Cell,
         nodes: &Arc<Nodes>,
         holders: Vec<NodeId>,
@@ -58,12 +58,12 @@ impl Walker {
     ) -> Arc<Self> {
         Arc::new(Self {
             aggregator: aggregator.clone(),
-            attempt: task.attempt,
-            image: Image::new(aggregator.reader(task), cell.image.clone()),
+            attempt: request.attempt,
+            image: Image::new(aggregator.reader(request), cell.image.clone()),
             holders,
             nodes: nodes.clone(),
             range: cell.range,
-            parity: task.parity,
+            parity: request.parity,
             done: Mutex::default(),
             counter,
         })

@@ -15,8 +15,8 @@ use sheaf_format::Stored;
 use sheaf_net::Step;
 
 use crate::lease::Lease;
-use crate::patience::Patience;
 use crate::pool::AggregatorPool;
+use crate::retry::RetryPolicy;
 use crate::space::Cleanup;
 use crate::{Context, events};
 
@@ -44,7 +44,7 @@ pub struct Attempt<'a> {
     /// order, so they are used again as soon as anything else goes wrong.
     pub late: BTreeSet<ServerId>,
     pub report: Report,
-    pub patience: Patience<'a>,
+    pub retry: RetryPolicy<'a>,
     pub cleanup: Cleanup,
 }
 
@@ -56,7 +56,7 @@ impl<'a> Attempt<'a> {
         silence: Duration,
     ) -> Self {
         let (yielding, last_epoch, shunned, late, report) = Default::default();
-        let patience = Patience::new(context, silence);
+        let retry = RetryPolicy::new(context, silence);
         let (is_open, policy) = (false, Policy::of(&context.cluster));
         Self {
             context,
@@ -72,13 +72,13 @@ impl<'a> Attempt<'a> {
             shunned,
             late,
             report,
-            patience,
+            retry,
             cleanup: Cleanup::new(context, id),
         }
     }
 
     /// Longer than the silence, so that a run's own ranks are the first to give up on it.
-    fn lease(&self) -> Duration {
+    fn lease_duration(&self) -> Duration {
         self.silence * 3 / 2
     }
 
@@ -94,7 +94,7 @@ impl<'a> Attempt<'a> {
         if let Some(folder) = folder {
             self.file_policy = cluster.folder.map(|asked| asked.policy_for(file, file_policy));
             let prepare = self.prepare(folder, file, purpose, &holds);
-            self.lease_holder().during(prepare).await?;
+            self.lease().during(prepare).await?;
         } else {
             let unset = || Status::Unavailable.because("no server of this cluster has started yet");
             self.policy = policy.ok_or_else(unset)?;
@@ -111,11 +111,11 @@ impl<'a> Attempt<'a> {
     ) -> Result<Opened, SheafError> {
         let Context { host, ledger, .. } = self.context;
         let open = async {
-            let mut tries = self.patience.tries(1);
+            let mut tries = self.retry.start(1);
             loop {
-                match ledger.open(self.id, file, purpose, self.lease()).await {
+                match ledger.open(self.id, file, purpose, self.lease_duration()).await {
                     Err(failure) if failure == Unknown::NoQuorum.into() => {
-                        tries.bear(failure).await?
+                        tries.wait_or_fail(failure).await?
                     }
                     opened => return opened,
                 }
@@ -124,8 +124,8 @@ impl<'a> Attempt<'a> {
         // The catalog may have the attempt open all this while. If it has not, a renewal does nothing.
         let keep_renewing = async {
             loop {
-                host.sleep(self.lease_holder().every).await;
-                self.patience.watch(ledger.renew(self.id, &BTreeSet::new())).await;
+                host.sleep(self.lease().every).await;
+                self.retry.watch(ledger.renew(self.id, &BTreeSet::new())).await;
             }
         };
         tokio::select! {
@@ -149,10 +149,10 @@ impl<'a> Attempt<'a> {
     }
 
     /// What keeps the attempt open while work goes on.
-    pub fn lease_holder(&self) -> Lease<'a> {
-        let every = (self.lease() / 6).min(self.context.cluster.suspicion());
-        let (first_due, patience) = (self.context.host.now() + every, self.patience.clone());
-        Lease { context: self.context, id: self.id, every, first_due, patience }
+    pub fn lease(&self) -> Lease<'a> {
+        let every = (self.lease_duration() / 6).min(self.context.cluster.suspicion());
+        let (first_due, retry) = (self.context.host.now() + every, self.retry.clone());
+        Lease { context: self.context, id: self.id, every, first_due, retry }
     }
 
     /// How many checkpoints its file is to keep.
@@ -167,11 +167,11 @@ impl<'a> Attempt<'a> {
 
     /// Reads a manifest, waiting a while for servers to return if that is what it takes.
     pub async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
-        let (reader, mut tries) = (self.context.reader(), self.patience.tries(1));
+        let (reader, mut tries) = (self.context.reader(), self.retry.start(1));
         loop {
             match reader.manifest(root).await {
                 Ok(manifest) => return Ok(manifest),
-                Err(failure) => tries.bear(failure).await?,
+                Err(failure) => tries.wait_or_fail(failure).await?,
             }
         }
     }

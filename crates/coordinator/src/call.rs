@@ -20,15 +20,15 @@ use sheaf_net::Step;
 
 use crate::attempt::Attempt;
 use crate::dispatch::PlannedTask;
+use crate::durable::Fallback;
 use crate::hold::Hold;
-use crate::patience::Patience;
 use crate::planner::{Planner, SavePlan};
 use crate::pool::AggregatorPool;
-use crate::secure::Fallback;
+use crate::retry::RetryPolicy;
 use crate::{Context, Proxy, events};
 
 /// The job's tree, as far as the coordinator needs it.
-pub trait CensusSource: Sync {
+pub trait JobTree: Sync {
     /// How much of each cell the ranks hold. Never ends if a node has been lost.
     fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census>;
 
@@ -65,11 +65,11 @@ impl Coordinator {
     }
 
     /// Brings a call to an outcome that the catalog has recorded.
-    pub async fn conduct(
+    pub async fn run_call(
         &mut self,
         id: AttemptId,
         summary: SummaryResult,
-        tree: &dyn CensusSource,
+        tree: &dyn JobTree,
     ) -> Outcome {
         self.follow_cluster_file().await;
         let host = &self.context.host;
@@ -81,7 +81,7 @@ impl Coordinator {
             // A restart is the first chance to clear up after the run that crashed.
             Intent::Load { file, .. } => Some(file.clone()).filter(|_| id.call == Call(1)),
         });
-        let every = attempt.lease_holder().every;
+        let every = attempt.lease().every;
         let mut call = Conduct {
             attempt,
             tree,
@@ -109,20 +109,16 @@ impl Coordinator {
 
 /// Tasks that fail because a rank is silent must not get the call refused for lack of aggregators.
 /// The tree's links are no guide: a node that hears nothing may still be heard for a long time.
-async fn keep_pinging(
-    context: &Context,
-    tree: &dyn CensusSource,
-    patience: Patience<'_>,
-) -> Infallible {
+async fn keep_pinging(context: &Context, tree: &dyn JobTree, retry: RetryPolicy<'_>) -> Infallible {
     loop {
         context.host.sleep(context.cluster.suspicion() / 2).await;
-        patience.watch(tree.ping()).await;
+        retry.watch(tree.ping()).await;
     }
 }
 
 struct Conduct<'a> {
     attempt: Attempt<'a>,
-    tree: &'a dyn CensusSource,
+    tree: &'a dyn JobTree,
     domains: Domains,
     checked: &'a mut Option<Fingerprint>,
     phase_began: Duration,
@@ -132,7 +128,7 @@ impl<'a> Conduct<'a> {
     /// Gives an outcome that is on record.
     async fn decide(&mut self, summary: SummaryResult) -> Outcome {
         let context = self.attempt.context;
-        let pings = keep_pinging(context, self.tree, self.attempt.patience.clone());
+        let pings = keep_pinging(context, self.tree, self.attempt.retry.clone());
         let result = tokio::select! {
             biased;
             result = self.run(summary) => result,
@@ -148,7 +144,7 @@ impl<'a> Conduct<'a> {
     async fn run(&mut self, summary: SummaryResult) -> Result<Outcome, SheafError> {
         let demand = summary?;
         (self.attempt.report.bytes, self.attempt.report.pieces) = (demand.bytes, demand.pieces);
-        let lease = self.attempt.lease_holder();
+        let lease = self.attempt.lease();
         match demand.intent.clone() {
             Intent::Save { file, number, size, inherit, arrays, .. } => {
                 let base = self.attempt.open(&file, Purpose::Save(number)).await?.pop();
@@ -171,7 +167,8 @@ impl<'a> Conduct<'a> {
             }
             Intent::Load { file, number, saved_by } => {
                 let mut hold = self.hold(&file, number, saved_by).await?;
-                let load = hold.lend(self, |call, kept| call.load(demand.clone(), kept).boxed());
+                let load = hold
+                    .with_checkpoint(self, |call, kept| call.load(demand.clone(), kept).boxed());
                 lease.during(load).await?;
                 let outcome = self.attempt.decide(Ok(self.attempt.report.clone())).await;
                 Ok(outcome.inspect(|report| events::loaded(self.attempt.id, &file, report)))
@@ -188,7 +185,8 @@ impl<'a> Conduct<'a> {
     ) -> Result<Root, SheafError> {
         let Some(base) = base else { return self.save(demand, size, None).await };
         let mut hold = Hold::new(&self.attempt, file, base.clone());
-        hold.lend(self, |call, base| call.save(demand.clone(), size, Some(base)).boxed()).await
+        hold.with_checkpoint(self, |call, base| call.save(demand.clone(), size, Some(base)).boxed())
+            .await
     }
 
     async fn save(
@@ -201,24 +199,24 @@ impl<'a> Conduct<'a> {
             Some(base) => self.attempt.manifest(&base.root).await?.cut_to(ByteRange::new(0, size)),
             None => Manifest::default(),
         };
-        let SavePlan { chores, old, folds, fingerprint } = match self.attempt.flat_folder() {
+        let SavePlan { tasks, old, folds, fingerprint } = match self.attempt.flat_folder() {
             None => self.planner().save(demand.sketch, size, old, *self.checked).await,
             Some(folder) => {
                 let stripe = folder.image_stripe(self.attempt.id).await;
                 self.planner().save_flat(demand.sketch, size, old, stripe).await
             }
         };
-        let done = self.transfer(&chores).await?;
+        let done = self.transfer(&tasks).await?;
         *self.checked = fingerprint;
         self.attempt.context.host.step(Step::Written).await;
 
         let written: Vec<_> =
-            chores.iter().zip(done).flat_map(|(chore, done)| chore.slices(done)).collect();
+            tasks.iter().zip(done).flat_map(|(task, done)| task.slices(done)).collect();
         // If nothing was written, the top layer is an old one, and no chore can make it again.
-        let redoable = if written.is_empty() { &[] } else { &chores[..] };
+        let redoable = if written.is_empty() { &[] } else { &tasks[..] };
         let manifest = stack(&old, &folds, written.into_iter());
         drop((old, folds));
-        let mut roots = self.attempt.secure(vec![manifest], Fallback::Redo(redoable)).await?;
+        let mut roots = self.attempt.make_durable(vec![manifest], Fallback::Redo(redoable)).await?;
         self.attempt.report.phases.sync = self.end_phase();
         self.attempt.context.host.step(Step::Confirmed).await;
         Ok(roots.remove(0))
@@ -253,8 +251,8 @@ impl<'a> Conduct<'a> {
             return Ok(());
         }
         let image = self.attempt.manifest(&kept.root).await?;
-        let chores = self.planner().load(demand.sketch, kept.size, image).await;
-        self.transfer(&chores).await.map(drop)
+        let tasks = self.planner().load(demand.sketch, kept.size, image).await;
+        self.transfer(&tasks).await.map(drop)
     }
 
     fn planner(&self) -> Planner<'_> {
@@ -263,9 +261,9 @@ impl<'a> Conduct<'a> {
     }
 
     /// Has the chores done, and checks that what was moved adds up to what was declared.
-    async fn transfer(&mut self, chores: &[PlannedTask]) -> Result<Vec<Done>, SheafError> {
+    async fn transfer(&mut self, tasks: &[PlannedTask]) -> Result<Vec<Done>, SheafError> {
         self.attempt.report.phases.plan = self.end_phase();
-        let results = self.attempt.dispatch(chores, self.domains).await?;
+        let results = self.attempt.dispatch(tasks, self.domains).await?;
         let done: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
         self.attempt.report.phases.transfer = self.end_phase();
         let (moved, declared) =

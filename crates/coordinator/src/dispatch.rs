@@ -12,7 +12,7 @@ use sheaf_core::codec::scramble;
 use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::image::{Segment, Slice};
 use sheaf_core::message::aggregator::{AggregatorError, Done, RunTask, Task};
-use sheaf_core::plan::{Domains, Grant, Schedule, Tally, deal};
+use sheaf_core::plan::{CellStats, Domains, Grant, Schedule, assign_domains};
 use sheaf_core::{ByteRange, Epoch, SheafError, Status};
 
 use crate::attempt::Attempt;
@@ -23,8 +23,8 @@ use crate::pool::Setback;
 /// Something to be done, and who holds its bytes.
 #[derive(Clone)]
 pub struct PlannedTask {
-    pub work: Arc<Task>,
-    pub tally: Tally,
+    pub task: Arc<Task>,
+    pub stats: CellStats,
     /// If it is for the bytes of one node, the fingerprint of all that node's pieces.
     pub owner: Option<Fingerprint>,
 }
@@ -32,7 +32,7 @@ pub struct PlannedTask {
 impl PlannedTask {
     /// The range of the file that it saves or loads.
     pub fn cell(&self) -> Option<ByteRange> {
-        match &*self.work {
+        match &*self.task {
             Task::Save(cell) | Task::Load(cell) => Some(cell.range),
             Task::Check(_) | Task::Rebuild(..) => None,
         }
@@ -69,7 +69,7 @@ struct FailureStreak {
 /// One round of chores in progress.
 struct Round<'r, 'a> {
     attempt: &'r mut Attempt<'a>,
-    chores: &'r [PlannedTask],
+    tasks: &'r [PlannedTask],
     schedule: Schedule,
     results: Vec<Option<TaskResult>>,
     withdrawals: BTreeMap<Epoch, AbortHandle>,
@@ -83,23 +83,23 @@ struct Round<'r, 'a> {
 }
 
 impl Attempt<'_> {
-    /// Has the aggregators do all the `chores`, and gives their results in order.
+    /// Has the aggregators do all the `tasks`, and gives their results in order.
     pub async fn dispatch(
         &mut self,
-        chores: &[PlannedTask],
+        tasks: &[PlannedTask],
         domains: Domains,
     ) -> Result<Vec<TaskResult>, SheafError> {
-        if self.pool.workers.is_empty() && !chores.is_empty() {
+        if self.pool.workers.is_empty() && !tasks.is_empty() {
             return Err(Status::Unavailable.because("the cluster file has no server in service"));
         }
         let mut round = Round {
-            schedule: self.schedule(chores, domains),
+            schedule: self.schedule(tasks, domains),
             started: self.context.host.now(),
-            goal: self.goal(chores),
+            goal: self.goal(tasks),
             fencer: Fencer::new(self.context, self.id),
             attempt: self,
-            chores,
-            results: chores.iter().map(|_| None).collect(),
+            tasks,
+            results: tasks.iter().map(|_| None).collect(),
             withdrawals: BTreeMap::new(),
             failure_streak: None,
             output: BTreeMap::new(),
@@ -109,15 +109,15 @@ impl Attempt<'_> {
     }
 
     /// The bytes to be mended, or else those that the ranks declared.
-    fn goal(&self, chores: &[PlannedTask]) -> u64 {
-        match chores.first().and_then(PlannedTask::cell) {
+    fn goal(&self, tasks: &[PlannedTask]) -> u64 {
+        match tasks.first().and_then(PlannedTask::cell) {
             Some(_) => self.report.bytes,
-            None => chores.iter().map(|chore| chore.tally.bytes).sum(),
+            None => tasks.iter().map(|task| task.stats.bytes).sum(),
         }
     }
 
     /// Deals the chores to the aggregators that are up. The others may still come and take some.
-    fn schedule(&self, chores: &[PlannedTask], domains: Domains) -> Schedule {
+    fn schedule(&self, tasks: &[PlannedTask], domains: Domains) -> Schedule {
         let workers = &self.pool.workers;
         let (down, mut up): (Vec<_>, Vec<_>) =
             (0..workers.len()).partition(|w| workers[*w].peer.is_down());
@@ -132,29 +132,29 @@ impl Attempt<'_> {
         // An aggregator in the job has its node's bytes at hand. To give them to another would cost
         // that node as much as to write them.
         let cluster = &self.context.cluster;
-        let pinned_to = |chore: &usize| {
-            let PlannedTask { tally, owner, .. } = &chores[*chore];
-            let node = tally.top.first().filter(|_| cluster.aggregators_in_job && owner.is_some());
+        let pinned_to = |task: &usize| {
+            let PlannedTask { stats, owner, .. } = &tasks[*task];
+            let node = stats.top.first().filter(|_| cluster.aggregators_in_job && owner.is_some());
             node.map(|(node, _)| node.0 as usize).filter(|node| *node < workers.len())
         };
-        let free: Vec<_> = (0..chores.len()).filter(|chore| pinned_to(chore).is_none()).collect();
-        let tallies: Vec<_> = free.iter().map(|chore| &chores[*chore].tally).collect();
+        let free: Vec<_> = (0..tasks.len()).filter(|task| pinned_to(task).is_none()).collect();
+        let cell_stats: Vec<_> = free.iter().map(|task| &tasks[*task].stats).collect();
         let homes: Vec<_> = up.iter().map(|worker| workers[*worker].home).collect();
         let mut queues = vec![Vec::new(); workers.len()];
-        for (worker, dealt) in up.into_iter().zip(deal(domains, &tallies, &homes)) {
+        for (worker, dealt) in up.into_iter().zip(assign_domains(domains, &cell_stats, &homes)) {
             queues[worker] = dealt.into_iter().map(|index| free[index]).collect();
             // Checks come first, so that they end long before the transfer does.
-            queues[worker].sort_by_key(|chore| !matches!(*chores[*chore].work, Task::Check(_)));
+            queues[worker].sort_by_key(|task| !matches!(*tasks[*task].task, Task::Check(_)));
         }
 
-        let tallies: Vec<_> = chores.iter().map(|chore| &chore.tally).collect();
-        let mut schedule = Schedule::of(cluster, &tallies, queues, self.last_epoch);
-        for (chore, worker) in (0..chores.len()).filter_map(|it| Some((it, pinned_to(&it)?))) {
-            schedule.pin(chore, worker);
+        let cell_stats: Vec<_> = tasks.iter().map(|task| &task.stats).collect();
+        let mut schedule = Schedule::of(cluster, &cell_stats, queues, self.last_epoch);
+        for (task, worker) in (0..tasks.len()).filter_map(|it| Some((it, pinned_to(&it)?))) {
+            schedule.pin(task, worker);
         }
         down.into_iter().for_each(|worker| schedule.distrust(worker, self.context.host.now()));
-        let work: Vec<_> = chores.iter().map(|chore| chore.work.clone()).collect();
-        schedule.with_needs(move |task, node| work[task].needs(node))
+        let all: Vec<_> = tasks.iter().map(|task| task.task.clone()).collect();
+        schedule.with_needs(move |task, node| all[task].needs(node))
     }
 }
 
@@ -164,7 +164,7 @@ impl Round<'_, '_> {
         let mut running = FuturesUnordered::new();
         while !self.schedule.is_done() {
             while let Some((grant, task)) = self.next_grant() {
-                let (answer, withdrawal) = abortable(pool.assign(grant.worker, task));
+                let (answer, withdrawal) = abortable(pool.assign(grant.aggregator, task));
                 self.withdrawals.insert(grant.epoch, withdrawal);
                 running.push(async move { (grant, answer.await) });
             }
@@ -199,7 +199,7 @@ impl Round<'_, '_> {
         }
         let grant = self.schedule.grant(self.attempt.context.host.now())?;
         self.attempt.last_epoch = grant.epoch;
-        let (work, avoid) = (self.chores[grant.task].work.clone(), self.attempt.avoid());
+        let (task, avoid) = (self.tasks[grant.task].task.clone(), self.attempt.avoid());
         let Grant { epoch, .. } = grant;
         Some((
             grant,
@@ -210,17 +210,17 @@ impl Round<'_, '_> {
                 parity: self.attempt.policy.parity,
                 may_narrow: self.attempt.cleanup.has_run(),
                 format: self.attempt.format(),
-                work,
+                task,
                 goal: self.goal,
             },
         ))
     }
 
     fn answered(&mut self, grant: Grant, answer: Result<Done, Setback>) -> Result<(), SheafError> {
-        let name = self.attempt.context.cluster.aggregators[grant.worker].id;
+        let name = self.attempt.context.cluster.aggregators[grant.aggregator].id;
         let unreachable =
             |error| Status::Unavailable.because(format!("aggregator {name}: {error}")).into();
-        let is_mend = matches!(*self.chores[grant.task].work, Task::Rebuild(..));
+        let is_mend = matches!(*self.tasks[grant.task].task, Task::Rebuild(..));
         match answer {
             Ok(done) => self.finished(grant, Ok(done)),
             Err(Setback::Failed(AggregatorError::Failed(failure))) => match failure.status {
@@ -241,10 +241,10 @@ impl Round<'_, '_> {
         let now = self.attempt.context.host.now();
         let Some(rivals) = self.schedule.finished(grant.epoch, now) else { return };
         if let Ok(done) = &result {
-            let node = self.chores[grant.task].tally.sole_holder();
+            let node = self.tasks[grant.task].stats.sole_holder();
             events::task_done(self.attempt.id, grant, node, done.bytes, self.started..now);
             self.attempt.report.traffic += done.traffic;
-            let (bytes, last) = self.output.entry(grant.worker).or_default();
+            let (bytes, last) = self.output.entry(grant.aggregator).or_default();
             (*bytes, *last) = (*bytes + done.bytes, now);
         }
         (self.results[grant.task], self.failure_streak) = (Some(result), None);
@@ -271,11 +271,11 @@ impl Round<'_, '_> {
         if trouble == AggregatorError::Preempted {
             return Ok(());
         }
-        let (failure_streak, failure) = (self.lengthen_drought(now), trouble.into_failure());
+        let (failure_streak, failure) = (self.lengthen_drought(now), trouble.into_sheaf_error());
         if failure.status == Status::NoSpace {
             self.attempt.cleanup.start();
         }
-        match self.attempt.patience.is_over(failure_streak.length, failure.status) {
+        match self.attempt.retry.is_over(failure_streak.length, failure.status) {
             true => Err(failure),
             false => Ok(()),
         }
@@ -298,13 +298,13 @@ impl Round<'_, '_> {
     fn revoke(&mut self, grants: Vec<Grant>, trouble: Option<&AggregatorError>) {
         let Some(first) = grants.first() else { return };
         let aggregators = &self.attempt.context.cluster.aggregators;
-        for Grant { epoch, worker, .. } in &grants {
+        for Grant { epoch, aggregator: worker, .. } in &grants {
             self.withdrawals.remove(epoch).iter().for_each(AbortHandle::abort);
             self.attempt.cleanup.note_revoked(*epoch);
             events::revoked(self.attempt.id, *epoch, aggregators[*worker].id, trouble);
         }
         self.attempt.report.revoked += grants.len() as u32;
-        match *self.chores[first.task].work {
+        match *self.tasks[first.task].task {
             Task::Load(_) | Task::Check(_) => {
                 grants.into_iter().for_each(|grant| self.schedule.fenced(grant))
             }

@@ -52,7 +52,7 @@ pub fn task_done(
     tracing::debug!(
         event = "task",
         %attempt,
-        worker = grant.worker,
+        worker = grant.aggregator,
         node = node.map(|node| node.0),
         bytes,
         from_seconds = (grant.since - round.start).as_secs_f64(),

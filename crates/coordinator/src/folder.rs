@@ -82,13 +82,13 @@ impl Attempt<'_> {
         &self,
         step: impl Fn() -> F,
     ) -> Result<T, SheafError> {
-        let mut tries = self.patience.tries(1);
+        let mut tries = self.retry.start(1);
         loop {
             match step().await {
                 Ok(done) => return Ok(done),
                 Err(failure) => {
                     let failure = self.make_room_after(failure).await;
-                    tries.bear(failure).await?
+                    tries.wait_or_fail(failure).await?
                 }
             }
         }

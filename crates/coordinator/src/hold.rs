@@ -27,7 +27,7 @@ impl<'a> Hold<'a> {
 
     /// Has `user` do `work` on the checkpoint, and again whenever that fails for want of parts and
     /// there has been a repair.
-    pub async fn lend<U, T>(
+    pub async fn with_checkpoint<U, T>(
         &mut self,
         user: &mut U,
         work: impl for<'u> Fn(&'u mut U, &'u KeptCheckpoint) -> BoxFuture<'u, Result<T, SheafError>>,

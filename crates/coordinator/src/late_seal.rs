@@ -20,7 +20,7 @@ use sheaf_core::image::{Lost, Manifest, Part};
 use sheaf_store::Lacking;
 
 use crate::attempt::Attempt;
-use crate::secure::Rebuilt;
+use crate::durable::Rebuilt;
 
 /// The last server gets at least this much longer than the others. Healthy syncs differ by less.
 const LEAST_PATIENCE: Duration = Duration::from_millis(200);

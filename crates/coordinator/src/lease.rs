@@ -7,7 +7,7 @@ use std::time::Duration;
 use sheaf_core::{AttemptId, SheafError, Status};
 
 use crate::Context;
-use crate::patience::Patience;
+use crate::retry::RetryPolicy;
 
 /// While it is renewed, no keeper takes the attempt for abandoned.
 pub struct Lease<'a> {
@@ -17,7 +17,7 @@ pub struct Lease<'a> {
     pub every: Duration,
     /// When the first is due. A pause while the attempt is being opened counts against its lease.
     pub first_due: Duration,
-    pub patience: Patience<'a>,
+    pub retry: RetryPolicy<'a>,
 }
 
 impl Lease<'_> {
@@ -55,7 +55,7 @@ impl Lease<'_> {
 
     async fn renew(&self) -> Result<(), SheafError> {
         let (id, no_fences) = (self.id, BTreeSet::new());
-        match self.patience.watch(self.context.ledger.renew(id, &no_fences)).await {
+        match self.retry.watch(self.context.ledger.renew(id, &no_fences)).await {
             true => Ok(()),
             false => Err(Status::PeerLost.because(format!("attempt {id} was given up"))),
         }

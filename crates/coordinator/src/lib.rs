@@ -9,6 +9,7 @@ mod attempt;
 mod call;
 mod client;
 mod dispatch;
+mod durable;
 mod events;
 mod fencer;
 mod folder;
@@ -16,19 +17,18 @@ mod hold;
 mod late_seal;
 mod lease;
 mod maintenance;
-mod patience;
 mod planner;
 mod pool;
 mod proxies;
 mod queries;
 mod reclaim;
 mod replicas;
-mod secure;
+mod retry;
 mod space;
 
 use std::sync::Arc;
 
-pub use call::{CensusSource, Coordinator};
+pub use call::{Coordinator, JobTree};
 pub use client::{
     Change, CheckedImage, Draft, DraftAccess, DraftTicket, FlatAttempt, OpenCheckpoint, Recovered,
     StoreClient, Verdict,

@@ -7,23 +7,23 @@ use sheaf_core::image::Manifest;
 use sheaf_core::layers::{Compaction, plan_compactions};
 use sheaf_core::message::aggregator::{Cell, Task};
 use sheaf_core::plan::gather::{self, Holdings, NodeCell};
-use sheaf_core::plan::{self, Census, Domains, Sketch, Tally};
+use sheaf_core::plan::{self, CellStats, Census, Domains, Sketch};
 use sheaf_core::{ByteRange, Cluster};
 
-use crate::call::CensusSource;
+use crate::call::JobTree;
 use crate::dispatch::PlannedTask;
 
 /// Plans the calls of one run.
 pub struct Planner<'a> {
     pub cluster: &'a Cluster,
-    pub tree: &'a dyn CensusSource,
+    pub tree: &'a dyn JobTree,
     pub domains: Domains,
 }
 
 /// What a save does.
 pub struct SavePlan {
     /// The tasks. Those that write are in file order.
-    pub chores: Vec<PlannedTask>,
+    pub tasks: Vec<PlannedTask>,
     /// The layers that the save inherits.
     pub old: Manifest,
     /// What the tasks do to those.
@@ -32,18 +32,18 @@ pub struct SavePlan {
     pub fingerprint: Option<Fingerprint>,
 }
 
-fn chore(
-    work: fn(Cell) -> Task,
+fn task(
+    kind: fn(Cell) -> Task,
     range: ByteRange,
-    mut tally: Tally,
+    mut stats: CellStats,
     image: Manifest,
 ) -> PlannedTask {
-    let cell = Cell { range, nodes: std::mem::take(&mut tally.nodes), image };
-    PlannedTask { work: Arc::new(work(cell)), tally, owner: None }
+    let cell = Cell { range, nodes: std::mem::take(&mut stats.nodes), image };
+    PlannedTask { task: Arc::new(kind(cell)), stats, owner: None }
 }
 
-fn node_chore(work: fn(Cell) -> Task, cell: NodeCell, image: Manifest) -> PlannedTask {
-    PlannedTask { owner: Some(cell.owner), ..chore(work, cell.range, cell.tally, image) }
+fn node_task(kind: fn(Cell) -> Task, cell: NodeCell, image: Manifest) -> PlannedTask {
+    PlannedTask { owner: Some(cell.owner), ..task(kind, cell.range, cell.stats, image) }
 }
 
 impl Planner<'_> {
@@ -68,17 +68,17 @@ impl Planner<'_> {
                 true => Vec::new(),
                 false => gather::checks(self.cluster, &cells),
             };
-            let save = |cell| node_chore(Task::Save, cell, Manifest::default());
-            let check = |(range, tally)| chore(Task::Check, range, tally, Manifest::default());
-            let chores = gathered.into_iter().map(save).chain(checks.into_iter().map(check));
-            return SavePlan { chores: chores.collect(), old, folds: Vec::new(), fingerprint };
+            let save = |cell| node_task(Task::Save, cell, Manifest::default());
+            let check = |(range, stats)| task(Task::Check, range, stats, Manifest::default());
+            let tasks = gathered.into_iter().map(save).chain(checks.into_iter().map(check));
+            return SavePlan { tasks: tasks.collect(), old, folds: Vec::new(), fingerprint };
         }
         let folds = plan_compactions(self.cluster, &old, &cells);
-        let save = |Compaction { range, mut tally, absorbed, .. }| {
-            tally.bytes = tally.bytes.max(absorbed.estimated_bytes());
-            chore(Task::Save, range, tally, absorbed)
+        let save = |Compaction { range, mut stats, absorbed, .. }| {
+            stats.bytes = stats.bytes.max(absorbed.estimated_bytes());
+            task(Task::Save, range, stats, absorbed)
         };
-        SavePlan { chores: folds.iter().cloned().map(save).collect(), old, folds, fingerprint }
+        SavePlan { tasks: folds.iter().cloned().map(save).collect(), old, folds, fingerprint }
     }
 
     /// Plans a save to a new flat file, into which all that is inherited from `old` is copied too.
@@ -92,15 +92,15 @@ impl Planner<'_> {
     ) -> SavePlan {
         let cells = plan::cut(self.cluster, sketch, &old, size);
         let (cells, _) = self.count(plan::whole_stripes(stripe, &cells)).await;
-        let save = |(range, mut tally): (ByteRange, Tally)| {
-            let is_covered = tally.bytes == range.len();
+        let save = |(range, mut stats): (ByteRange, CellStats)| {
+            let is_covered = stats.bytes == range.len();
             let inherited = if is_covered { Manifest::default() } else { old.cut_to(range) };
-            let has_bytes = tally.bytes > 0 || !inherited.layers.is_empty();
-            tally.bytes = tally.bytes.max(inherited.estimated_bytes());
-            has_bytes.then(|| chore(Task::Save, range, tally, inherited))
+            let has_bytes = stats.bytes > 0 || !inherited.layers.is_empty();
+            stats.bytes = stats.bytes.max(inherited.estimated_bytes());
+            has_bytes.then(|| task(Task::Save, range, stats, inherited))
         };
-        let (chores, (old, folds)) = (cells.into_iter().filter_map(save).collect(), <_>::default());
-        SavePlan { chores, old, folds, fingerprint: None }
+        let (tasks, (old, folds)) = (cells.into_iter().filter_map(save).collect(), <_>::default());
+        SavePlan { tasks, old, folds, fingerprint: None }
     }
 
     /// Plans a read of `image`, which has `size` bytes.
@@ -111,15 +111,15 @@ impl Planner<'_> {
             && let Some(cells) =
                 gather::mirror(&image, bands, self.tree.census(bands.clone()).await)
         {
-            let load = |(cell, image)| node_chore(Task::Load, cell, image);
+            let load = |(cell, image)| node_task(Task::Load, cell, image);
             return cells.into_iter().map(load).collect();
         }
         let (mut cells, _) = self.survey(sketch, &image, size).await;
         if image.is_interleaved() {
             cells = gather::coarsen(self.cluster, &cells);
         }
-        let load = |(range, tally)| chore(Task::Load, range, tally, image.cut_to(range));
-        cells.into_iter().filter(|(_, tally)| tally.bytes > 0).map(load).collect()
+        let load = |(range, stats)| task(Task::Load, range, stats, image.cut_to(range));
+        cells.into_iter().filter(|(_, stats)| stats.bytes > 0).map(load).collect()
     }
 
     /// Cuts the file into cells, and finds out what the ranks hold of each, and each node in all.
@@ -128,17 +128,17 @@ impl Planner<'_> {
         sketch: Sketch,
         old: &Manifest,
         size: u64,
-    ) -> (Vec<(ByteRange, Tally)>, Holdings) {
+    ) -> (Vec<(ByteRange, CellStats)>, Holdings) {
         self.count(plan::cut(self.cluster, sketch, old, size)).await
     }
 
-    async fn count(&self, cells: Vec<ByteRange>) -> (Vec<(ByteRange, Tally)>, Holdings) {
+    async fn count(&self, cells: Vec<ByteRange>) -> (Vec<(ByteRange, CellStats)>, Holdings) {
         let stretches = match self.domains {
             Domains::Contiguous => cells.clone(),
             _ => plan::stretches(self.cluster, &cells),
         };
         let mut census: Census = self.tree.census(stretches.clone()).await;
         let holdings = std::mem::take(&mut census.holdings);
-        (plan::settle(self.cluster, &cells, &stretches, census), holdings)
+        (plan::merge_stretches(self.cluster, &cells, &stretches, census), holdings)
     }
 }

@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt};
 use sheaf_core::AttemptId;
 use sheaf_core::message::Renew;
 
-use crate::{CensusSource, Context};
+use crate::{Context, JobTree};
 
 /// The most leaders, and the most servers, that are asked in one round. If the catalog is down,
 /// every job asks them in vain.
@@ -29,7 +29,7 @@ impl Context {
         &self,
         id: AttemptId,
         every: Duration,
-        tree: Option<&dyn CensusSource>,
+        tree: Option<&dyn JobTree>,
     ) -> Infallible {
         loop {
             self.host.sleep(every / 2).await;

@@ -7,7 +7,7 @@ use sheaf_core::codec::{decode, encode};
 use sheaf_core::image::{Index, Manifest, Segment, Slice};
 use sheaf_core::layers::{plan_compactions, stack};
 use sheaf_core::listing::NodeLists;
-use sheaf_core::plan::{Census, Domains, Schedule, Sketch, cut, deal, gather, work};
+use sheaf_core::plan::{Census, Domains, Schedule, Sketch, assign_domains, cost, cut, gather};
 use sheaf_core::summary::{CallSummary, Intent};
 use sheaf_core::table::Overlaps;
 use sheaf_core::window::{Limits, Next, Walk, Window};
@@ -67,7 +67,7 @@ fn demand(dice: &mut Dice) -> Option<CallSummary> {
     let point = (dice.edge(), dice.edge());
     let points = vec![point; if dice.below(64) == 1 { 40_000 } else { 1 }];
     let ranges = dice.extents(8, 900);
-    let mut sketch = Sketch::of(ranges.iter(), work(ranges.bytes(), ranges.count() as u64), 64, 0);
+    let mut sketch = Sketch::of(ranges.iter(), cost(ranges.bytes(), ranges.count() as u64), 64, 0);
     sketch.merge(decode(&encode(&points)).ok()?);
     let honest = CallSummary { rank: Rank(0), intent, furthest: None, bytes: 1, pieces: 1, sketch };
     let hostile = dice.corrupt(&honest);
@@ -87,9 +87,9 @@ pub fn plans(dice: &mut Dice) {
         census.merge(dice.corrupt(&lists.census(NodeId(id), &asked, 0)));
     }
     gather::mirror(&old, &cells, census.clone());
-    let tallies: Vec<_> =
+    let cell_stats: Vec<_> =
         (0..cells.len() as u32).map(|at| census.cells.remove(&at).unwrap_or_default()).collect();
-    let declared: Vec<_> = cells.iter().copied().zip(tallies.clone()).collect();
+    let declared: Vec<_> = cells.iter().copied().zip(cell_stats.clone()).collect();
     gather::gather(&small_cluster(1), Domains::Gather, &declared, &census.holdings);
     gather::checks(&small_cluster(1), &declared);
     gather::coarsen(&small_cluster(1), &declared);
@@ -98,9 +98,10 @@ pub fn plans(dice: &mut Dice) {
     assert!(Manifest::decode(&new.encode()).is_ok(), "a save would commit {new:?}");
 
     let domains = if dice.flip() { Domains::Local } else { Domains::Contiguous };
-    let queues = deal(domains, &tallies.iter().collect::<Vec<_>>(), &[Some(NodeId(0)), None]);
-    let work: Vec<_> = tallies.iter().map(|tally| tally.work()).collect();
-    let (mut schedule, mut now) = (Schedule::new(&work, queues, 2, Epoch(0)), Duration::ZERO);
+    let queues =
+        assign_domains(domains, &cell_stats.iter().collect::<Vec<_>>(), &[Some(NodeId(0)), None]);
+    let cost: Vec<_> = cell_stats.iter().map(|stats| stats.cost()).collect();
+    let (mut schedule, mut now) = (Schedule::new(&cost, queues, 2, Epoch(0)), Duration::ZERO);
     while let Some(grant) = schedule.grant(now) {
         schedule.next_wake(now);
         now += Duration::from_secs(dice.byte().into());

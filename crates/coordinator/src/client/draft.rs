@@ -23,9 +23,9 @@ use sheaf_net::JoinHandle;
 use super::DraftAccess;
 use super::{DraftTicket, StoreClient};
 use crate::attempt::Attempt;
+use crate::durable::Fallback;
 use crate::events;
 use crate::hold::Hold;
-use crate::secure::Fallback;
 
 /// One open's membership of a draft. Dropping it is like dying: it ends when its lease lapses.
 pub struct Draft {
@@ -58,7 +58,7 @@ impl StoreClient {
             self.begin(file, Purpose::Draft).await?;
         let client = self.clone();
         let keep_lease = async move {
-            let lease = client.resume(id).lease_holder();
+            let lease = client.resume(id).lease();
             let by_proxy = client.context.renew_by_proxy(id, lease.every, None);
             lease.during(by_proxy.map(|never| match never {})).await
         };
@@ -113,7 +113,7 @@ impl Draft {
 
     async fn blank(&mut self) -> Result<KeptCheckpoint, SheafError> {
         let mut attempt = self.attempt();
-        let lease = attempt.lease_holder();
+        let lease = attempt.lease();
         let root = lease.throughout(secure(&mut attempt, Manifest::default())).await?;
         self.last_epoch = attempt.last_epoch;
         let (number, (size, declared, time, report, arrays)) = (FIRST_REVISION, <_>::default());
@@ -147,11 +147,12 @@ impl Draft {
         if revision.is_committed {
             return Ok(());
         }
-        let (lease, KeptCheckpoint { size, arrays, .. }) = (attempt.lease_holder(), &revision.kept);
+        let (lease, KeptCheckpoint { size, arrays, .. }) = (attempt.lease(), &revision.kept);
         (attempt.report.file_size, attempt.report.bytes) = (*size, declared);
         lease.during(attempt.create_image(file, *size, self.base.as_ref(), arrays)).await?;
         let mut hold = Hold::new(&attempt, &FileName::of_draft(self.draft), revision.kept.clone());
-        let secured = hold.lend(&mut attempt, |attempt, newest| secure_as(attempt, newest).boxed());
+        let secured = hold
+            .with_checkpoint(&mut attempt, |attempt, newest| secure_as(attempt, newest).boxed());
         let root = lease.throughout(secured).await?;
         let (time, report) = (context.host.date(), attempt.report.clone());
         let new = KeptCheckpoint {
@@ -228,5 +229,5 @@ async fn secure_as(attempt: &mut Attempt<'_>, kept: &KeptCheckpoint) -> Result<R
 
 /// No rank has a draft's bytes any more, so what cannot be mended cannot be made again.
 async fn secure(attempt: &mut Attempt<'_>, manifest: Manifest) -> Result<Root, SheafError> {
-    Ok(attempt.secure(vec![manifest], Fallback::Redo(&[])).await?.remove(0))
+    Ok(attempt.make_durable(vec![manifest], Fallback::Redo(&[])).await?.remove(0))
 }

@@ -114,7 +114,7 @@ impl DraftAccess {
         &self,
         mut step: impl FnMut() -> F,
     ) -> Result<T, SheafError> {
-        let mut tries = self.client.resume(self.owner).patience.tries(1);
+        let mut tries = self.client.resume(self.owner).retry.start(1);
         loop {
             let failure = match step().await {
                 Ok(done) => return Ok(done),
@@ -123,7 +123,7 @@ impl DraftAccess {
             if failure.status == Status::NoSpace {
                 self.client.context.make_room(self.owner, &BTreeSet::new(), true).await.ok();
             }
-            tries.bear(failure).await?;
+            tries.wait_or_fail(failure).await?;
         }
     }
 

@@ -28,7 +28,9 @@ impl StoreClient {
             let mut walk = Walk { attempt: &attempt, image: None, rest };
             let (mut hold, mut growing) = (Hold::new(&attempt, file, kept), None::<ByteRange>);
             while !walk.rest.is_empty() {
-                for range in hold.lend(&mut walk, |walk, kept| walk.step(kept).boxed()).await? {
+                for range in
+                    hold.with_checkpoint(&mut walk, |walk, kept| walk.step(kept).boxed()).await?
+                {
                     if let Some(last) = growing.as_mut().filter(|last| range.start <= last.end) {
                         last.end = last.end.max(range.end);
                     } else if let Some(complete) = growing.replace(range) {
@@ -41,7 +43,7 @@ impl StoreClient {
                 None => Ok(()),
             }
         };
-        self.end(attempt.id, attempt.lease_holder().throughout(list).await).await
+        self.end(attempt.id, attempt.lease().throughout(list).await).await
     }
 }
 

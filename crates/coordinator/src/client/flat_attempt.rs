@@ -54,7 +54,7 @@ impl StoreClient {
             return self.end(id, Err(changed)).await;
         }
         let keep_lease =
-            async move { client.resume(id).lease_holder().during(std::future::pending()).await };
+            async move { client.resume(id).lease().during(std::future::pending()).await };
         Ok(FlatAttempt {
             client: self.clone(),
             id,

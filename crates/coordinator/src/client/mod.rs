@@ -143,7 +143,7 @@ impl StoreClient {
         let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
         let (mut attempt, ledger) = (self.resume(id), &self.context.ledger);
         // This stands for a job's joining, and so outwaits a hiccup as that does.
-        let patience = attempt.patience.length(Status::Unavailable);
+        let patience = attempt.retry.timeout(Status::Unavailable);
         ledger.ask_for(patience, || ledger.start_run(JOB, id.run, None)).await?;
         match attempt.open(file, purpose).await {
             Ok(holds) => Ok((attempt, holds)),

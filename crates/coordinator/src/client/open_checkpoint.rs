@@ -16,7 +16,7 @@ use tokio::sync::OnceCell;
 
 use super::StoreClient;
 use crate::Context;
-use crate::patience::{Patience, Tries};
+use crate::retry::{Retries, RetryPolicy};
 
 /// A checkpoint that is held until it is closed. If it is dropped instead, its lease lapses.
 pub struct OpenCheckpoint {
@@ -80,7 +80,7 @@ async fn keep_holding(current: Arc<Mutex<Arc<Held>>>) {
             let held = current.lock();
             (held.client.clone(), held.holder, held.file.clone(), held.kept.clone())
         };
-        let lease = client.resume(holder).lease_holder();
+        let lease = client.resume(holder).lease();
         let by_proxy = client.context.renew_by_proxy(holder, lease.every, None);
         let lapsed: Result<(), _> = lease.during(by_proxy.map(|never| match never {})).await;
         client.end(holder, lapsed).await.ok();
@@ -204,7 +204,7 @@ impl OpenCheckpoint {
         &self,
         failed: &Arc<Held>,
         failure: SheafError,
-        tries: &mut Tries<'_>,
+        tries: &mut Retries<'_>,
     ) -> Result<(), SheafError> {
         let renewed = failed.renewed().await;
         {
@@ -218,7 +218,11 @@ impl OpenCheckpoint {
         }
         let Held { client, file, kept, .. } = &**failed;
         let SheafError { status, message } = client.context.servers.explain(failure);
-        tries.bear(status.because(format!("checkpoint {} of {file}: {message}", kept.number))).await
+        tries
+            .wait_or_fail(
+                status.because(format!("checkpoint {} of {file}: {message}", kept.number)),
+            )
+            .await
     }
 
     /// Ends the hold. In a folder, frees the checkpoint's space if only the hold has kept it.
@@ -236,6 +240,6 @@ impl OpenCheckpoint {
 }
 
 /// A read waits for servers as long as a job's does.
-fn tries(context: &Context) -> Tries<'_> {
-    Patience::new(context, context.cluster.suspicion() * 5).tries(1)
+fn tries(context: &Context) -> Retries<'_> {
+    RetryPolicy::new(context, context.cluster.suspicion() * 5).start(1)
 }

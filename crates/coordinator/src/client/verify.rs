@@ -101,7 +101,7 @@ impl StoreClient {
             }
             Ok(verdicts)
         };
-        self.end(attempt.id, attempt.lease_holder().throughout(verify_all).await).await
+        self.end(attempt.id, attempt.lease().throughout(verify_all).await).await
     }
 
     async fn verify_checkpoint(

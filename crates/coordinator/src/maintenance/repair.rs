@@ -17,7 +17,7 @@ use super::Maintenance;
 use crate::Context;
 use crate::attempt::Attempt;
 use crate::client::Degraded;
-use crate::secure::Fallback;
+use crate::durable::Fallback;
 
 /// What repairing remembers from round to round, so that a round costs only what has changed.
 #[derive(Default)]
@@ -139,7 +139,7 @@ async fn secure_and_repoint(
     holds: Vec<KeptCheckpoint>,
 ) -> Result<(), SheafError> {
     let began = attempt.context.host.now();
-    let lease = attempt.lease_holder();
+    let lease = attempt.lease();
     let (mut readable, mut manifests) = (Vec::new(), Vec::new());
     let secured = async {
         for kept in holds {
@@ -154,7 +154,7 @@ async fn secure_and_repoint(
                 }
             }
         }
-        attempt.secure(manifests, Fallback::Leave).await
+        attempt.make_durable(manifests, Fallback::Leave).await
     };
     let roots = lease.during(secured).await?;
     let repoint = |file: &mut File, _keep| {

@@ -20,7 +20,7 @@ pub use self::append::{MAX_DEPTH, layers_of};
 use self::backbone::Backbone;
 use crate::codec::scramble;
 use crate::image::{Manifest, Slice, slices_within};
-use crate::plan::Tally;
+use crate::plan::CellStats;
 use crate::range::scale;
 use crate::{ByteRange, Cluster, ObjectId};
 
@@ -42,7 +42,7 @@ pub struct Compaction {
     /// The range.
     pub range: ByteRange,
     /// Every node that has pieces in it, and about how much they hold.
-    pub tally: Tally,
+    pub stats: CellStats,
     /// The layers that the new segment takes in, cut to the range.
     pub absorbed: Manifest,
     /// Which layers of the old image leave the range.
@@ -93,17 +93,17 @@ impl Stack {
         }
     }
 
-    fn into_fold(mut self, cells: &[(ByteRange, Tally)]) -> Compaction {
+    fn into_fold(mut self, cells: &[(ByteRange, CellStats)]) -> Compaction {
         self.layers.truncate(self.depth);
         let (dropped, mut layers): (_, Vec<_>) = self.layers.into_iter().unzip();
-        let is_whole = |(cell, tally): &(ByteRange, Tally)| {
-            *cell == self.range && tally.bytes == self.range.len()
+        let is_whole = |(cell, stats): &(ByteRange, CellStats)| {
+            *cell == self.range && stats.bytes == self.range.len()
         };
         if meeting(cells, self.range).iter().any(is_whole) {
             layers.clear();
         }
-        let tally = tally_of(cells, self.range);
-        Compaction { range: self.range, tally, absorbed: Manifest { layers }, dropped }
+        let stats = stats_of(cells, self.range);
+        Compaction { range: self.range, stats, absorbed: Manifest { layers }, dropped }
     }
 }
 
@@ -112,23 +112,23 @@ impl Stack {
 pub fn plan_compactions(
     cluster: &Cluster,
     old: &Manifest,
-    cells: &[(ByteRange, Tally)],
+    cells: &[(ByteRange, CellStats)],
 ) -> Vec<Compaction> {
-    let touched = cells.iter().filter(|(_, tally)| tally.bytes > 0);
+    let touched = cells.iter().filter(|(_, stats)| stats.bytes > 0);
     let (heavy, light): (Vec<_>, Vec<_>) = touched
-        .map(|(range, tally)| (Stack::new(old, *range), tally))
-        .partition(|(stack, tally)| stack.bytes() <= tally.bytes.saturating_mul(EFFORT));
+        .map(|(range, stats)| (Stack::new(old, *range), stats))
+        .partition(|(stack, stats)| stack.bytes() <= stats.bytes.saturating_mul(EFFORT));
 
     // A cell that is written heavily pays for all its own layers. The rest pool their effort.
     let mut stacks: Vec<_> = heavy.into_iter().map(|(all, _)| all.fold_up_to(u64::MAX)).collect();
-    let effort = EFFORT.saturating_mul(light.iter().map(|(_, tally)| tally.bytes).sum());
+    let effort = EFFORT.saturating_mul(light.iter().map(|(_, stats)| stats.bytes).sum());
     stacks.extend(due_plots(cluster, old, &ranges_of(&stacks), effort));
 
     // What is left of those takes in top layers of about its own size, and any crumbs.
     let taken = ranges_of(&stacks);
-    let light: Vec<_> = light.iter().map(|(cell, tally)| (cell.range, tally.work())).collect();
+    let light: Vec<_> = light.iter().map(|(cell, stats)| (cell.range, stats.cost())).collect();
     for range in join(cluster, &light).into_iter().flat_map(|run| run.without(&taken)) {
-        let cheap = tally_of(cells, range).bytes * 3 / 2 + cluster.stripe / 8;
+        let cheap = stats_of(cells, range).bytes * 3 / 2 + cluster.stripe / 8;
         stacks.push(Stack::new(old, range).fold_up_to(cheap));
     }
     stacks.sort_by_key(|stack| stack.range);
@@ -206,21 +206,21 @@ impl Coverage {
 }
 
 /// The nodes of all the `cells` that meet `range`, and its share of their bytes.
-fn tally_of(cells: &[(ByteRange, Tally)], range: ByteRange) -> Tally {
-    let mut sum = Tally::default();
-    for (cell, tally) in meeting(cells, range) {
+fn stats_of(cells: &[(ByteRange, CellStats)], range: ByteRange) -> CellStats {
+    let mut sum = CellStats::default();
+    for (cell, stats) in meeting(cells, range) {
         let part = |all| scale(all, cell.intersect(range).map_or(0, ByteRange::len), cell.len());
-        sum.merge(Tally {
-            bytes: part(tally.bytes),
-            pieces: part(tally.pieces),
-            nodes: tally.nodes.clone(),
-            top: tally.top.iter().map(|&(node, bytes)| (node, part(bytes))).collect(),
+        sum.merge(CellStats {
+            bytes: part(stats.bytes),
+            pieces: part(stats.pieces),
+            nodes: stats.nodes.clone(),
+            top: stats.top.iter().map(|&(node, bytes)| (node, part(bytes))).collect(),
         });
     }
     sum
 }
 
-fn meeting(cells: &[(ByteRange, Tally)], range: ByteRange) -> &[(ByteRange, Tally)] {
+fn meeting(cells: &[(ByteRange, CellStats)], range: ByteRange) -> &[(ByteRange, CellStats)] {
     let first = cells.partition_point(|(cell, _)| cell.end <= range.start);
     &cells[first..cells.partition_point(|(cell, _)| cell.start < range.end)]
 }

@@ -22,12 +22,12 @@ impl Series {
     }
 
     /// Cells that never fall in the same place twice.
-    fn cells(&self, region: ByteRange, millionths: u64) -> Vec<(ByteRange, Tally)> {
+    fn cells(&self, region: ByteRange, millionths: u64) -> Vec<(ByteRange, CellStats)> {
         let step = 16 * MIB + scramble(self.segments.into()) % (16 * MIB);
         let cell = |start: u64| {
             let cell = ByteRange::new(start, self.size.min(start + step));
             let bytes = cell.intersect(region).map_or(0, ByteRange::len) * millionths / 1_000_000;
-            (cell, Tally { bytes, nodes: NodeSet::of(NodeId(0)), ..Tally::default() })
+            (cell, CellStats { bytes, nodes: NodeSet::of(NodeId(0)), ..CellStats::default() })
         };
         (0..self.size).step_by(step as usize).map(cell).collect()
     }
@@ -38,12 +38,12 @@ impl Series {
         let folds = plan_compactions(&cluster(10, 8), &self.image, &cells);
         let ranges: Vec<_> = folds.iter().map(|fold| fold.range).collect();
         assert!(ranges.windows(2).all(|pair| pair[0].end <= pair[1].start));
-        let mut touched = cells.iter().filter(|(_, tally)| tally.bytes > 0);
+        let mut touched = cells.iter().filter(|(_, stats)| stats.bytes > 0);
         assert!(touched.all(|(cell, _)| cell.without(&ranges).next().is_none()));
 
-        let written = folds.iter().map(|Compaction { range, tally, absorbed, .. }| {
+        let written = folds.iter().map(|Compaction { range, stats, absorbed, .. }| {
             self.segments += 1;
-            let bytes = (absorbed.estimated_bytes() + tally.bytes).min(range.len());
+            let bytes = (absorbed.estimated_bytes() + stats.bytes).min(range.len());
             Slice::whole(segment(self.segments, *range, bytes))
         });
         self.image = stack(&self.image, &folds, written);

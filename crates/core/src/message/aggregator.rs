@@ -43,7 +43,7 @@ pub struct RunTask {
     /// How it writes, if it writes to a folder.
     pub format: Format,
     /// The work.
-    pub work: Arc<Task>,
+    pub task: Arc<Task>,
     /// The bytes that the attempt has for work of this kind, in all. Only ever shown.
     pub goal: u64,
 }
@@ -130,7 +130,7 @@ pub enum AggregatorError {
 
 impl AggregatorError {
     /// What the ranks are told if it does not pass.
-    pub fn into_failure(self) -> SheafError {
+    pub fn into_sheaf_error(self) -> SheafError {
         match self {
             Self::Node(message) | Self::Unreachable(_, message) => {
                 Status::Unavailable.because(message)

@@ -15,7 +15,7 @@ const MAX_CELLS: u64 = 1 << 14;
 const MAX_SLICES: u64 = 48;
 
 enum Landmark {
-    Task(u64),
+    Cost(u64),
     OldSlice { bytes: u64 },
 }
 
@@ -26,24 +26,24 @@ enum Landmark {
 /// on stripe boundaries where pieces are so small that a cell is less than a group.
 pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) -> Vec<ByteRange> {
     let fair_share = |total| share(cluster, total);
-    let (target, old_target) = (fair_share(sketch.work()), fair_share(old.estimated_bytes()));
+    let (target, old_target) = (fair_share(sketch.cost()), fair_share(old.estimated_bytes()));
     let forced = if old.layers.is_empty() { target } else { target + target / 2 };
 
     let slices = old.layers.iter().flat_map(|layer| bands(layer)).map(|band| {
         let bytes = band.iter().map(Slice::estimated_bytes).sum();
         (band[0].range.start, Landmark::OldSlice { bytes })
     });
-    let points = sketch.points().map(|(offset, work)| (offset, Landmark::Task(work)));
+    let points = sketch.points().map(|(offset, cost)| (offset, Landmark::Cost(cost)));
     let mut landmarks: Vec<_> = slices.chain(points).filter(|(at, _)| *at < file_size).collect();
     landmarks.sort_by_key(|(offset, _)| *offset);
 
     let (mut cells, mut start) = (Vec::new(), 0);
-    let (mut work, mut old_bytes, mut old_slices) = (0u64, 0u64, 0);
+    let (mut cost, mut old_bytes, mut old_slices) = (0u64, 0u64, 0);
     for (offset, landmark) in landmarks {
         let end = match landmark {
-            Landmark::Task(_) if work >= forced => align(cluster, start, offset),
+            Landmark::Cost(_) if cost >= forced => align(cluster, start, offset),
             Landmark::OldSlice { .. }
-                if work >= target / 2
+                if cost >= target / 2
                     || old_bytes >= old_target * 3 / 2
                     || old_slices >= MAX_SLICES =>
             {
@@ -53,12 +53,12 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
         };
         if start < end && end < file_size {
             cells.push(ByteRange::new(start, end));
-            (start, work, old_bytes, old_slices) = (end, 0, 0, 0);
+            (start, cost, old_bytes, old_slices) = (end, 0, 0, 0);
         }
         match landmark {
             // The cut may have been rounded up past this point.
-            Landmark::Task(_) if offset < start => {}
-            Landmark::Task(more) => work = work.saturating_add(more),
+            Landmark::Cost(_) if offset < start => {}
+            Landmark::Cost(more) => cost = cost.saturating_add(more),
             Landmark::OldSlice { bytes } => {
                 (old_bytes, old_slices) = (old_bytes + bytes, old_slices + 1)
             }
@@ -99,7 +99,7 @@ mod tests {
     fn cells_of(ranges: &[ByteRange], file_size: u64) -> Vec<ByteRange> {
         let mut sketch = Sketch::default();
         for (rank, range) in ranges.iter().enumerate() {
-            let total = crate::plan::work(range.len(), 1);
+            let total = crate::plan::cost(range.len(), 1);
             sketch.merge(Sketch::of([*range].into_iter(), total, 1 << 18, rank as u64));
         }
         let cells = cut(&cluster(10, 8), sketch, &Manifest::default(), file_size);

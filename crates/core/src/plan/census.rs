@@ -15,7 +15,7 @@ use crate::{ByteRange, NodeId};
 /// How many of a cell's largest holders are remembered by name.
 const TOP_HOLDERS: usize = 3;
 /// 72 PB: more than any job has in memory, and little enough that sums of it do not overflow.
-const MAX_WORK: u128 = 1 << 56;
+const MAX_COST: u128 = 1 << 56;
 /// Pieces that are smaller than a stripe by this factor, on average, are never gathered. Each would
 /// need a line in an index, and a restart on another grid would handle it twice.
 const STRIPE_TO_LEAST_GATHERED: u64 = 4096;
@@ -64,7 +64,7 @@ impl NodeSet {
 /// What the ranks hold of one cell.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
-pub struct Tally {
+pub struct CellStats {
     /// Bytes, counted once for each rank that has them.
     pub bytes: u64,
     /// Pieces, or parts of pieces.
@@ -77,14 +77,14 @@ pub struct Tally {
 
 checked! {
     /// Its largest holders are few, and hold no more than there is.
-    tally: Tally => tally.top.len() <= TOP_HOLDERS
-        && tally.top.iter().all(|(_, bytes)| *bytes <= tally.bytes)
+    stats: CellStats => stats.top.len() <= TOP_HOLDERS
+        && stats.top.iter().all(|(_, bytes)| *bytes <= stats.bytes)
 }
 
-impl Tally {
+impl CellStats {
     /// The work of moving it.
-    pub fn work(&self) -> u64 {
-        super::work(self.bytes, self.pieces)
+    pub fn cost(&self) -> u64 {
+        super::cost(self.bytes, self.pieces)
     }
 
     /// The node that has all its bytes, if one does.
@@ -122,7 +122,7 @@ pub struct Holding {
 #[serde(remote = "Self")]
 pub struct Census {
     /// The tallies of the cells that are not empty, by the cell's number.
-    pub cells: BTreeMap<u32, Tally>,
+    pub cells: BTreeMap<u32, CellStats>,
     /// The nodes that have any pieces.
     pub holdings: BTreeMap<NodeId, Holding>,
 }
@@ -130,7 +130,7 @@ pub struct Census {
 checked! {
     /// Its work can be added up.
     census: Census =>
-        census.cells.values().map(|tally| u128::from(tally.work())).sum::<u128>() <= MAX_WORK
+        census.cells.values().map(|stats| u128::from(stats.cost())).sum::<u128>() <= MAX_COST
 }
 
 impl Census {
@@ -161,20 +161,20 @@ impl Census {
             .then(|| ranks.flatten().map(Fingerprint::of).sum());
         let holdings = (bytes > 0).then_some((node, Holding { bytes, fingerprint }));
         let held = (0..).zip(counts).filter(|(_, (bytes, _))| *bytes > 0);
-        let tally = |(bytes, pieces)| Tally {
+        let stats = |(bytes, pieces)| CellStats {
             bytes,
             pieces,
             nodes: NodeSet::of(node),
             top: vec![(node, bytes)],
         };
-        let cells = held.map(|(cell, count)| (cell, tally(count))).collect();
+        let cells = held.map(|(cell, count)| (cell, stats(count))).collect();
         Self { cells, holdings: holdings.into_iter().collect() }
     }
 
     /// Adds the count of other nodes.
     pub fn merge(&mut self, other: Self) {
-        for (cell, tally) in other.cells {
-            self.cells.entry(cell).or_default().merge(tally);
+        for (cell, stats) in other.cells {
+            self.cells.entry(cell).or_default().merge(stats);
         }
         self.holdings.extend(other.holdings);
     }

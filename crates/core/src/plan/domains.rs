@@ -10,7 +10,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use super::Tally;
+use super::CellStats;
 use crate::NodeId;
 
 /// How cells are grouped before they are dealt.
@@ -46,26 +46,30 @@ impl FromStr for Domains {
 ///
 /// Gives the numbers of each aggregator's cells, those that it has least claim to last, unless
 /// each cell has only one node's bytes.
-pub fn deal(domains: Domains, cells: &[&Tally], homes: &[Option<NodeId>]) -> Vec<Vec<usize>> {
+pub fn assign_domains(
+    domains: Domains,
+    cells: &[&CellStats],
+    homes: &[Option<NodeId>],
+) -> Vec<Vec<usize>> {
     let runs = match domains {
         Domains::Contiguous => equal_runs(cells, homes.len()),
         _ => (0..cells.len()).map(|cell| cell..cell + 1).collect(),
     };
-    let work_of =
-        |run: &Range<usize>| cells[run.clone()].iter().map(|cell| cell.work()).sum::<u64>();
-    let share = work_of(&(0..cells.len())).div_ceil(homes.len().max(1) as u64);
-    let has_room = |load: u64, work: u64| match domains {
+    let cost_of =
+        |run: &Range<usize>| cells[run.clone()].iter().map(|cell| cell.cost()).sum::<u64>();
+    let share = cost_of(&(0..cells.len())).div_ceil(homes.len().max(1) as u64);
+    let has_room = |load: u64, cost: u64| match domains {
         Domains::Contiguous => load == 0,
-        _ => load == 0 || load + work / 2 <= share,
+        _ => load == 0 || load + cost / 2 <= share,
     };
 
     let mut dealt = vec![(0, Vec::new()); homes.len()];
     let mut undealt: BTreeMap<usize, Range<usize>> = runs.into_iter().enumerate().collect();
     for (run, aggregator) in claims(&undealt, cells, homes) {
         let (load, domain) = &mut dealt[aggregator];
-        if undealt.get(&run).is_some_and(|cells| has_room(*load, work_of(cells))) {
+        if undealt.get(&run).is_some_and(|cells| has_room(*load, cost_of(cells))) {
             let run = undealt.remove(&run).unwrap_or_default();
-            *load += work_of(&run);
+            *load += cost_of(&run);
             domain.extend(run);
         }
     }
@@ -76,13 +80,13 @@ pub fn deal(domains: Domains, cells: &[&Tally], homes: &[Option<NodeId>]) -> Vec
     rest.sort_by_key(holder_of);
     let mut last = None;
     for run in rest {
-        let (holder, work) = (holder_of(&run), work_of(&run));
+        let (holder, cost) = (holder_of(&run), cost_of(&run));
         let lightest = || (0..homes.len()).min_by_key(|it| (dealt[*it].0, homes[*it].is_none()));
         let same = last.filter(|&(before, aggregator): &(_, usize)| {
-            holder.is_some() && before == holder && has_room(dealt[aggregator].0, work)
+            holder.is_some() && before == holder && has_room(dealt[aggregator].0, cost)
         });
         let Some(aggregator) = same.map(|(_, it)| it).or_else(lightest) else { break };
-        dealt[aggregator].0 += work;
+        dealt[aggregator].0 += cost;
         dealt[aggregator].1.extend(run);
         last = Some((holder, aggregator));
     }
@@ -94,13 +98,13 @@ pub fn deal(domains: Domains, cells: &[&Tally], homes: &[Option<NodeId>]) -> Vec
 }
 
 /// Splits the cells into at most `count` runs of about equal work.
-fn equal_runs(cells: &[&Tally], count: usize) -> Vec<Range<usize>> {
-    let total: u128 = cells.iter().map(|cell| u128::from(cell.work())).sum();
+fn equal_runs(cells: &[&CellStats], count: usize) -> Vec<Range<usize>> {
+    let total: u128 = cells.iter().map(|cell| u128::from(cell.cost())).sum();
     let (mut runs, mut before) = (BTreeMap::new(), 0);
     for (index, cell) in cells.iter().enumerate() {
-        let middle = before + u128::from(cell.work()) / 2;
+        let middle = before + u128::from(cell.cost()) / 2;
         runs.entry(middle * count as u128 / (total + 1)).or_insert(index..index).end = index + 1;
-        before += u128::from(cell.work());
+        before += u128::from(cell.cost());
     }
     runs.into_values().collect()
 }
@@ -108,7 +112,7 @@ fn equal_runs(cells: &[&Tally], count: usize) -> Vec<Range<usize>> {
 /// Pairs of a run and an aggregator whose node holds some of it, the largest fractions first.
 fn claims(
     runs: &BTreeMap<usize, Range<usize>>,
-    cells: &[&Tally],
+    cells: &[&CellStats],
     homes: &[Option<NodeId>],
 ) -> Vec<(usize, usize)> {
     let mut residents = BTreeMap::<NodeId, Vec<usize>>::new();
@@ -137,10 +141,17 @@ mod tests {
     use super::*;
 
     fn deal_held(domains: Domains, holders: &[(u32, u64)]) -> Vec<Vec<usize>> {
-        let tally =
-            |&(node, bytes)| Tally { bytes, top: vec![(NodeId(node), bytes)], ..Tally::default() };
-        let cells: Vec<_> = holders.iter().map(tally).collect();
-        deal(domains, &cells.iter().collect::<Vec<_>>(), &[Some(NodeId(0)), Some(NodeId(1))])
+        let stats = |&(node, bytes)| CellStats {
+            bytes,
+            top: vec![(NodeId(node), bytes)],
+            ..CellStats::default()
+        };
+        let cells: Vec<_> = holders.iter().map(stats).collect();
+        assign_domains(
+            domains,
+            &cells.iter().collect::<Vec<_>>(),
+            &[Some(NodeId(0)), Some(NodeId(1))],
+        )
     }
 
     #[test]

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Census, Domains, Holding, LEAST_GROUPS, NodeSet, Tally};
+use super::{CellStats, Census, Domains, Holding, LEAST_GROUPS, NodeSet};
 use crate::fingerprint::Fingerprint;
 use crate::image::{Manifest, Slice};
 use crate::range::scale;
@@ -37,7 +37,7 @@ pub struct NodeCell {
     /// The fingerprint of all the node's pieces, in every band.
     pub owner: Fingerprint,
     /// The node, and about how much it holds here.
-    pub tally: Tally,
+    pub stats: CellStats,
 }
 
 /// The fingerprint of all the nodes' pieces, unless some node's are too small to have been given one.
@@ -57,7 +57,7 @@ fn is_worthwhile(cluster: &Cluster, holdings: &Holdings) -> bool {
 pub fn gather(
     cluster: &Cluster,
     domains: Domains,
-    cells: &[(ByteRange, Tally)],
+    cells: &[(ByteRange, CellStats)],
     holdings: &Holdings,
 ) -> Option<Vec<NodeCell>> {
     match domains {
@@ -65,31 +65,31 @@ pub fn gather(
         Domains::Local if is_worthwhile(cluster, holdings) => {}
         _ => return None,
     }
-    let total: u64 = cells.iter().map(|(_, tally)| tally.bytes).sum();
-    let workers = holdings.len().max(cluster.aggregators.len()).max(1) as u64;
-    let least = (total / workers / 2).clamp(1, LEAST_GROUPS * cluster.group_bytes());
-    let share = (total / (workers * CELLS_A_NODE).min(MAX_CELLS)).max(least);
+    let total: u64 = cells.iter().map(|(_, stats)| stats.bytes).sum();
+    let aggregators = holdings.len().max(cluster.aggregators.len()).max(1) as u64;
+    let least = (total / aggregators / 2).clamp(1, LEAST_GROUPS * cluster.group_bytes());
+    let share = (total / (aggregators * CELLS_A_NODE).min(MAX_CELLS)).max(least);
     let bands = join(cells, |band| band.bytes >= share * band.nodes.iter().count() as u64);
     by_node(&bands, holdings)
 }
 
 /// The ranges in which to look for overlaps between nodes, about one for each aggregator.
-pub fn checks(cluster: &Cluster, cells: &[(ByteRange, Tally)]) -> Vec<(ByteRange, Tally)> {
-    let pieces: u64 = cells.iter().map(|(_, tally)| tally.pieces).sum();
+pub fn checks(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Vec<(ByteRange, CellStats)> {
+    let pieces: u64 = cells.iter().map(|(_, stats)| stats.pieces).sum();
     let share = pieces / cluster.aggregators.len().max(1) as u64;
     let mut checks = join(cells, |check| check.pieces >= share);
-    checks.retain(|(_, tally)| tally.nodes.iter().nth(1).is_some());
+    checks.retain(|(_, stats)| stats.nodes.iter().nth(1).is_some());
     // No bytes are moved, and every node is asked, so no aggregator has a better claim.
-    checks.iter_mut().for_each(|(_, tally)| (tally.bytes, tally.top) = (0, Vec::new()));
+    checks.iter_mut().for_each(|(_, stats)| (stats.bytes, stats.top) = (0, Vec::new()));
     checks
 }
 
 /// The cells for reading a gathered image by ranges. Each opens an index for every node in its
 /// band, so they are larger than usual.
-pub fn coarsen(cluster: &Cluster, cells: &[(ByteRange, Tally)]) -> Vec<(ByteRange, Tally)> {
-    let work: u64 = cells.iter().map(|(_, tally)| tally.work()).sum();
-    let share = work / (cluster.aggregators.len().max(1) as u64 * CELLS_A_NODE);
-    join(cells, |cell| cell.work() >= share)
+pub fn coarsen(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Vec<(ByteRange, CellStats)> {
+    let cost: u64 = cells.iter().map(|(_, stats)| stats.cost()).sum();
+    let share = cost / (cluster.aggregators.len().max(1) as u64 * CELLS_A_NODE);
+    join(cells, |cell| cell.cost() >= share)
 }
 
 /// The whole file of `size` bytes, cut where the bands of `image` begin, if it has any.
@@ -117,12 +117,12 @@ pub fn mirror(
     // Updates are stored in file order, so every node reads nearly all of them.
     let updated: u64 = updates.into_iter().flatten().map(Slice::estimated_bytes).sum();
     let wasted = updated.saturating_mul(census.holdings.len().saturating_sub(1) as u64);
-    let wanted: u64 = census.cells.values().map(|tally| tally.bytes).sum();
+    let wanted: u64 = census.cells.values().map(|stats| stats.bytes).sum();
     if !census.holdings.values().all(is_known) || wasted > wanted / MAX_WASTE {
         return None;
     }
-    let tally = |(number, band): (u32, &ByteRange)| Some((*band, census.cells.remove(&number)?));
-    let bands: Vec<_> = (0..).zip(bands).filter_map(tally).collect();
+    let stats = |(number, band): (u32, &ByteRange)| Some((*band, census.cells.remove(&number)?));
+    let bands: Vec<_> = (0..).zip(bands).filter_map(stats).collect();
     let with_image = |cell: NodeCell| {
         let is_needed = |slice: &Slice| slice.owner.is_none_or(|owner| owner == cell.owner);
         let image = image.select(cell.range, is_needed);
@@ -133,24 +133,24 @@ pub fn mirror(
 
 /// Joins neighbouring cells, each run until it `is_enough`, and leaves out those with no pieces.
 fn join(
-    cells: &[(ByteRange, Tally)],
-    is_enough: impl Fn(&Tally) -> bool,
-) -> Vec<(ByteRange, Tally)> {
-    let mut runs = Vec::<(ByteRange, Tally)>::new();
-    for (range, tally) in cells.iter().filter(|(_, tally)| tally.bytes > 0) {
+    cells: &[(ByteRange, CellStats)],
+    is_enough: impl Fn(&CellStats) -> bool,
+) -> Vec<(ByteRange, CellStats)> {
+    let mut runs = Vec::<(ByteRange, CellStats)>::new();
+    for (range, stats) in cells.iter().filter(|(_, stats)| stats.bytes > 0) {
         match runs.last_mut().filter(|(_, so_far)| !is_enough(so_far)) {
             Some((run, so_far)) => {
                 run.end = range.end;
-                so_far.merge(tally.clone());
+                so_far.merge(stats.clone());
             }
-            None => runs.push((*range, tally.clone())),
+            None => runs.push((*range, stats.clone())),
         }
     }
     runs
 }
 
 /// Divides each band among its nodes, taking each node's share to be as in the whole file.
-fn by_node(bands: &[(ByteRange, Tally)], holdings: &Holdings) -> Option<Vec<NodeCell>> {
+fn by_node(bands: &[(ByteRange, CellStats)], holdings: &Holdings) -> Option<Vec<NodeCell>> {
     let mut cells = Vec::new();
     for (range, band) in bands {
         let holders = band.nodes.iter().take(MAX_INTERLEAVED + 1);
@@ -166,8 +166,9 @@ fn by_node(bands: &[(ByteRange, Tally)], holdings: &Holdings) -> Option<Vec<Node
             let share = |sum| scale(sum, after, all) - scale(sum, before, all);
             let (bytes, pieces) = (share(band.bytes), share(band.pieces));
             before = after;
-            let tally = Tally { bytes, pieces, nodes: NodeSet::of(node), top: vec![(node, bytes)] };
-            cells.push(NodeCell { range: *range, owner: holding.fingerprint?, tally });
+            let stats =
+                CellStats { bytes, pieces, nodes: NodeSet::of(node), top: vec![(node, bytes)] };
+            cells.push(NodeCell { range: *range, owner: holding.fingerprint?, stats });
         }
     }
     Some(cells)
@@ -199,7 +200,7 @@ mod tests {
         let cells = gather(&cluster, Domains::Local, &cells, &holdings).unwrap();
         let slice = |(serial, cell): (u32, &NodeCell)| Slice {
             range: cell.range,
-            segment: segment(serial, cell.range, cell.tally.bytes),
+            segment: segment(serial, cell.range, cell.stats.bytes),
             owner: Some(cell.owner),
         };
         let image = Manifest { layers: vec![(0..).zip(&cells).map(slice).collect()] };
@@ -211,7 +212,7 @@ mod tests {
         let (cells, image) = saved(4, 4096 * MIB);
         assert!(image.is_sound());
         assert_eq!(cells.len(), 4 * CELLS_A_NODE as usize);
-        assert!(cells.iter().all(|cell| cell.tally.bytes == 128 * MIB));
+        assert!(cells.iter().all(|cell| cell.stats.bytes == 128 * MIB));
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! of it is mostly on one. So the census counts stretches, and a cell is put together again from
 //! them unless leaving it apart saves a good share of its exchange.
 
-use super::{Census, LEAST_GROUPS, Tally};
+use super::{CellStats, Census, LEAST_GROUPS};
 use crate::{ByteRange, Cluster};
 
 /// The most stretches that a census counts, unless there are more cells than this.
@@ -12,7 +12,7 @@ const MAX_STRETCHES: u64 = 1 << 14;
 /// A cell stays apart if that leaves one more byte in this many on its own node.
 const WORTHWHILE: u64 = 6;
 
-type Counted = (ByteRange, Tally);
+type Counted = (ByteRange, CellStats);
 
 /// Divides each of the `cells` into stretches of whole groups.
 pub fn stretches(cluster: &Cluster, cells: &[ByteRange]) -> Vec<ByteRange> {
@@ -27,28 +27,29 @@ pub fn stretches(cluster: &Cluster, cells: &[ByteRange]) -> Vec<ByteRange> {
 }
 
 /// The cells to grant, with their tallies, given the `census` of the `stretches` of `cells`.
-pub fn settle(
+pub fn merge_stretches(
     cluster: &Cluster,
     cells: &[ByteRange],
     stretches: &[ByteRange],
-    Census { cells: mut tallies, .. }: Census,
+    Census { cells: mut cell_stats, .. }: Census,
 ) -> Vec<Counted> {
-    let tally =
-        |(number, range): (u32, &ByteRange)| (*range, tallies.remove(&number).unwrap_or_default());
-    let mut counted = (0..).zip(stretches).map(tally).peekable();
-    let settle_cell = |cell: &ByteRange| {
+    let stats = |(number, range): (u32, &ByteRange)| {
+        (*range, cell_stats.remove(&number).unwrap_or_default())
+    };
+    let mut counted = (0..).zip(stretches).map(stats).peekable();
+    let merge_within = |cell: &ByteRange| {
         let within = std::iter::from_fn(|| counted.next_if(|(range, _)| range.end <= cell.end));
         let apart = by_holder(within, LEAST_GROUPS * cluster.group_bytes() / 2);
         let whole = apart.iter().cloned().reduce(join).unwrap_or_default();
         let gain = apart.iter().map(at_home).sum::<u64>().saturating_sub(at_home(&whole));
         if gain > whole.1.bytes / WORTHWHILE { apart } else { vec![whole] }
     };
-    cells.iter().flat_map(settle_cell).collect()
+    cells.iter().flat_map(merge_within).collect()
 }
 
 /// Joins neighbours that are mostly on the same node, or that have fewer than `least` bytes.
 fn by_holder(stretches: impl Iterator<Item = Counted>, least: u64) -> Vec<Counted> {
-    let holder = |tally: &Tally| tally.top.first().map(|(node, _)| *node);
+    let holder = |stats: &CellStats| stats.top.first().map(|(node, _)| *node);
     let mut runs = Vec::<Counted>::new();
     for next in stretches {
         let belongs = |(_, last): &mut Counted| {
@@ -63,14 +64,14 @@ fn by_holder(stretches: impl Iterator<Item = Counted>, least: u64) -> Vec<Counte
     runs
 }
 
-fn join((first, mut tally): Counted, (second, more): Counted) -> Counted {
-    tally.merge(more);
-    (ByteRange::new(first.start, second.end), tally)
+fn join((first, mut stats): Counted, (second, more): Counted) -> Counted {
+    stats.merge(more);
+    (ByteRange::new(first.start, second.end), stats)
 }
 
 /// The bytes that stay on their node if the node that has most is the one to write them.
-fn at_home((_, tally): &Counted) -> u64 {
-    tally.top.first().map_or(0, |(_, bytes)| *bytes)
+fn at_home((_, stats): &Counted) -> u64 {
+    stats.top.first().map_or(0, |(_, bytes)| *bytes)
 }
 
 #[cfg(test)]
@@ -89,8 +90,8 @@ mod tests {
             let held = (node..128 * MIB / turn).step_by(2).map(|at| ByteRange::at(at * turn, turn));
             census.merge(Census::of(NodeId(node as u32), [held].into_iter(), &stretches, 0));
         }
-        let settled = settle(&cluster, &cells, &stretches, census);
-        assert!(settled.iter().all(|(range, tally)| range.len() == tally.bytes));
+        let settled = merge_stretches(&cluster, &cells, &stretches, census);
+        assert!(settled.iter().all(|(range, stats)| range.len() == stats.bytes));
         settled.iter().map(|(range, _)| range.len() / MIB).collect()
     }
 

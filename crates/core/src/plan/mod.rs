@@ -19,9 +19,9 @@ mod sketch;
 mod unreachable;
 
 pub use cells::{cut, whole_stripes};
-pub use census::{Census, Holding, NodeSet, Tally};
-pub use domains::{Domains, deal};
-pub use locality::{settle, stretches};
+pub use census::{CellStats, Census, Holding, NodeSet};
+pub use domains::{Domains, assign_domains};
+pub use locality::{merge_stretches, stretches};
 pub use schedule::{Grant, Schedule};
 pub use sketch::Sketch;
 
@@ -32,6 +32,6 @@ const LEAST_GROUPS: u64 = 4;
 const PIECE_COST: u64 = 64;
 
 /// The work of moving `bytes` in `pieces`.
-pub fn work(bytes: u64, pieces: u64) -> u64 {
+pub fn cost(bytes: u64, pieces: u64) -> u64 {
     bytes.saturating_add(pieces.saturating_mul(PIECE_COST))
 }

@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::Tally;
+use super::CellStats;
 use super::unreachable::Unreachable;
 use crate::{Cluster, Epoch, NodeId};
 
@@ -45,13 +45,13 @@ pub struct Grant {
     /// Which task.
     pub task: usize,
     /// Which worker.
-    pub worker: usize,
+    pub aggregator: usize,
     /// When it was given.
     pub since: Duration,
 }
 
 #[derive(Debug, Default)]
-struct Worker {
+struct AggregatorState {
     queue: VecDeque<usize>,
     running: usize,
     /// Failures and lost races since its last success.
@@ -62,7 +62,7 @@ struct Worker {
 
 #[derive(Debug, Clone, Copy, Default)]
 struct TaskState {
-    work: u64,
+    cost: u64,
     done: bool,
     is_pinned: bool,
     running: u32,
@@ -72,7 +72,7 @@ struct TaskState {
 
 /// The state of one round of tasks.
 pub struct Schedule {
-    workers: Vec<Worker>,
+    aggregators: Vec<AggregatorState>,
     tasks: Vec<TaskState>,
     running: BTreeMap<Epoch, Grant>,
     /// Tasks to be granted again, before any other.
@@ -86,32 +86,33 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// The schedule of tasks with these `tallies`, of which `queues` has each worker's.
+    /// The schedule of tasks with these `cell_stats`, of which `queues` has each worker's.
     pub fn of(
         cluster: &Cluster,
-        tallies: &[&Tally],
+        cell_stats: &[&CellStats],
         queues: Vec<Vec<usize>>,
         last_epoch: Epoch,
     ) -> Self {
         let group = cluster.group_bytes();
-        let work: Vec<_> = tallies.iter().map(|tally| tally.work().max(group / 2)).collect();
-        let usual = work.iter().sum::<u64>() / work.len().max(1) as u64;
+        let cost: Vec<_> = cell_stats.iter().map(|stats| stats.cost().max(group / 2)).collect();
+        let usual = cost.iter().sum::<u64>() / cost.len().max(1) as u64;
         // Enough tasks at once to fill an aggregator's windows, and to hide the start of each.
         // In a folder each task ends by syncing its own file, and the others must fill that time.
         let least = if cluster.folder.is_some() { MAX_DEPTH } else { 2 };
         let depth = (8 * group).div_ceil(usual.max(1)).clamp(least, MAX_DEPTH) as usize;
-        Self::new(&work, queues, depth, last_epoch)
+        Self::new(&cost, queues, depth, last_epoch)
     }
 
-    /// `work` has the size of each task, and `queues` the numbers of each worker's tasks.
-    pub fn new(work: &[u64], queues: Vec<Vec<usize>>, depth: usize, last_epoch: Epoch) -> Self {
-        let worker = |queue: Vec<_>| Worker { queue: queue.into(), ..Worker::default() };
+    /// `cost` has the size of each task, and `queues` the numbers of each worker's tasks.
+    pub fn new(cost: &[u64], queues: Vec<Vec<usize>>, depth: usize, last_epoch: Epoch) -> Self {
+        let aggregator =
+            |queue: Vec<_>| AggregatorState { queue: queue.into(), ..AggregatorState::default() };
         Self {
-            tasks: work
+            tasks: cost
                 .iter()
-                .map(|work| TaskState { work: (*work).max(1), ..TaskState::default() })
+                .map(|cost| TaskState { cost: (*cost).max(1), ..TaskState::default() })
                 .collect(),
-            workers: queues.into_iter().map(worker).collect(),
+            aggregators: queues.into_iter().map(aggregator).collect(),
             running: BTreeMap::new(),
             orphans: VecDeque::new(),
             depth,
@@ -126,10 +127,10 @@ impl Schedule {
         Self { needs: Box::new(needs), ..self }
     }
 
-    /// Gives `task` to `worker`, and to no other unless that one fails or loses a race.
-    pub fn pin(&mut self, task: usize, worker: usize) {
+    /// Gives `task` to `aggregator`, and to no other unless that one fails or loses a race.
+    pub fn pin(&mut self, task: usize, aggregator: usize) {
         self.tasks[task].is_pinned = true;
-        self.workers[worker].queue.push_back(task);
+        self.aggregators[aggregator].queue.push_back(task);
     }
 
     /// Whether every task is done.
@@ -144,14 +145,14 @@ impl Schedule {
 
     /// The next grant to make. Call it until there is none, after every event.
     pub fn grant(&mut self, now: Duration) -> Option<Grant> {
-        let (worker, task) = self.choose(now)?;
+        let (aggregator, task) = self.choose(now)?;
         self.last_epoch.0 += 1;
-        let grant = Grant { epoch: self.last_epoch, task, worker, since: now };
-        let unreachable = &mut self.workers[worker].unreachable;
+        let grant = Grant { epoch: self.last_epoch, task, aggregator, since: now };
+        let unreachable = &mut self.aggregators[aggregator].unreachable;
         if unreachable.any(|node| (self.needs)(task, node)) {
             unreachable.trial = Some(grant.epoch);
         }
-        self.workers[worker].running += 1;
+        self.aggregators[aggregator].running += 1;
         self.tasks[task].running += 1;
         self.running.insert(grant.epoch, grant);
         Some(grant)
@@ -159,65 +160,72 @@ impl Schedule {
 
     fn choose(&mut self, now: Duration) -> Option<(usize, usize)> {
         let ready: Vec<_> = self.ready(now).collect();
-        let first_for = |worker: usize, queue: &VecDeque<usize>| {
-            let may_take = |task: &usize| self.may_take(worker, *task, now);
-            Some((worker, queue.iter().take(LOOKAHEAD).position(may_take)?))
+        let first_for = |aggregator: usize, queue: &VecDeque<usize>| {
+            let may_take = |task: &usize| self.may_take(aggregator, *task, now);
+            Some((aggregator, queue.iter().take(LOOKAHEAD).position(may_take)?))
         };
-        if let Some((worker, at)) = ready.iter().find_map(|w| first_for(*w, &self.orphans)) {
-            return Some((worker, self.orphans.remove(at)?));
+        if let Some((aggregator, at)) = ready.iter().find_map(|w| first_for(*w, &self.orphans)) {
+            return Some((aggregator, self.orphans.remove(at)?));
         }
-        if let Some((worker, at)) =
-            ready.iter().find_map(|w| first_for(*w, &self.workers[*w].queue))
+        if let Some((aggregator, at)) =
+            ready.iter().find_map(|w| first_for(*w, &self.aggregators[*w].queue))
         {
-            return Some((worker, self.workers[worker].queue.remove(at)?));
+            return Some((aggregator, self.aggregators[aggregator].queue.remove(at)?));
         }
         if let Some((taker, giver, at)) = self.choose_to_steal(&ready, now) {
-            return Some((taker, self.workers[giver].queue.remove(at)?));
+            return Some((taker, self.aggregators[giver].queue.remove(at)?));
         }
-        let mut idle =
-            ready.into_iter().filter(|worker| self.workers[*worker].running == 0).peekable();
+        let mut idle = ready
+            .into_iter()
+            .filter(|aggregator| self.aggregators[*aggregator].running == 0)
+            .peekable();
         idle.peek()?;
         let late: Vec<_> = self.running.values().filter(|grant| self.due(grant) <= now).collect();
-        idle.find_map(|worker| {
-            let grant =
-                late.iter().take(LOOKAHEAD).find(|grant| self.may_take(worker, grant.task, now))?;
-            Some((worker, grant.task))
+        idle.find_map(|aggregator| {
+            let grant = late
+                .iter()
+                .take(LOOKAHEAD)
+                .find(|grant| self.may_take(aggregator, grant.task, now))?;
+            Some((aggregator, grant.task))
         })
     }
 
     /// One of the `ready` workers, another whose queue it can take from, and the place in that queue.
     fn choose_to_steal(&self, ready: &[usize], now: Duration) -> Option<(usize, usize, usize)> {
         ready.first()?;
-        let can_give = |(_, worker): &(usize, &Worker)| {
-            let tail = worker.queue.back();
-            tail.is_some_and(|task| worker.strikes > 0 || !self.tasks[*task].is_pinned)
+        let can_give = |(_, aggregator): &(usize, &AggregatorState)| {
+            let tail = aggregator.queue.back();
+            tail.is_some_and(|task| aggregator.strikes > 0 || !self.tasks[*task].is_pinned)
         };
-        let mut givers: Vec<_> = self.workers.iter().enumerate().filter(can_give).collect();
-        givers.sort_by_key(|(_, worker)| (worker.strikes, worker.queue.len()));
+        let mut givers: Vec<_> = self.aggregators.iter().enumerate().filter(can_give).collect();
+        givers.sort_by_key(|(_, aggregator)| (aggregator.strikes, aggregator.queue.len()));
         ready.iter().find_map(|&taker| {
             let mut givers = givers.iter().rev().take(LOOKAHEAD);
-            givers.find_map(|(giver, Worker { queue, .. })| {
+            givers.find_map(|(giver, AggregatorState { queue, .. })| {
                 let tail = queue.len() - 1;
                 self.may_take(taker, queue[tail], now).then_some((taker, *giver, tail))
             })
         })
     }
 
-    fn may_take(&self, worker: usize, task: usize, now: Duration) -> bool {
-        self.workers[worker].unreachable.allows(|node| (self.needs)(task, node), now)
+    fn may_take(&self, aggregator: usize, task: usize, now: Duration) -> bool {
+        self.aggregators[aggregator].unreachable.allows(|node| (self.needs)(task, node), now)
     }
 
     /// The workers that can take a task, the most trusted and least busy first. One that has
     /// failed gets one task at a time, until it has finished one. A trial takes no room.
     fn ready(&self, now: Duration) -> impl Iterator<Item = usize> + use<> {
-        let has_room = |worker: &Worker| match worker.strikes {
-            0 => worker.running < self.depth + usize::from(worker.unreachable.trial.is_some()),
-            _ => worker.running == 0,
+        let has_room = |aggregator: &AggregatorState| match aggregator.strikes {
+            0 => {
+                aggregator.running
+                    < self.depth + usize::from(aggregator.unreachable.trial.is_some())
+            }
+            _ => aggregator.running == 0,
         };
-        let mut ready: Vec<_> = (self.workers.iter().enumerate())
-            .filter(|(_, worker)| worker.rests_until <= now && has_room(worker))
-            .map(|(index, worker)| {
-                (worker.strikes, !worker.unreachable.is_empty(), worker.running, index)
+        let mut ready: Vec<_> = (self.aggregators.iter().enumerate())
+            .filter(|(_, aggregator)| aggregator.rests_until <= now && has_room(aggregator))
+            .map(|(index, aggregator)| {
+                (aggregator.strikes, !aggregator.unreachable.is_empty(), aggregator.running, index)
             })
             .collect();
         ready.sort_unstable();
@@ -226,8 +234,8 @@ impl Schedule {
 
     /// When a grant should get a rival. Each further rival takes four times as long to come.
     fn due(&self, grant: &Grant) -> Duration {
-        let TaskState { work, running, is_pinned, .. } = self.tasks[grant.task];
-        let usual = self.paces.get(self.paces.len() / 2).map(|pace| pace * work as f64);
+        let TaskState { cost, running, is_pinned, .. } = self.tasks[grant.task];
+        let usual = self.paces.get(self.paces.len() / 2).map(|pace| pace * cost as f64);
         let wait =
             usual.map_or(BLIND_GRACE, |usual| Duration::from_secs_f64(usual * OVERDUE) + GRACE);
         let wait = if is_pinned { wait * PINNED_PATIENCE } else { wait };
@@ -242,17 +250,17 @@ impl Schedule {
     /// When [`Self::grant`] might have something new to give, if nothing else happens first.
     pub fn next_wake(&self, now: Duration) -> Option<Duration> {
         let rested = self
-            .workers
+            .aggregators
             .iter()
-            .flat_map(|worker| worker.unreachable.rests().chain([worker.rests_until]));
+            .flat_map(|aggregator| aggregator.unreachable.rests().chain([aggregator.rests_until]));
         let due = self.running.values().map(|grant| self.due(grant));
         rested.chain(due).filter(|time| *time > now).min()
     }
 
     fn end(&mut self, epoch: Epoch) -> Option<Grant> {
         let grant = self.running.remove(&epoch)?;
-        self.workers[grant.worker].running -= 1;
-        self.workers[grant.worker].unreachable.trial.take_if(|trial| *trial == epoch);
+        self.aggregators[grant.aggregator].running -= 1;
+        self.aggregators[grant.aggregator].unreachable.trial.take_if(|trial| *trial == epoch);
         self.tasks[grant.task].running -= 1;
         Some(grant)
     }
@@ -268,30 +276,32 @@ impl Schedule {
     pub fn finished(&mut self, epoch: Epoch, now: Duration) -> Option<Vec<Grant>> {
         let grant = self.end(epoch)?;
         self.tasks[grant.task].done = true;
-        self.workers[grant.worker].strikes = 0;
-        self.workers[grant.worker].unreachable.remove(|node| (self.needs)(grant.task, node));
-        let pace = (now - grant.since).as_secs_f64() / self.tasks[grant.task].work as f64;
+        self.aggregators[grant.aggregator].strikes = 0;
+        self.aggregators[grant.aggregator]
+            .unreachable
+            .remove(|node| (self.needs)(grant.task, node));
+        let pace = (now - grant.since).as_secs_f64() / self.tasks[grant.task].cost as f64;
         self.paces.insert(self.paces.partition_point(|other| *other < pace), pace);
         let rivals = self.revoke_all(|other| other.task == grant.task);
         for overtaken in rivals.iter().filter(|rival| rival.epoch < epoch) {
-            self.workers[overtaken.worker].strikes += 1;
+            self.aggregators[overtaken.aggregator].strikes += 1;
         }
         Some(rivals)
     }
 
     /// A grant has failed. Gives all its worker's grants, which the caller must withdraw and fence.
     pub fn failed(&mut self, epoch: Epoch, now: Duration) -> Vec<Grant> {
-        let Some(&Grant { worker, .. }) = self.running.get(&epoch) else { return Vec::new() };
-        self.distrust(worker, now);
-        self.revoke_all(|grant| grant.worker == worker)
+        let Some(&Grant { aggregator, .. }) = self.running.get(&epoch) else { return Vec::new() };
+        self.distrust(aggregator, now);
+        self.revoke_all(|grant| grant.aggregator == aggregator)
     }
 
     /// A grant has failed because its worker could not reach `node`. Gives only that grant, which
     /// the caller must withdraw and fence.
     pub fn could_not_reach(&mut self, epoch: Epoch, node: NodeId, now: Duration) -> Vec<Grant> {
         match self.running.get(&epoch) {
-            Some(&Grant { worker, task, .. }) if (self.needs)(task, node) => {
-                self.workers[worker].unreachable.add(node, now);
+            Some(&Grant { aggregator, task, .. }) if (self.needs)(task, node) => {
+                self.aggregators[aggregator].unreachable.add(node, now);
                 self.revoke(epoch).into_iter().collect()
             }
             _ => self.failed(epoch, now),
@@ -299,10 +309,10 @@ impl Schedule {
     }
 
     /// Rests a worker, and then has it prove itself on one task.
-    pub fn distrust(&mut self, worker: usize, now: Duration) {
-        let worker = &mut self.workers[worker];
-        worker.rests_until = now + rest_after(worker.strikes);
-        worker.strikes += 1;
+    pub fn distrust(&mut self, aggregator: usize, now: Duration) {
+        let aggregator = &mut self.aggregators[aggregator];
+        aggregator.rests_until = now + rest_after(aggregator.strikes);
+        aggregator.strikes += 1;
     }
 
     fn revoke_all(&mut self, which: impl Fn(&Grant) -> bool) -> Vec<Grant> {
@@ -329,7 +339,9 @@ mod tests {
     }
 
     fn grants(schedule: &mut Schedule, now: Duration) -> Vec<(usize, usize, u32)> {
-        std::iter::from_fn(|| schedule.grant(now)).map(|g| (g.worker, g.task, g.epoch.0)).collect()
+        std::iter::from_fn(|| schedule.grant(now))
+            .map(|g| (g.aggregator, g.task, g.epoch.0))
+            .collect()
     }
 
     #[test]

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::work;
+use super::cost;
 use crate::ByteRange;
 use crate::codec::scramble;
 
@@ -23,19 +23,19 @@ pub struct Sketch {
 impl Sketch {
     /// Samples sorted `ranges`, which are a `total` of work, no more finely than every `grain`.
     pub fn of(ranges: impl Iterator<Item = ByteRange>, total: u64, grain: u64, seed: u64) -> Self {
-        let weighed = ranges.map(|range| (range, work(range.len(), 1)));
+        let weighed = ranges.map(|range| (range, cost(range.len(), 1)));
         Self::sample(weighed, total.div_ceil(MAX_POINTS_OF_A_RANK).max(grain.min(total)), seed)
     }
 
     fn sample(weighed: impl Iterator<Item = (ByteRange, u64)>, step: u64, seed: u64) -> Self {
         let step = step.max(1);
         let (mut points, mut ahead) = (Vec::new(), scramble(seed) % step);
-        for (range, work) in weighed {
-            while ahead < work {
+        for (range, cost) in weighed {
+            while ahead < cost {
                 points.push((range.start + ahead.min(range.len().saturating_sub(1)), step));
                 ahead = ahead.saturating_add(step);
             }
-            ahead -= work;
+            ahead -= cost;
         }
         Self { points }
     }
@@ -45,17 +45,17 @@ impl Sketch {
         self.points.extend(other.points);
         if self.points.len() > MAX_POINTS {
             // Were the sum cut short, the steps would be too, and there would be no end of points.
-            let total: u128 = self.points.iter().map(|(_, work)| u128::from(*work)).sum();
+            let total: u128 = self.points.iter().map(|(_, cost)| u128::from(*cost)).sum();
             let step = total.div_ceil(MAX_POINTS as u128 / 2).try_into().unwrap_or(u64::MAX);
             let weighed =
-                std::mem::take(self).points().map(|(at, work)| (ByteRange::at(at, 0), work));
+                std::mem::take(self).points().map(|(at, cost)| (ByteRange::at(at, 0), cost));
             *self = Self::sample(weighed, step, total as u64);
         }
     }
 
     /// About how much work there is.
-    pub fn work(&self) -> u64 {
-        self.points.iter().fold(0, |sum, (_, work)| sum.saturating_add(*work))
+    pub fn cost(&self) -> u64 {
+        self.points.iter().fold(0, |sum, (_, cost)| sum.saturating_add(*cost))
     }
 
     /// Offset and work, in file order.

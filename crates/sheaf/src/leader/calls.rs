@@ -201,7 +201,7 @@ impl Leader {
             return unless_breached(parent.call(&Enter { call: id.call, summary }).await).await;
         }
         if let (Some(coordinator), Some(summary)) = (coordinator.as_mut(), summary) {
-            return coordinator.conduct(id, summary, self).await;
+            return coordinator.run_call(id, summary, self).await;
         }
         let joined = self.call_the_roll(id.run).await.map(|nodes| {
             let crate::Settings { silence, domains, .. } = self.settings;

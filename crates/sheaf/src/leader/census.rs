@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
-use sheaf_coordinator::{CensusSource, Proxy};
+use sheaf_coordinator::{JobTree, Proxy};
 use sheaf_core::message::Renew;
 use sheaf_core::message::job::{ListVersion, PingRanks, Stale, TakeCensus};
 use sheaf_core::plan::Census;
@@ -26,7 +26,7 @@ pub(super) struct Counted {
     census: Census,
 }
 
-impl CensusSource for Leader {
+impl JobTree for Leader {
     fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census> {
         self.count(TakeCensus(cells)).then(unless_breached).boxed()
     }

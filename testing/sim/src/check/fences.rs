@@ -53,20 +53,20 @@ impl Fences {
     /// `first_grant` is when the frame's connection first carried one. Only from then on are
     /// grants sent at the moment at which they are made.
     pub fn overhear(&self, world: &World, frame: &Frame, first_grant: &mut Option<Duration>) {
-        let Some(RunTask { attempt, epoch, work, .. }) = request(frame) else { return };
+        let Some(RunTask { attempt, epoch, task, .. }) = request(frame) else { return };
         let prompt_since = *first_grant.get_or_insert(world.now());
         if world.cluster.aggregators.is_empty() {
-            let is_mend = matches!(*work, Task::Rebuild(..));
+            let is_mend = matches!(*task, Task::Rebuild(..));
             world.count(if is_mend {
                 "rebuilt without aggregators"
             } else {
                 "aggregated in the job"
             });
         }
-        if matches!(*work, Task::Check(_)) {
+        if matches!(*task, Task::Check(_)) {
             world.count("checks for overlaps");
         }
-        let (range, nodes) = match &*work {
+        let (range, nodes) = match &*task {
             Task::Save(cell) => {
                 (!cell.image.layers.is_empty()).then(|| world.count("folded"));
                 (cell.range, cell.nodes.clone())

@@ -13,7 +13,7 @@ use sheaf_catalog::Unknown;
 use sheaf_core::image::{Lost, Manifest, Part, Root, Segment, any_lost, distinct_parts};
 use sheaf_core::message::aggregator::{Done, Task};
 use sheaf_core::message::server::ServerError;
-use sheaf_core::plan::{Domains, Tally};
+use sheaf_core::plan::{CellStats, Domains};
 use sheaf_core::{AttemptId, ObjectId, ServerId, SheafError, Status};
 use sheaf_net::{InjectedBug, Step};
 use sheaf_store::{Lacking, SegmentWriter, Writer};
@@ -56,7 +56,7 @@ struct Candidate<'a> {
 
 impl Attempt<'_> {
     /// Secures `manifests`, mending them as need be, and says where they are stored.
-    pub async fn secure(
+    pub async fn make_durable(
         &mut self,
         manifests: Vec<Manifest>,
         fallback: Fallback<'_>,
@@ -66,7 +66,7 @@ impl Attempt<'_> {
         }
         let (forgiven, origins, warned) = Default::default();
         let mut candidate = Candidate { manifests, fallback, forgiven, origins, warned };
-        let mut rounds = self.patience.tries(LEAST_ROUNDS);
+        let mut rounds = self.retry.start(LEAST_ROUNDS);
         loop {
             match self.try_to_secure(&mut candidate).await {
                 Ok(Some(roots)) => return Ok(roots),
@@ -77,7 +77,7 @@ impl Attempt<'_> {
                         self.cleanup.start();
                         self.cleanup.finished().await;
                     }
-                    rounds.bear(failure).await?
+                    rounds.wait_or_fail(failure).await?
                 }
             }
         }
@@ -205,20 +205,20 @@ impl Attempt<'_> {
         let segments: BTreeMap<_, _> = manifests.iter().flat_map(Manifest::segments).collect();
         let harmed: Vec<_> =
             segments.into_values().filter(|segment| any_lost(&segment.parts, lost)).collect();
-        let chore = |segment: &Arc<Segment>| {
+        let task = |segment: &Arc<Segment>| {
             let own = segment.parts.iter().map(|part| (part.server, part.object));
-            let work =
+            let task =
                 Task::Rebuild(segment.clone(), own.filter(|part| lost.contains(part)).collect());
             PlannedTask {
-                work: Arc::new(work),
-                tally: Tally { bytes: segment.bytes, ..Tally::default() },
+                task: Arc::new(task),
+                stats: CellStats { bytes: segment.bytes, ..CellStats::default() },
                 owner: None,
             }
         };
-        let chores: Vec<_> = harmed.iter().map(chore).collect();
+        let tasks: Vec<_> = harmed.iter().map(task).collect();
         let (mut rebuilt, mut unmended) = (Vec::new(), Vec::new());
         for (segment, result) in
-            harmed.into_iter().zip(self.dispatch(&chores, Domains::Local).await?)
+            harmed.into_iter().zip(self.dispatch(&tasks, Domains::Local).await?)
         {
             match result {
                 Ok(mut done) => {

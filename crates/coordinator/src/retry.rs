@@ -18,7 +18,7 @@ use crate::Context;
 
 /// One attempt's patience. Its clones share what they learn.
 #[derive(Clone)]
-pub struct Patience<'a> {
+pub struct RetryPolicy<'a> {
     context: &'a Context,
     /// How long a rank may be silent.
     silence: Duration,
@@ -33,7 +33,7 @@ struct Delays {
 }
 
 /// Counts an answer as overdue until it is dropped.
-struct Overdue<'p, 'a>(&'p Patience<'a>);
+struct Overdue<'p, 'a>(&'p RetryPolicy<'a>);
 
 impl Drop for Overdue<'_, '_> {
     fn drop(&mut self) {
@@ -44,8 +44,8 @@ impl Drop for Overdue<'_, '_> {
 }
 
 /// A series of tries at one thing.
-pub struct Tries<'a> {
-    patience: Patience<'a>,
+pub struct Retries<'a> {
+    retry: RetryPolicy<'a>,
     backoff: Backoff,
     /// How many more there are to be, however long they take.
     owed: u32,
@@ -53,13 +53,13 @@ pub struct Tries<'a> {
     is_last: bool,
 }
 
-impl<'a> Patience<'a> {
+impl<'a> RetryPolicy<'a> {
     pub fn new(context: &'a Context, silence: Duration) -> Self {
         Self { context, silence, delays: Arc::default() }
     }
 
     /// How long nothing may work before the attempt is refused with `status`.
-    pub fn length(&self, status: Status) -> Duration {
+    pub fn timeout(&self, status: Status) -> Duration {
         let suspicion = self.context.cluster.suspicion();
         match status {
             Status::NoSpace => suspicion * 3,
@@ -72,7 +72,7 @@ impl<'a> Patience<'a> {
     pub fn is_over(&self, trouble: Duration, status: Status) -> bool {
         let delays = self.delays.lock();
         let in_touch = self.context.host.now().saturating_sub(delays.last_ended);
-        delays.still_awaited == 0 && trouble.min(in_touch) > self.length(status)
+        delays.still_awaited == 0 && trouble.min(in_touch) > self.timeout(status)
     }
 
     /// Waits for an `answer` from the catalog or the job's nodes, and takes note if it is overdue.
@@ -87,22 +87,21 @@ impl<'a> Patience<'a> {
     }
 
     /// Begins a series of at `least` so many tries.
-    pub fn tries(&self, least: u32) -> Tries<'a> {
-        let (patience, backoff) =
-            (self.clone(), Backoff::up_to(self.context.cluster.suspicion() / 4));
-        Tries { patience, backoff, owed: least, first_failure: None, is_last: false }
+    pub fn start(&self, least: u32) -> Retries<'a> {
+        let (retry, backoff) = (self.clone(), Backoff::up_to(self.context.cluster.suspicion() / 4));
+        Retries { retry, backoff, owed: least, first_failure: None, is_last: false }
     }
 }
 
-impl Tries<'_> {
+impl Retries<'_> {
     /// Waits until the next try is due, or gives `failure` back if there is to be none.
     ///
     /// The last is one that *began* when patience was over, so a pause cannot use them up.
-    pub async fn bear(&mut self, failure: SheafError) -> Result<(), SheafError> {
-        let host = &self.patience.context.host;
+    pub async fn wait_or_fail(&mut self, failure: SheafError) -> Result<(), SheafError> {
+        let host = &self.retry.context.host;
         let now = host.now();
         let trouble = now - *self.first_failure.get_or_insert(now);
-        let is_over = self.patience.is_over(trouble, failure.status);
+        let is_over = self.retry.is_over(trouble, failure.status);
         let may_pass = matches!(failure.status, Status::Unavailable | Status::NoSpace);
         self.owed = self.owed.saturating_sub(1);
         if !may_pass || (is_over && self.is_last && self.owed == 0) {
