@@ -9,7 +9,7 @@ use std::time::Duration;
 use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
 use sheaf_core::message::job::Node;
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{Cluster, ServerId};
+use sheaf_core::{Cluster, ServerId, timeouts};
 use sheaf_net::{Host, Incoming, Router, Service};
 use tokio::sync::Mutex;
 
@@ -144,7 +144,7 @@ impl Hosted {
     async fn current(&self) -> Option<Arc<Aggregator>> {
         let mut started = self.started.lock().await;
         let (aggregator, looked) = started.as_mut()?;
-        if self.host.now() > *looked + self.cluster.suspicion() / 2 {
+        if self.host.now() > *looked + timeouts::cluster_file_poll(&self.cluster) {
             *aggregator = aggregator.clone().up_to_date().await;
             *looked = self.host.now();
         }

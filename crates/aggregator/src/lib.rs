@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use sheaf_core::image::{Lost, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
-use sheaf_core::{AggregatorId, Cluster, NodeId, SheafError, Status, Traffic};
+use sheaf_core::{AggregatorId, Cluster, NodeId, SheafError, Status, Traffic, timeouts};
 use sheaf_net::{Address, Host, Incoming, Link, Permit, Router, Step};
 use sheaf_store::{Folder, Reader, SegmentReader, SegmentWriter, Servers, Writer};
 
@@ -68,7 +68,7 @@ pub async fn run(
         .on(Aggregator::probe)
         .identifying(host)
         .build();
-    Ok(sheaf_net::serve(host, listener, service, cluster.suspicion()).await)
+    Ok(sheaf_net::serve(host, listener, service, timeouts::link_silence(&cluster)).await)
 }
 
 /// Each coordinator's link, and the nodes of its run.
@@ -166,8 +166,7 @@ impl Aggregator {
             }
         };
         let others_wait = || self.is_in_the_way(nodes);
-        let preempted =
-            nodes.stalls.until_preempted(&self.host, self.cluster.suspicion(), others_wait);
+        let preempted = nodes.stalls.until_preempted(&self.host, &self.cluster, others_wait);
         tokio::select! {
             biased;
             suspects = preempted => {

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::message::aggregator::{AggregatorError, Task};
 use sheaf_core::message::job::{List, Listed, Listing, Node, PingRanks};
-use sheaf_core::{AttemptId, ByteRange, Cluster, NodeId};
+use sheaf_core::{AttemptId, ByteRange, Cluster, NodeId, timeouts};
 use sheaf_net::{Budget, Host, Link, Peer};
 
 use crate::listings::Listings;
@@ -23,7 +23,7 @@ use crate::stall::StallDetector;
 /// The node leaders of one run. Each is dialled when it is first needed.
 pub struct Nodes {
     host: Host,
-    suspicion: Duration,
+    suspect_after: Duration,
     leaders: Vec<Leader>,
     pub stalls: StallDetector,
 }
@@ -44,7 +44,7 @@ impl Nodes {
     pub fn new(host: &Host, cluster: &Cluster, nodes: &[Node], home: &Home) -> Self {
         let leader = |node @ Node { name, address }: &Node| Leader {
             name: name.clone(),
-            peer: Peer::new(host, address, cluster.suspicion()),
+            peer: Peer::new(host, address, timeouts::link_silence(cluster)),
             local: home.local_node(node),
             is_remote: *name != home.name,
             listings: Mutex::default(),
@@ -52,7 +52,7 @@ impl Nodes {
         };
         Self {
             host: host.clone(),
-            suspicion: cluster.suspicion(),
+            suspect_after: timeouts::suspect_after(cluster),
             leaders: nodes.iter().map(leader).collect(),
             stalls: StallDetector::default(),
         }
@@ -156,7 +156,7 @@ impl Nodes {
     ) -> Result<T, AggregatorError> {
         let (_unanswered, asked) = (self.stalls.count_request(node), self.host.now());
         let answer = answer.await?;
-        self.stalls.note_answer(self.host.now() - asked, self.suspicion);
+        self.stalls.note_answer(self.host.now() - asked, self.suspect_after);
         Ok(answer)
     }
 

@@ -15,13 +15,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::NodeId;
+use sheaf_core::{Cluster, NodeId, timeouts};
 use sheaf_net::Host;
 use tokio::sync::Notify;
 
-/// The time is counted in ticks, so that a pause of the aggregator itself counts as one at most.
-const TICKS_IN_SUSPICION: u32 = 32;
-const STALL_TICKS: u32 = 4;
 /// A run gets this many times as long as its slowest recent answer, up to `suspect_after`.
 const HEADROOM: u32 = 4;
 
@@ -60,9 +57,9 @@ impl StallDetector {
     }
 
     /// Notes that a request was answered after `time`.
-    pub fn note_answer(&self, time: Duration, suspicion: Duration) {
+    pub fn note_answer(&self, time: Duration, suspect_after: Duration) {
         let slowest = &mut self.state.lock().slowest;
-        *slowest = (*slowest * 7 / 8).max(time).min(suspicion / HEADROOM);
+        *slowest = (*slowest * 7 / 8).max(time).min(suspect_after / HEADROOM);
     }
 
     pub fn count_task(&self) -> TaskGuard<'_> {
@@ -97,15 +94,15 @@ impl StallDetector {
     pub async fn until_preempted(
         &self,
         host: &Host,
-        suspicion: Duration,
+        cluster: &Cluster,
         others_wait: impl Fn() -> bool,
     ) -> Vec<NodeId> {
         let detect = async {
-            let tick = suspicion / TICKS_IN_SUSPICION;
+            let tick = timeouts::job_stall_tick(cluster);
             let (mut last, mut quiet) = (None, Duration::ZERO);
             loop {
                 host.sleep(tick).await;
-                let (now, limit) = self.progress(tick);
+                let (now, limit) = self.progress(cluster);
                 quiet = if now.is_some() && now == last { quiet + tick } else { Duration::ZERO };
                 last = now;
                 if quiet >= limit && others_wait() {
@@ -121,10 +118,10 @@ impl StallDetector {
     }
 
     /// How many requests have ended, if some are out; and for how long that may stay the same.
-    fn progress(&self, tick: Duration) -> (Option<u64>, Duration) {
+    fn progress(&self, cluster: &Cluster) -> (Option<u64>, Duration) {
         let state = self.state.lock();
         let ended = (!state.unanswered.is_empty()).then_some(state.ended);
-        let least = tick * STALL_TICKS * 4u32.pow(state.preemptions.min(8));
+        let least = timeouts::job_stall(cluster) * 4u32.pow(state.preemptions.min(8));
         (ended, least.max(state.slowest * HEADROOM))
     }
 

@@ -1,15 +1,10 @@
 //! What Sheaf needs of a key-value store.
 
-use std::time::Duration;
-
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::at_most;
-use sheaf_core::{SheafError, Status};
+use sheaf_core::{SheafError, Status, timeouts};
 use sheaf_net::{Host, LinkError};
-
-/// The longest that a call to a catalog takes.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The most keys that a swap, and the most selectors that a read, may have.
 pub(crate) const MAX_KEYS: usize = 1 << 16;
@@ -119,8 +114,9 @@ pub(crate) async fn in_time<T>(
     host: &Host,
     call: impl Future<Output = Result<T, Unknown>>,
 ) -> Result<T, Unknown> {
-    let late = || Err(Unknown::Unreachable(format!("no answer within {PATIENCE:?}")));
-    host.timeout(PATIENCE, call).await.unwrap_or_else(late)
+    let late =
+        || Err(Unknown::Unreachable(format!("no answer within {:?}", timeouts::CATALOG_CALL)));
+    host.timeout(timeouts::CATALOG_CALL, call).await.unwrap_or_else(late)
 }
 
 /// A linearizable key-value store. Every call ends within a few seconds, one way or the other.

@@ -3,18 +3,15 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use sheaf_core::cluster::{CatalogKind, CatalogMember};
 use sheaf_core::message::{Identify, Identity};
-use sheaf_core::{SheafError, Status};
+use sheaf_core::{SheafError, Status, timeouts};
 use sheaf_net::os::Site;
 use sheaf_net::{Host, Peer};
 
 use crate::member_folder::Folder;
 use crate::{Catalog, FolderCatalog, embedded, etcd};
-
-const PROBE_LIMIT: Duration = Duration::from_secs(2);
 
 /// The catalog of a cluster or a folder. Nothing is dialled until it is needed.
 pub fn connect(host: &Host, site: &Site) -> Arc<dyn Catalog> {
@@ -63,12 +60,12 @@ pub async fn probe_member(host: &Host, site: &Site, member: u16) -> Option<Ident
     let probe = async {
         match site.cluster.catalog.kind {
             CatalogKind::Embedded => {
-                Peer::new(host, address, PROBE_LIMIT).call(&Identify).await.ok()
+                Peer::new(host, address, timeouts::CATALOG_MEMBER_PROBE).call(&Identify).await.ok()
             }
             CatalogKind::Etcd => etcd::identify(host, site, address).await,
         }
     };
-    host.timeout(PROBE_LIMIT, probe).await?
+    host.timeout(timeouts::CATALOG_MEMBER_PROBE, probe).await?
 }
 
 fn find(site: &Site, id: u16) -> Result<&CatalogMember, SheafError> {

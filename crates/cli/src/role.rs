@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use futures::future::{Either, select};
 use sheaf_catalog::Ledger;
 use sheaf_coordinator::{Maintenance, StoreClient};
-use sheaf_core::{AggregatorId, Cluster, ServerId};
+use sheaf_core::{AggregatorId, Cluster, ServerId, timeouts};
 use sheaf_local::options::ClusterOption;
 use sheaf_local::{Process, Role};
 use sheaf_net::Host;
@@ -156,7 +156,7 @@ async fn with_latest<F: Future>(
 
 async fn next_revision(host: &Host, known: Arc<Cluster>) -> Arc<Cluster> {
     loop {
-        host.sleep(known.suspicion() / 2).await;
+        host.sleep(timeouts::cluster_file_poll(&known)).await;
         if let Some(latest) = host.latest_cluster().await.filter(|latest| *latest != known) {
             return latest;
         }

@@ -10,7 +10,7 @@ use futures::future::{join, join_all};
 use serde::Serialize;
 use sheaf_core::Status::{Denied, Unavailable};
 use sheaf_core::message::server::Health;
-use sheaf_core::{ServerId, SheafError};
+use sheaf_core::{ServerId, SheafError, timeouts};
 use sheaf_local::options::ClusterOption;
 use sheaf_local::{Client, Life, LocalCluster, Process, Role};
 use sheaf_net::os::Site;
@@ -96,7 +96,8 @@ pub fn key_refused(site: &Site) -> String {
 
 /// How each server is, and the degraded bytes. Those on a disk that is found hung count too.
 async fn ask_servers(client: &Client) -> (BTreeMap<ServerId, Health>, Result<u64, SheafError>) {
-    let (limit, mut healths) = (client.site.cluster.suspicion() + COUNTING_LIMIT, BTreeMap::new());
+    let (limit, mut healths) =
+        (timeouts::link_silence(&client.site.cluster) + COUNTING_LIMIT, BTreeMap::new());
     let count = async {
         healths = client.store.server_health().await;
         client.store.degraded_bytes().await

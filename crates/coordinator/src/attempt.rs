@@ -10,7 +10,9 @@ use sheaf_core::catalog_log::Policy;
 use sheaf_core::folder::FilePolicy;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
-use sheaf_core::{AttemptId, Epoch, FileName, Outcome, Report, ServerId, SheafError, Status};
+use sheaf_core::{
+    AttemptId, Epoch, FileName, Outcome, Report, ServerId, SheafError, Status, timeouts,
+};
 use sheaf_format::Stored;
 use sheaf_net::Step;
 
@@ -77,11 +79,6 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Longer than the silence, so that a run's own ranks are the first to give up on it.
-    fn lease_duration(&self) -> Duration {
-        self.silence * 3 / 2
-    }
-
     /// Opens the attempt, and gives the checkpoints that it holds.
     pub async fn open(
         &mut self,
@@ -113,7 +110,7 @@ impl<'a> Attempt<'a> {
         let open = async {
             let mut tries = self.retry.start(1);
             loop {
-                match ledger.open(self.id, file, purpose, self.lease_duration()).await {
+                match ledger.open(self.id, file, purpose, timeouts::lease(self.silence)).await {
                     Err(failure) if failure == Unknown::NoQuorum.into() => {
                         tries.wait_or_fail(failure).await?
                     }
@@ -150,7 +147,7 @@ impl<'a> Attempt<'a> {
 
     /// What keeps the attempt open while work goes on.
     pub fn lease(&self) -> Lease<'a> {
-        let every = (self.lease_duration() / 6).min(self.context.cluster.suspicion());
+        let every = timeouts::lease_renewal(&self.context.cluster, self.silence);
         let (first_due, retry) = (self.context.host.now() + every, self.retry.clone());
         Lease { context: self.context, id: self.id, every, first_due, retry }
     }

@@ -15,7 +15,9 @@ use sheaf_core::message::job::Node;
 use sheaf_core::plan::{Census, Domains};
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
-use sheaf_core::{AttemptId, ByteRange, Call, Checkpoint, FileName, Outcome, SheafError, Status};
+use sheaf_core::{
+    AttemptId, ByteRange, Call, Checkpoint, FileName, Outcome, SheafError, Status, timeouts,
+};
 use sheaf_net::Step;
 
 use crate::attempt::Attempt;
@@ -111,7 +113,7 @@ impl Coordinator {
 /// The tree's links are no guide: a node that hears nothing may still be heard for a long time.
 async fn keep_pinging(context: &Context, tree: &dyn JobTree, retry: RetryPolicy<'_>) -> Infallible {
     loop {
-        context.host.sleep(context.cluster.suspicion() / 2).await;
+        context.host.sleep(timeouts::tree_ping(&context.cluster)).await;
         retry.watch(tree.ping()).await;
     }
 }

@@ -13,7 +13,7 @@ use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::image::{Segment, Slice};
 use sheaf_core::message::aggregator::{AggregatorError, Done, RunTask, Task};
 use sheaf_core::plan::{CellStats, Domains, Grant, Schedule, assign_domains};
-use sheaf_core::{ByteRange, Epoch, SheafError, Status};
+use sheaf_core::{ByteRange, Epoch, SheafError, Status, timeouts};
 
 use crate::attempt::Attempt;
 use crate::events;
@@ -284,12 +284,16 @@ impl Round<'_, '_> {
     /// For how long nothing has worked. A grant that has run for a good while without failing is
     /// taken to be working, and time spent waiting for the catalog, or paused, does not count.
     fn lengthen_drought(&mut self, now: Duration) -> FailureStreak {
-        let suspicion = self.attempt.context.cluster.suspicion();
-        let is_hopeful = self.schedule.running().any(|grant| now > grant.since + 2 * suspicion);
+        let cluster = &self.attempt.context.cluster;
+        let is_hopeful = self
+            .schedule
+            .running()
+            .any(|grant| now > grant.since + timeouts::task_proven_alive(cluster));
         let fresh = FailureStreak { last_failure: now, ..FailureStreak::default() };
         let so_far = self.failure_streak.filter(|_| !is_hopeful).unwrap_or(fresh);
         *self.failure_streak.insert(FailureStreak {
-            length: so_far.length + (now - so_far.last_failure).min(suspicion),
+            length: so_far.length
+                + (now - so_far.last_failure).min(timeouts::longest_failure_gap(cluster)),
             last_failure: now,
         })
     }

@@ -14,7 +14,7 @@ use sheaf_core::image::{Lost, Manifest, Part, Root, Segment, any_lost, distinct_
 use sheaf_core::message::aggregator::{Done, Task};
 use sheaf_core::message::server::ServerError;
 use sheaf_core::plan::{CellStats, Domains};
-use sheaf_core::{AttemptId, ObjectId, ServerId, SheafError, Status};
+use sheaf_core::{AttemptId, ObjectId, ServerId, SheafError, Status, timeouts};
 use sheaf_net::{InjectedBug, Step};
 use sheaf_store::{Lacking, SegmentWriter, Writer};
 
@@ -136,7 +136,8 @@ impl Attempt<'_> {
         new.retain(|part| part.object.attempt == self.id && part.object.epoch < FIRST_RANK_EPOCH);
         if host.flawed(InjectedBug::CommitBeforeSync) {
             let new: Vec<_> = new.into_iter().copied().collect();
-            let (servers, delay) = (servers.clone(), host.sleep(cluster.suspicion() / 4));
+            let (servers, delay) =
+                (servers.clone(), host.sleep(timeouts::suspect_after(cluster) / 4));
             let seal_too_late = async move {
                 delay.await;
                 servers.seal(new.into_iter()).await

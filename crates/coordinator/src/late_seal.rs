@@ -14,16 +14,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::OptionFuture;
-use sheaf_core::ServerId;
 use sheaf_core::cluster::Server;
 use sheaf_core::image::{Lost, Manifest, Part};
+use sheaf_core::{ServerId, timeouts};
 use sheaf_store::Lacking;
 
 use crate::attempt::Attempt;
 use crate::durable::Rebuilt;
-
-/// The last server gets at least this much longer than the others. Healthy syncs differ by less.
-const LEAST_PATIENCE: Duration = Duration::from_millis(200);
 
 /// How the sealing of new parts has ended.
 pub enum Sealed {
@@ -123,6 +120,6 @@ impl Attempt<'_> {
         let width = self.context.cluster.width_with(self.policy.parity) as f64;
         let share_to_read = width * sum(late) as f64 / total.max(1) as f64;
         let rebuilding = self.report.phases.transfer.mul_f64(share_to_read.min(1.0));
-        elapsed.max(LEAST_PATIENCE) + rebuilding / 2
+        elapsed.max(timeouts::LATE_SEAL_GRACE) + rebuilding / 2
     }
 }

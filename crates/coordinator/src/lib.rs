@@ -39,7 +39,7 @@ pub use reclaim::Backlog;
 use sheaf_catalog::Ledger;
 pub use sheaf_catalog::Opening;
 use sheaf_core::records::RunOutcomes;
-use sheaf_core::{AttemptId, Cluster, RunId, ServerId};
+use sheaf_core::{AttemptId, Cluster, RunId, ServerId, timeouts};
 use sheaf_net::Host;
 use sheaf_store::{Folder, Reader, SegmentReader, Servers};
 
@@ -68,7 +68,7 @@ impl Context {
         let count = cluster.servers.len().max(1);
         let servers = Servers::new(host, &cluster, host.random() as usize % count, count);
         let replicas = Arc::new(ServerReplicas(servers.clone()));
-        let ledger = ledger.replicated_to(replicas, cluster.suspicion());
+        let ledger = ledger.replicated_to(replicas, timeouts::replication(&cluster));
         let (folder, backlog) = (Folder::of(host, cluster.stripe), Backlog::default());
         Self { host: host.clone(), cluster, ledger, servers, folder, backlog }
     }
@@ -76,10 +76,9 @@ impl Context {
     /// Declares a run lost, and waits to learn what had become of its calls up to `id` by then.
     pub async fn give_up(&self, id: AttemptId, reason: &str) -> RunOutcomes {
         events::lost(id.run, reason);
-        // A silence has already used most of the time that the ranks were promised an outcome in,
-        // so silent servers get less than usual.
         let replicas = Arc::new(ServerReplicas(self.servers.clone()));
-        let hasty = self.ledger.replicated_to(replicas, self.cluster.suspicion() / 2);
+        let hasty =
+            self.ledger.replicated_to(replicas, timeouts::replication_of_loss(&self.cluster));
         let fate = tokio::select! {
             biased;
             fate = hasty.insist(|| hasty.give_up(id, reason)) => fate,
@@ -102,7 +101,7 @@ impl Context {
     /// Waits until the catalog says that the coordinator has ended `run`.
     async fn ended_by_coordinator(&self, run: RunId) -> RunOutcomes {
         loop {
-            self.host.sleep(self.cluster.suspicion() / 8).await;
+            self.host.sleep(timeouts::run_ended_poll(&self.cluster)).await;
             if let Ok(Some(fate)) = self.ledger.fate_if_ended(run).await {
                 return fate;
             }

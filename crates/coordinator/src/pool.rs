@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use sheaf_core::NodeId;
 use sheaf_core::cluster::Aggregator;
 use sheaf_core::codec::encode;
 use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask};
 use sheaf_core::message::job::Node;
+use sheaf_core::{NodeId, timeouts};
 use sheaf_net::{Budget, Link, LinkError, Peer};
 use tokio::sync::Mutex;
 
@@ -45,7 +45,11 @@ impl AggregatorPool {
         let numbered = nodes.iter().enumerate().rev();
         let places: BTreeMap<_, _> = numbered.map(|(place, node)| (&node.name, place)).collect();
         let worker = |aggregator: &Aggregator| Worker {
-            peer: Peer::new(&context.host, &aggregator.address, context.cluster.suspicion()),
+            peer: Peer::new(
+                &context.host,
+                &aggregator.address,
+                timeouts::link_silence(&context.cluster),
+            ),
             home: places.get(&aggregator.node).map(|place| NodeId(*place as _)),
             introduced_on: Mutex::default(),
         };

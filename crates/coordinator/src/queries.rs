@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use sheaf_catalog::{Snapshot, Unknown};
-use sheaf_core::SheafError;
 use sheaf_core::image::{Part, Root};
+use sheaf_core::{SheafError, timeouts};
 
 use crate::Context;
 
@@ -47,11 +47,11 @@ impl Context {
         &self,
         ask: impl Fn() -> F,
     ) -> Result<T, SheafError> {
-        self.ledger.ask_for(self.cluster.suspicion(), ask).await
+        self.ledger.ask_for(timeouts::maintenance_catalog_retry(&self.cluster), ask).await
     }
 
     /// How often maintenance looks for work.
     pub(crate) fn tick(&self) -> Duration {
-        self.cluster.suspicion() / 4
+        timeouts::maintenance_tick(&self.cluster)
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::{SheafError, Status};
+use sheaf_core::{SheafError, Status, timeouts};
 use sheaf_net::Backoff;
 
 use crate::Context;
@@ -60,12 +60,7 @@ impl<'a> RetryPolicy<'a> {
 
     /// How long nothing may work before the attempt is refused with `status`.
     pub fn timeout(&self, status: Status) -> Duration {
-        let suspicion = self.context.cluster.suspicion();
-        match status {
-            Status::NoSpace => suspicion * 3,
-            // After a cut has ended, a dial that began during it may still fail.
-            _ => (suspicion * 3).max(self.silence + suspicion),
-        }
+        timeouts::refuse_after(&self.context.cluster, self.silence, status)
     }
 
     /// Whether to refuse with `status`, when nothing has worked for the length of `trouble`.
@@ -78,7 +73,7 @@ impl<'a> RetryPolicy<'a> {
     /// Waits for an `answer` from the catalog or the job's nodes, and takes note if it is overdue.
     pub async fn watch<T>(&self, answer: impl Future<Output = T>) -> T {
         let (Context { host, cluster, .. }, mut answer) = (self.context, pin!(answer));
-        if let Some(prompt) = host.timeout(cluster.suspicion(), &mut answer).await {
+        if let Some(prompt) = host.timeout(timeouts::overdue_answer(cluster), &mut answer).await {
             return prompt;
         }
         self.delays.lock().still_awaited += 1;
@@ -88,7 +83,8 @@ impl<'a> RetryPolicy<'a> {
 
     /// Begins a series of at `least` so many tries.
     pub fn start(&self, least: u32) -> Retries<'a> {
-        let (retry, backoff) = (self.clone(), Backoff::up_to(self.context.cluster.suspicion() / 4));
+        let (retry, backoff) =
+            (self.clone(), Backoff::up_to(timeouts::retry_pause(&self.context.cluster)));
         Retries { retry, backoff, owed: least, first_failure: None, is_last: false }
     }
 }

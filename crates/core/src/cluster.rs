@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -294,15 +293,5 @@ impl Cluster {
     /// Bytes of data in a full group, which is also the most that a window holds.
     pub fn group_bytes(&self) -> u64 {
         self.stripe * self.width() as u64
-    }
-
-    /// How long a server or an aggregator may be silent before it is worked around.
-    pub fn suspicion(&self) -> Duration {
-        Duration::from_secs_f64(self.suspect_after)
-    }
-
-    /// How long a server may trust what the catalog last told it about an attempt.
-    pub fn fence_lease(&self) -> Duration {
-        self.suspicion() / 2
     }
 }

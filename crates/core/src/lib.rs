@@ -27,6 +27,7 @@ pub mod summary;
 pub mod table;
 #[cfg(test)]
 mod testing;
+pub mod timeouts;
 pub mod window;
 
 pub use cluster::Cluster;

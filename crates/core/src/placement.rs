@@ -8,10 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::codec::scramble;
-use crate::{Cluster, ServerId};
+use crate::{Cluster, ServerId, timeouts};
 
-/// What was learned of a server's speed fades by half in this time, so that it gets another try.
-const HALF_LIFE: Duration = Duration::from_secs(15);
 /// Servers in a neighbourhood beyond those of one group. Each adds a part to every segment.
 const SPARE_SERVERS: usize = 9;
 
@@ -31,7 +29,10 @@ struct Candidate {
 impl Candidate {
     fn pace(&self, now: Duration) -> Option<f64> {
         let (pace, since) = self.pace?;
-        Some(pace * 0.5f64.powf(now.saturating_sub(since).div_duration_f64(HALF_LIFE)))
+        Some(
+            pace * 0.5f64
+                .powf(now.saturating_sub(since).div_duration_f64(timeouts::SERVER_PACE_HALF_LIFE)),
+        )
     }
 }
 

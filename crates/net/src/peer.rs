@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use sheaf_core::message::Request;
+use sheaf_core::timeouts;
 
 use crate::{Address, Bulk, Host, Link, LinkError, Service};
 
@@ -18,9 +19,6 @@ type Dialing = Shared<BoxFuture<'static, Result<Link, LinkError>>>;
 
 /// Asks over a new link whether the expected process is at its other end.
 type Check = Arc<dyn Fn(Link) -> BoxFuture<'static, Result<(), LinkError>> + Send + Sync>;
-
-/// The pause between tries to reach a peer that is down.
-const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 /// A link that is dialled when it is first needed, and again after it breaks.
 pub struct Peer {
@@ -77,7 +75,7 @@ impl Peer {
     /// that comes back is soon found to be up, and nobody has had to wait for one that has not.
     pub fn is_down(&self) -> bool {
         let failed = self.failed.lock().as_ref().map(|(when, _)| *when);
-        let retry = failed.is_some_and(|failed| self.host.now() >= failed + REDIAL_AFTER);
+        let retry = failed.is_some_and(|failed| self.host.now() >= failed + timeouts::REDIAL_PAUSE);
         let reached = retry && matches!(self.link().now_or_never(), Some(Ok(_)));
         failed.is_some() && !reached
     }

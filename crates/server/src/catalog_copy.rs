@@ -18,11 +18,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use sheaf_catalog::{CopyUpdate, Ledger, Unknown};
-use sheaf_core::Cluster;
 use sheaf_core::catalog_log::{Changes, History, LogPosition, Policy};
 use sheaf_core::message::server::{
     CopyDescription, CopyPage, CopyPosition, MAX_BATCH, Replicate, ServerError,
 };
+use sheaf_core::{Cluster, timeouts};
 use sheaf_net::{Backoff, DiskAccess};
 use sheaf_store::Servers;
 use tokio::sync::OwnedMutexGuard;
@@ -90,7 +90,7 @@ impl CatalogCopy {
 impl Server {
     /// Keeps the copy up to date when nobody asks, and so notices soon if the catalog goes back.
     pub(crate) async fn follow_catalog(self: &Arc<Self>) -> Infallible {
-        let tick = self.cluster.suspicion() / 4;
+        let tick = timeouts::catalog_follow(&self.cluster);
         let mut backoff = Backoff::up_to(tick);
         loop {
             if let Err(refusal) = self.update_copy(Vec::new()).await {
@@ -211,7 +211,7 @@ impl Server {
         let cluster = self.latest_cluster().await;
         let ask_servers = async || {
             let peers = Servers::new(&self.host, &cluster, 0, 1);
-            let mut answers = peers.copy_positions(cluster.suspicion() / 4).await;
+            let mut answers = peers.copy_positions(timeouts::copy_position_answer(&cluster)).await;
             answers.insert(self.id, self.locate_copy().await);
             answers
         };
@@ -288,7 +288,7 @@ impl Server {
     }
 
     pub(crate) async fn describe_copy(self: Arc<Self>) -> Result<CopyDescription, ServerError> {
-        let (ledger, limit) = (&self.copy.ledger, self.cluster.suspicion() / 5);
+        let (ledger, limit) = (&self.copy.ledger, timeouts::copy_description(&self.cluster));
         let outdated = self.host.timeout(limit, ledger.ask_for(limit, || ledger.why_outdated()));
         let outdated = outdated.await.and_then(Result::ok).flatten();
         let cluster = self.latest_cluster().await;

@@ -16,7 +16,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
 use sheaf_core::message::server::{MAX_BATCH, ServerError};
-use sheaf_core::{AttemptId, Cluster, Epoch, ObjectId};
+use sheaf_core::{AttemptId, Cluster, Epoch, ObjectId, timeouts};
 use sheaf_net::{Host, InjectedBug, Watched};
 
 use crate::recent::Recent;
@@ -56,8 +56,8 @@ impl Fences {
         Self {
             host: host.clone(),
             ledger,
-            lease: cluster.fence_lease(),
-            patience: cluster.suspicion(),
+            lease: timeouts::fence_lease(cluster),
+            patience: timeouts::fence_lookup(cluster),
             attempts: Mutex::new(Recent::new(MAX_ATTEMPTS)),
         }
     }

@@ -8,8 +8,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_core::ObjectId;
 use sheaf_core::message::server::{Refused, ServerError};
+use sheaf_core::{ObjectId, timeouts};
 
 use crate::folder::mend_stamp;
 use crate::format::{Kind, Stamp};
@@ -37,7 +37,7 @@ impl Server {
     pub(crate) async fn patrol(self: &Arc<Self>) -> Infallible {
         let period = Duration::from_secs_f64(self.cluster.scrub_every);
         let mut sealed = self.sealed_after(None).await;
-        self.host.sleep(period.min(self.cluster.suspicion())).await;
+        self.host.sleep(period.min(timeouts::first_scrub(&self.cluster))).await;
         loop {
             let next = self.host.now() + period;
             self.scrub_stamp().await;

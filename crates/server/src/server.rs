@@ -15,7 +15,7 @@ use sheaf_core::message::server::{
     Confirm, Counters, Delete, DescribeCopy, Fence, FetchCopy, Health, Hello, Inventory,
     LocateCopy, Probe, Read, Replicate, Scrub, Seal, ServerError, Write,
 };
-use sheaf_core::{Boot, Cluster, ObjectId, ServerId, SheafError, Status};
+use sheaf_core::{Boot, Cluster, ObjectId, ServerId, SheafError, Status, timeouts};
 use sheaf_net::{
     Answer, Budget, DiskAccess, Host, Incoming, Listener, Router, Service, retain_buffers,
 };
@@ -133,8 +133,12 @@ impl Server {
         listener: Box<dyn Listener>,
         guest: &Service,
     ) -> SheafError {
-        let answer =
-            sheaf_net::serve(&self.host, listener, self.service(guest), self.cluster.suspicion());
+        let answer = sheaf_net::serve(
+            &self.host,
+            listener,
+            self.service(guest),
+            timeouts::link_silence(&self.cluster),
+        );
         tokio::select! {
             biased;
             error = self.folder_lost() => unusable(self.id, error.into()),
@@ -215,7 +219,7 @@ impl Server {
 
     async fn folder_lost(self: &Arc<Self>) -> io::Error {
         loop {
-            self.host.sleep(self.cluster.suspicion() / 4).await;
+            self.host.sleep(timeouts::data_folder_check(&self.cluster)).await;
             match self.on_disk(|server| server.disk.stat(folder::STAMP)).await {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => return error,
                 _ => {}

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sheaf_core::{Cluster, ServerId};
+use sheaf_core::{Cluster, ServerId, timeouts};
 use sheaf_net::Host;
 
 /// The stall is brought up to date this often in each `suspect_after`.
@@ -39,7 +39,11 @@ pub struct Job {
 
 impl StallTimer {
     pub fn new(host: &Host, cluster: &Cluster) -> Arc<Self> {
-        Arc::new(Self { host: host.clone(), limit: cluster.suspicion(), state: Mutex::default() })
+        Arc::new(Self {
+            host: host.clone(),
+            limit: timeouts::hung_disk(cluster),
+            state: Mutex::default(),
+        })
     }
 
     pub fn begin(self: &Arc<Self>) -> Job {

@@ -12,16 +12,15 @@ use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave, Welcome};
 use sheaf_core::records::RunOutcomes;
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
-use sheaf_core::{AttemptId, Call, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status};
+use sheaf_core::{
+    AttemptId, Call, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status, timeouts,
+};
 use sheaf_net::{Address, Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::leader::Leader;
 use crate::loan::{Access, Lender, echo};
 use crate::{CallArguments, RankMemory, Settings};
-
-/// How long leaving waits for the other ranks, so that the run's record can be removed.
-const FAREWELL: Duration = Duration::from_secs(5);
 
 /// The pieces of the last call. A model repeats them, and then they are neither sorted nor
 /// described again.
@@ -219,7 +218,7 @@ impl Member {
             self.link.call(&Leave).await.ok();
             OptionFuture::from(leader).await;
         };
-        self.context.host.timeout(FAREWELL, farewell).await;
+        self.context.host.timeout(timeouts::LEAVE, farewell).await;
     }
 }
 
@@ -255,7 +254,7 @@ async fn greet_leader(
             Ok((Ok(run), link)) => return Ok((link, run, leader)),
             Ok((Err(failure), link)) => {
                 link.close();
-                break (failure, FAREWELL);
+                break (failure, timeouts::LEAVE);
             }
             // A leader that went away before it answered belonged to an earlier run, or to none.
             Err(LinkError::Broken(_)) if host.now() <= deadline => backoff.wait(host).await,

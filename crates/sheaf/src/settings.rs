@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use sheaf_core::plan::Domains;
-use sheaf_core::{Rank, SheafError, Status};
+use sheaf_core::{Rank, SheafError, Status, timeouts};
 use sheaf_net::Interface;
 use sheaf_net::os::{Location, environment, parse_variable as parse};
 
@@ -48,16 +48,14 @@ fn invalid(message: String) -> SheafError {
 }
 
 impl Settings {
-    /// How long a link within the job may hear nothing. A rank that is cut off for just under
-    /// [`Self::silence`] is not heard for longer than that: its last ping may be half a second old
-    /// when the cut begins, and TCP may take a second to retransmit when the cut ends.
+    /// How long a link within the job may hear nothing.
     pub(crate) fn link_silence(&self) -> Duration {
-        self.silence.saturating_add(Duration::from_secs(2))
+        timeouts::job_link_silence(self.silence)
     }
 
     /// How long a link between leaders may hear nothing, or a dial may take, before another is tried.
     pub(crate) fn redial_after(&self) -> Duration {
-        (self.link_silence() / 4).min(Duration::from_secs(3))
+        timeouts::leader_redial(self.silence)
     }
 
     /// The settings of one rank on this machine, with the default times.
@@ -69,8 +67,8 @@ impl Settings {
             rank,
             size,
             node: host_name.trim().to_owned(),
-            silence: Duration::from_secs(20),
-            lateness: Duration::from_secs(600),
+            silence: timeouts::DEFAULT_SILENCE,
+            lateness: timeouts::DEFAULT_LATENESS,
             domains: Domains::default(),
             memory_group: None,
             shared_windows: true,

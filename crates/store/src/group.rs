@@ -13,11 +13,10 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use sheaf_core::codec::checksum;
 use sheaf_core::image::Group;
-use sheaf_core::{ByteRange, SheafError, Status};
+use sheaf_core::{ByteRange, SheafError, Status, timeouts};
 use sheaf_net::{Buffer, Permit, Watched};
 use tokio::sync::OnceCell;
 
-use crate::limits::{patience_for_one_stripe, patience_for_stragglers};
 use crate::parity::Shape;
 use crate::{Reader, Servers};
 
@@ -151,10 +150,10 @@ impl<'a> GroupRead<'a> {
     async fn overdue(&self, arrived: &Watched<usize>, wanted: usize, started: Duration) {
         let Servers { host, cluster, .. } = &*self.reader.servers;
         if wanted == 1 {
-            return host.sleep(patience_for_one_stripe(cluster)).await;
+            return host.sleep(timeouts::lone_stripe_hedge(cluster)).await;
         }
         arrived.wait_until(|arrived| *arrived >= wanted.div_ceil(2)).await;
-        host.sleep(patience_for_stragglers(host.now() - started)).await;
+        host.sleep(timeouts::straggler_hedge(host.now() - started)).await;
     }
 
     /// Waits, the first time, for room for what rebuilding may add to the `wanted` bands.

@@ -10,7 +10,6 @@
 mod folder;
 mod group;
 mod image;
-mod limits;
 mod mend;
 mod parity;
 mod reader;

@@ -15,10 +15,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::Probe;
-use sheaf_core::{Cluster, ServerId};
+use sheaf_core::{Cluster, ServerId, timeouts};
 use sheaf_net::{Bulk, Host, LinkError, Peer};
 
-use crate::limits::{self, TICKS, TICKS_BEFORE_PROBING};
 use crate::stalls::Stalls;
 
 /// A storage server that may come and go, and whose disk may hang.
@@ -74,7 +73,7 @@ impl Remote {
                 unanswered.0 = None;
                 answer.map_err(|error| self.hung_disk().unwrap_or(error))
             }
-            error = self.give_up(limits::deadline::<R>()) => Err(error),
+            error = self.give_up(timeouts::request_deadline_ticks::<R>()) => Err(error),
         }
     }
 
@@ -86,7 +85,7 @@ impl Remote {
     /// If it seems down only because a connection broke, gives a new one a moment to be made.
     pub(crate) async fn reconnect(&self) {
         if matches!(self.complaint(), Some(LinkError::Broken(_))) {
-            self.host.timeout(limits::reconnecting(&self.cluster), self.peer.link()).await;
+            self.host.timeout(timeouts::server_reconnect(&self.cluster), self.peer.link()).await;
         }
     }
 
@@ -112,23 +111,26 @@ impl Remote {
     /// is asked only as a last resort, and part of that disk may still work. So the request still
     /// gets as long as it would with a silent server.
     async fn give_up(&self, deadline: u32) -> LinkError {
-        for ticks in 1..=deadline * TICKS {
-            self.host.sleep(limits::tick(&self.cluster)).await;
-            if ticks >= TICKS_BEFORE_PROBING {
+        for ticks in 1..=deadline {
+            self.host.sleep(timeouts::request_tick(&self.cluster)).await;
+            if ticks >= timeouts::TICKS_BEFORE_PROBING {
                 self.monitor(Duration::ZERO);
             }
-            if ticks >= TICKS
+            if ticks >= timeouts::REQUEST_TICKS
                 && let Some(error) = self.hung_disk()
             {
                 return error;
             }
         }
-        LinkError::Overdue(format!("no answer within {:?}", self.cluster.suspicion() * deadline))
+        LinkError::Overdue(format!(
+            "no answer within {:?}",
+            timeouts::request_tick(&self.cluster) * deadline
+        ))
     }
 
     /// Takes the stall that the server has reported to someone's probe.
     pub(crate) fn note_stall(&self, stall: Duration) {
-        let tick = limits::tick(&self.cluster);
+        let tick = timeouts::request_tick(&self.cluster);
         self.stalls.lock().report(self.id, stall, self.host.now());
         if stall >= tick {
             self.monitor(Duration::ZERO);
@@ -164,19 +166,19 @@ impl Remote {
         }
         *was_hung = is_hung;
         // Under the lock, so that a stall that is reported just now finds a monitor or starts one.
-        let (tick, stalls) = (limits::tick(&self.cluster), self.stalls.lock());
+        let (tick, stalls) = (timeouts::request_tick(&self.cluster), self.stalls.lock());
         let stall = stalls.stall(self.id);
         if stall < tick {
             self.is_monitored.store(false, SeqCst);
             return None;
         }
-        let until_hung = self.cluster.suspicion().checked_sub(stall);
+        let until_hung = timeouts::hung_disk(&self.cluster).checked_sub(stall);
         Some(until_hung.map_or(tick, |left| left.clamp(tick / 8, tick)))
     }
 
     async fn probe(&self) -> Option<Duration> {
         let bypass = async {
-            self.host.sleep(limits::tick(&self.cluster) / 2).await;
+            self.host.sleep(timeouts::request_tick(&self.cluster) / 2).await;
             self.bypass.call(&Probe).await
         };
         let health = tokio::select! {
@@ -202,7 +204,8 @@ struct MonitorOnDrop<'a>(Option<&'a Remote>);
 impl Drop for MonitorOnDrop<'_> {
     fn drop(&mut self) {
         if let Some(remote) = self.0 {
-            remote.monitor(limits::tick(&remote.cluster) * TICKS_BEFORE_PROBING);
+            remote
+                .monitor(timeouts::request_tick(&remote.cluster) * timeouts::TICKS_BEFORE_PROBING);
         }
     }
 }

@@ -18,7 +18,7 @@ use sheaf_core::message::server::{
 };
 use sheaf_core::placement::Placement;
 use sheaf_core::quorum::{Copies, Quorums};
-use sheaf_core::{AttemptId, Cluster, Epoch, ObjectId, ServerId, SheafError, Status};
+use sheaf_core::{AttemptId, Cluster, Epoch, ObjectId, ServerId, SheafError, Status, timeouts};
 use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
 use crate::Remote;
@@ -48,7 +48,7 @@ impl Servers {
         let stalls = Arc::new(Mutex::new(Stalls::new(cluster)));
         let remote = |server: &Server| {
             let peer = || {
-                Peer::new(host, &server.address, cluster.suspicion())
+                Peer::new(host, &server.address, timeouts::link_silence(cluster))
                     .greeted_with(Hello::to(server, cluster))
             };
             (server.id, Remote::new(host, cluster, server.id, &stalls, peer))
@@ -207,7 +207,7 @@ impl Servers {
     pub async fn fence(&self, attempt: AttemptId, epochs: BTreeSet<Epoch>) {
         let fence = Fence { attempt, epochs };
         let told = join_all(self.peers.values().map(|peer| peer.call(&fence)));
-        self.host.timeout(self.cluster.fence_lease(), told).await;
+        self.host.timeout(timeouts::fence_lease(&self.cluster), told).await;
     }
 
     /// Makes `parts` durable, but for those that it returns.

@@ -9,9 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_core::{Cluster, ServerId};
-
-use crate::limits;
+use sheaf_core::{Cluster, ServerId, timeouts};
 
 /// What one process has heard of all servers' disks.
 pub struct Stalls {
@@ -30,7 +28,7 @@ impl Stalls {
     /// Takes a server's report.
     pub fn report(&mut self, server: ServerId, stall: Duration, now: Duration) {
         self.current.insert(server, stall);
-        if stall >= limits::notable_stall(&self.cluster) {
+        if stall >= timeouts::notable_stall(&self.cluster) {
             self.last_notable.insert(server, now);
         }
     }
@@ -43,13 +41,13 @@ impl Stalls {
     /// Whether `server` is to be worked around.
     pub fn is_hung(&self, server: ServerId, now: Duration) -> bool {
         let stall = self.stall(server);
-        stall >= limits::longest_shared_stall(&self.cluster)
-            || (stall >= self.cluster.suspicion() && !self.are_many_stalling(now))
+        stall >= timeouts::longest_shared_stall(&self.cluster)
+            || (stall >= timeouts::hung_disk(&self.cluster) && !self.are_many_stalling(now))
     }
 
     /// More than one failure domain beyond parity, or so many that the rest cannot hold a group.
     fn are_many_stalling(&self, now: Duration) -> bool {
-        let memory = limits::stall_memory(&self.cluster);
+        let memory = timeouts::stall_memory(&self.cluster);
         let (mut stalling, mut working) = (BTreeSet::new(), BTreeSet::new());
         for server in &self.cluster.servers {
             let domain = server.failure_domain.as_ref().ok_or(server.id);

@@ -18,10 +18,9 @@ use parking_lot::Mutex;
 use sheaf_core::image::{Blob, Group, Part, Stripe};
 use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::placement::Ticket;
-use sheaf_core::{Boot, ObjectId, ServerId, SheafError, Status};
+use sheaf_core::{Boot, ObjectId, ServerId, SheafError, Status, timeouts};
 use sheaf_net::Bulk;
 
-use crate::limits::{patience_for_one_stripe, patience_for_stragglers};
 use crate::parity::{Shape, Summed};
 use crate::{SegmentWriter, Servers};
 
@@ -114,7 +113,7 @@ impl Writer {
         for _ in 0..LOOKS {
             match self.choose(full + parity, &[]).len().saturating_sub(parity) {
                 0 if !self.servers.down().is_empty() => {
-                    host.sleep(cluster.suspicion() / 4 / LOOKS).await
+                    host.sleep(timeouts::too_few_servers(cluster) / LOOKS).await
                 }
                 width => return width,
             }
@@ -146,7 +145,7 @@ impl Writer {
         mut beside: Vec<ServerId>,
     ) -> Result<Option<Vec<Stripe>>, SheafError> {
         let (host, mut writes) = (&self.servers.host, FuturesUnordered::new());
-        let (started, patience) = (host.now(), patience_for_one_stripe(&self.servers.cluster));
+        let (started, patience) = (host.now(), timeouts::lone_stripe_hedge(&self.servers.cluster));
         let mut hedge_at = (stripes.len() == 1).then_some(started + patience);
         let (mut placed, mut in_flight) = (vec![None; stripes.len()], vec![0; stripes.len()]);
         let mut to_send: Vec<_> = (0..stripes.len()).collect();
@@ -175,7 +174,7 @@ impl Writer {
                         None => {}
                     }
                     if placed.iter().flatten().count() == stripes.len().div_ceil(2) {
-                        hedge_at = Some(host.now() + patience_for_stragglers(host.now() - started));
+                        hedge_at = Some(host.now() + timeouts::straggler_hedge(host.now() - started));
                     }
                 }
                 Some(()) = OptionFuture::from(hedge) => (to_send, hedge_at) = (unplaced.collect(), None),

@@ -13,7 +13,7 @@ use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest};
 use sheaf_core::message::{Identify, Renew, Request, aggregator, job, server, watch};
 use sheaf_core::placement::Placement;
-use sheaf_core::{Cluster, catalog_log, records};
+use sheaf_core::{Cluster, catalog_log, records, timeouts};
 use sheaf_format::Stored;
 use sheaf_net::os::{FrameReader, Protection, Unseal};
 use sheaf_net::{MAX_BULK, MAX_HEAD, Receiver};
@@ -173,5 +173,5 @@ pub fn cluster_file(dice: &mut Dice) {
     let Ok(cluster) = Cluster::parse(&lines.join("\n")) else { return };
     assert_eq!(Cluster::parse(&cluster.to_toml()).as_ref(), Ok(&cluster));
     let placement = Placement::new(&cluster, 0, cluster.aggregators.len());
-    placement.choose(cluster.width(), &[], |_| true, cluster.fence_lease());
+    placement.choose(cluster.width(), &[], |_| true, timeouts::fence_lease(&cluster));
 }

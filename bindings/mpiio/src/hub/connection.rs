@@ -2,15 +2,12 @@
 
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, TcpStream};
-use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::error::{Class, Result};
+use sheaf_core::timeouts;
 
-/// The limit on making a connection. A request has none: like a call to MPI, it waits for a rank
-/// that is paused, and the launcher ends the job if one dies.
-pub const CONNECTING: Duration = Duration::from_secs(20);
+use crate::error::{Class, Result};
 
 /// The most bytes that a rank may bring to a round.
 pub const MAX_VALUE: u64 = 1 << 26;
@@ -165,7 +162,8 @@ impl Connection {
         if self.invitation.endpoint.port == 0 {
             return Err(io::Error::other("it could not listen"));
         }
-        let mut stream = TcpStream::connect_timeout(&self.invitation.endpoint.into(), CONNECTING)?;
+        let mut stream =
+            TcpStream::connect_timeout(&self.invitation.endpoint.into(), timeouts::HUB_CONNECT)?;
         stream.set_nodelay(true)?;
         exchange(&mut stream, bytemuck::bytes_of(&self.hello()))?;
         Ok(stream)

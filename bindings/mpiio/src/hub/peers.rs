@@ -9,13 +9,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytemuck::{bytes_of, bytes_of_mut};
+use sheaf_core::timeouts;
 use sheaf_net::os::explain_shortage;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
-use super::connection::{CONNECTING, Connection, Endpoint, Hello, Request};
+use super::connection::{Connection, Endpoint, Hello, Request};
 use super::{number, service};
 use crate::error::{Class, Result};
 
@@ -96,7 +97,8 @@ impl Outgoing {
     async fn stream(&mut self, to: u32) -> io::Result<&mut TcpStream> {
         if !self.streams.contains_key(&to) {
             let address = SocketAddr::from(self.endpoints[to as usize]);
-            let connect = async || timeout(CONNECTING, TcpStream::connect(address)).await?;
+            let connect =
+                async || timeout(timeouts::HUB_CONNECT, TcpStream::connect(address)).await?;
             // Explaining a shortage of descriptors also raises the limit.
             let mut stream = match connect().await.map_err(explain_shortage) {
                 Ok(stream) => stream,
@@ -135,7 +137,8 @@ impl Incoming {
 
     async fn admit(&mut self, mut stream: TcpStream) {
         let mut hello = Hello::default();
-        let read = timeout(CONNECTING, stream.read_exact(bytes_of_mut(&mut hello))).await;
+        let read =
+            timeout(timeouts::HUB_CONNECT, stream.read_exact(bytes_of_mut(&mut hello))).await;
         if matches!(read, Ok(Ok(_))) && hello.secret == self.hello.secret {
             self.streams.insert(hello.rank as u32, stream);
         }

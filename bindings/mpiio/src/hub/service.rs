@@ -7,18 +7,15 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sheaf_core::timeouts;
 use sheaf_net::os::{block_signals, explain_shortage};
 use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
-use super::connection::{CONNECTING, Header, Hello, MAX_VALUE, Request, Secret};
+use super::connection::{Header, Hello, MAX_VALUE, Request, Secret};
 use super::group::{Combination, Group, Reply};
-
-/// How long the ranks that have started a nonblocking call wait for the rest. It is well above the
-/// usual skew between ranks, and running out of it costs only speed.
-const STARTING: Duration = Duration::from_secs(10);
 
 /// So much of a reply is copied, to go in one packet with its length.
 const SENT_WITH_LENGTH: usize = 1024;
@@ -73,7 +70,7 @@ async fn accept(listener: std::net::TcpListener) -> io::Result<()> {
 
 async fn serve(mut stream: TcpStream) -> io::Result<()> {
     let mut hello = Hello::default();
-    timeout(CONNECTING, stream.read_exact(bytemuck::bytes_of_mut(&mut hello))).await??;
+    timeout(timeouts::HUB_CONNECT, stream.read_exact(bytemuck::bytes_of_mut(&mut hello))).await??;
     let group = GROUPS.lock().get(&hello.secret).and_then(Weak::upgrade);
     let group = group.ok_or(io::ErrorKind::PermissionDenied)?;
     stream.set_nodelay(true)?;
@@ -121,7 +118,7 @@ impl Peer {
             Request::Start { call, has_bytes } => {
                 self.has_started = true;
                 let mut decision = group.lock().start(call, has_bytes);
-                if let Ok(decided) = timeout(STARTING, &mut decision).await {
+                if let Ok(decided) = timeout(timeouts::NONBLOCKING_START, &mut decision).await {
                     return decided.ok();
                 }
                 group.lock().stop_waiting(call);

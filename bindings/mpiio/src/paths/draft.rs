@@ -8,9 +8,10 @@ use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown, symlink};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use nix::unistd::{AccessFlags, eaccess};
+
+use sheaf_core::timeouts;
 
 use super::flat::{Flat, HeldAttempt, version_of};
 use super::hidden::{HiddenDir, KeepAlive, ids_in, is_missing, make_dir_like};
@@ -21,9 +22,6 @@ use super::names;
 use super::state::State;
 use super::{Pause, if_present, is_absence, sys};
 use crate::error::Class;
-
-/// How long another job may be about to replace the file, before it is taken for dead.
-const PATIENCE_WITH_CLOSING: Duration = Duration::from_secs(1);
 
 /// What an open began with. While it is held, no other version is known by the same number.
 pub enum Base {
@@ -240,10 +238,10 @@ impl Membership {
                 return if is_missing(&dir.closing_data(id)) { Err(error) } else { Ok(()) };
             }
             may_win()?;
-            if pause.total > 60 * PATIENCE_WITH_CLOSING {
+            if pause.total > timeouts::PATH_BUSY {
                 return Err(ErrorKind::ResourceBusy.into());
             }
-            if pause.total > PATIENCE_WITH_CLOSING {
+            if pause.total > timeouts::PATH_REPLACE {
                 ids_in(&dir.closing()).into_iter().for_each(|other| dir.revoke(other));
             }
             pause.wait();

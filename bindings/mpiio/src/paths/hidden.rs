@@ -27,16 +27,12 @@ use nix::sys::time::TimeSpec;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
+use sheaf_core::timeouts;
+
 use super::location::Location;
 use super::names;
 
 const PREFIX: &str = ".sheaf-open.";
-/// How often a job dates the drafts that it has open.
-const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(10);
-/// A draft that has not been dated for this long is a dead job's.
-pub const SILENCE: Duration = Duration::from_secs(20 * 60);
-/// The same, for a job that finds the file system full.
-pub const SILENCE_WHEN_FULL: Duration = Duration::from_secs(60);
 
 /// The state files that this process dates, by the numbers of the opens that want that.
 static KEPT_ALIVE: Mutex<BTreeMap<u64, PathBuf>> = Mutex::new(BTreeMap::new());
@@ -221,7 +217,7 @@ impl Drop for KeepAlive {
 fn keep_alive() {
     sheaf_net::os::block_signals();
     loop {
-        std::thread::sleep(KEEP_ALIVE_EVERY);
+        std::thread::sleep(timeouts::PATH_DRAFT_KEEP_ALIVE);
         let states: BTreeSet<_> = KEPT_ALIVE.lock().values().cloned().collect();
         states.iter().for_each(|state| touch(state));
     }

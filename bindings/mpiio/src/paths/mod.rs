@@ -41,10 +41,12 @@ use sheaf::drafts::RunId;
 use self::draft::{Slot, inode_at};
 use self::exchange::Exchange;
 pub use self::flat::flat_location;
-use self::hidden::{HiddenDir, SILENCE_WHEN_FULL};
+use self::hidden::HiddenDir;
 pub use self::location::Location;
 use self::opening::Opened;
 use self::state::{Flag, State};
+use sheaf_core::timeouts;
+
 use crate::contents::{Contents, Runs};
 use crate::error::{Class, Error, Result};
 use crate::file::Mode;
@@ -108,7 +110,10 @@ impl PathFile {
                 if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
             {
                 let dir = HiddenDir::of(&self.location);
-                dir.remove_dead_neighbours(self.opened.version.draft, SILENCE_WHEN_FULL);
+                dir.remove_dead_neighbours(
+                    self.opened.version.draft,
+                    timeouts::PATH_DRAFT_SILENCE_WHEN_FULL,
+                );
                 direct::write(&mut self.opened.bytes, access, 0..access.length, memory)
             }
             written => written,

@@ -3,15 +3,16 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
+
+use sheaf_core::timeouts;
 
 use super::bytes::Bytes;
 use super::data::DataFile;
 use super::draft::{Base, Membership, Slot};
 use super::flat::OldCheckpoint;
-use super::hidden::{HiddenDir, SILENCE, is_missing};
+use super::hidden::{HiddenDir, is_missing};
 use super::inherited::Inherited;
 use super::location::Location;
 use super::old::Old;
@@ -22,8 +23,6 @@ use crate::error::{Class, Result};
 use crate::file::Mode;
 use crate::mpi::Comm;
 
-/// How long a node may fail to see what rank zero sees. NFS remembers a name for up to a minute.
-const PATIENCE_WITH_CACHES: Duration = Duration::from_secs(70);
 /// Some file systems report far more, which would leave a file to too few writers.
 const LARGEST_STRIPE: u64 = 16 << 20;
 
@@ -66,7 +65,9 @@ impl Opened {
             })?;
             let bytes = match open_bytes(location, version, mode.writes) {
                 // The file has just been replaced, or this node's cache is stale.
-                Err(error) if is_absence(&error) && pause.total < PATIENCE_WITH_CACHES => Ok(None),
+                Err(error) if is_absence(&error) && pause.total < timeouts::PATH_CACHE_STALE => {
+                    Ok(None)
+                }
                 Err(error) if is_absence(&error) => Err(Class::IO.because(format!(
                     "cannot open {location}: rank {} does not see the file that rank 0 does; \
                      the folders in SHEAF_PATHS must be shared by all nodes",
@@ -134,7 +135,7 @@ fn begin(comm: Comm, location: &Location, mode: Mode) -> Result<(Version, Writer
     // Where each rank has a file of its own, a few of them are enough to look.
     let dir = &writer.membership.dir;
     if (comm.size > 1 || job::is_one_of_few()) && dir.is_first_visit() {
-        dir.remove_dead_neighbours(version.draft, SILENCE);
+        dir.remove_dead_neighbours(version.draft, timeouts::PATH_DRAFT_SILENCE);
     }
     Ok((version, writer))
 }

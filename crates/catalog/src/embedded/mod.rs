@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -20,15 +19,12 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{at_most, decode, encode};
 use sheaf_core::message::watch::{ProbeCatalog, Usage};
 use sheaf_core::requests;
+use sheaf_core::timeouts;
 use sheaf_net::{Address, Answer, Host, Incoming, LinkError, Peer, Router};
 
 pub(crate) use self::disk::Disk;
 use crate::kv::{MAX_ANSWER, MAX_ITEMS, MAX_KEYS, in_time};
 use crate::{Catalog, Item, Selector, Swap, Unknown};
-
-/// Longer than a call may take, so that a connection which is slow to open, because thousands
-/// open at once, is ready for the next call instead of starting over.
-const SILENCE: Duration = Duration::from_secs(8);
 
 /// Asks for items. The bulk data of the reply is the first page of their encoding.
 #[derive(Serialize, Deserialize)]
@@ -85,7 +81,13 @@ pub async fn serve(
         .on(Server::swap)
         .on(Server::incarnation)
         .on(Server::probe);
-    Ok(sheaf_net::serve(host, listener, router.identifying(host).build(), SILENCE).await)
+    Ok(sheaf_net::serve(
+        host,
+        listener,
+        router.identifying(host).build(),
+        timeouts::CATALOG_CONNECTION,
+    )
+    .await)
 }
 
 struct Server {
@@ -152,7 +154,7 @@ impl Server {
         let (host, ticket) = (self.host.clone(), Ticket(self.host.random()));
         self.unsent.lock().insert(ticket, rest);
         let lapse = async move {
-            self.host.sleep(SILENCE).await;
+            self.host.sleep(timeouts::CATALOG_CONNECTION).await;
             self.unsent.lock().remove(&ticket);
         };
         host.task(lapse).detach();
@@ -169,7 +171,7 @@ pub struct Client {
 impl Client {
     /// The catalog at `host:port`. It is dialled when it is first needed.
     pub fn new(host: &Host, address: &str) -> Self {
-        Self { host: host.clone(), peer: Peer::new(host, address, SILENCE) }
+        Self { host: host.clone(), peer: Peer::new(host, address, timeouts::CATALOG_CONNECTION) }
     }
 
     async fn read_pages(&self, read: Read) -> Result<(Vec<Item>, u64), Unknown> {

@@ -5,13 +5,13 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use futures::future::{FutureExt, Shared};
 use h2::client::{ResponseFuture, SendRequest};
 use http::HeaderMap;
 use parking_lot::Mutex;
+use sheaf_core::timeouts;
 use sheaf_net::os::{Keys, Site, explain_shortage};
 use sheaf_net::{Host, JoinHandle};
 use tokio::net::TcpStream;
@@ -21,7 +21,6 @@ use tokio_rustls::rustls::{self, AlertDescription};
 
 use super::messages::{Method, Transaction};
 
-const DIAL_LIMIT: Duration = Duration::from_secs(8);
 /// The bytes that may be in flight towards us.
 const WINDOW: u32 = 8 << 20;
 const MAX_HEADERS: u32 = 64 << 10;
@@ -141,7 +140,7 @@ impl Connection {
         host: Host,
         handshake: impl Future<Output = io::Result<Stream>>,
     ) -> Result<Arc<Self>, Fault> {
-        let stream = host.timeout(DIAL_LIMIT, handshake).await;
+        let stream = host.timeout(timeouts::CATALOG_CONNECTION, handshake).await;
         let stream = stream.ok_or_else(|| Fault::lost("no connection"))??;
         let mut settings = h2::client::Builder::new();
         settings.initial_window_size(WINDOW).initial_connection_window_size(WINDOW);

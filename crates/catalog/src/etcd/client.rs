@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::stream::{FuturesUnordered, StreamExt};
+use sheaf_core::timeouts;
 use sheaf_net::os::Site;
 use sheaf_net::{Backoff, Host};
 
@@ -28,8 +29,6 @@ use crate::{Catalog, Item, Selector, Swap, Unknown, Version};
 const ITEMS: &str = "items/";
 /// The key whose version is the era.
 const ERA: &str = "era";
-/// How long a request has before the first barrier follows it, and the time between barriers.
-const HEAD_START: Duration = Duration::from_millis(400);
 /// How often every member may fail a call before it ends.
 const ROUNDS: usize = 3;
 
@@ -63,8 +62,14 @@ impl Client {
     }
 
     fn call(&self) -> Call<'_> {
-        let backoff = Backoff::up_to(HEAD_START);
-        Call { client: self, head_start: HEAD_START, backoff, faults: 0, denials: BTreeSet::new() }
+        let backoff = Backoff::up_to(timeouts::ETCD_HEAD_START);
+        Call {
+            client: self,
+            head_start: timeouts::ETCD_HEAD_START,
+            backoff,
+            faults: 0,
+            denials: BTreeSet::new(),
+        }
     }
 
     /// A connection to a machine that has lost power can stay silent long after it is back.
@@ -84,7 +89,7 @@ impl Client {
                     return member;
                 },
                 () = &mut pause => {
-                    (next, pause) = (self.after(next), self.host.sleep(HEAD_START));
+                    (next, pause) = (self.after(next), self.host.sleep(timeouts::ETCD_HEAD_START));
                     barriers.push(async move { (next, self.members[next].barrier().await) });
                 }
             }

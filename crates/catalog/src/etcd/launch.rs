@@ -11,12 +11,11 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{self, Command};
-use std::time::Duration;
 
 use futures::future::join_all;
 use sheaf_core::cluster::CatalogMember;
 use sheaf_core::message::Identity;
-use sheaf_core::{SheafError, Status};
+use sheaf_core::{SheafError, Status, timeouts};
 use sheaf_net::os::{Keys, Site, listening_place};
 use sheaf_net::{Address, Backoff, Host};
 
@@ -50,8 +49,6 @@ const SETTINGS: &[&str] = &[
     "--logger=zap",
     "--log-level=warn",
 ];
-/// How long one try at changing the membership may take.
-const CHANGE_LIMIT: Duration = Duration::from_secs(3);
 
 /// Waits until `member` may take part, and becomes its etcd.
 pub async fn run(
@@ -127,9 +124,13 @@ impl Launch<'_> {
 
     async fn rejoin(&self) {
         let channel = |other: &&CatalogMember| Channel::new(self.host, self.site, &other.address);
-        let mut backoff = Backoff::up_to(CHANGE_LIMIT / 4);
+        let mut backoff = Backoff::up_to(timeouts::ETCD_MEMBERSHIP_CHANGE / 4);
         for other in self.others.iter().cycle() {
-            match self.host.timeout(CHANGE_LIMIT, self.change_identity(&channel(other))).await {
+            match self
+                .host
+                .timeout(timeouts::ETCD_MEMBERSHIP_CHANGE, self.change_identity(&channel(other)))
+                .await
+            {
                 Some(Ok(())) => break,
                 Some(Err(fault)) => {
                     tracing::warn!("cannot rejoin through {}: {fault}", other.address)
@@ -140,7 +141,12 @@ impl Launch<'_> {
         }
         // etcd asks either of the others who the members are, and exits if it is not among them.
         let channels: Vec<_> = self.others.iter().map(channel).collect();
-        self.host.timeout(CHANGE_LIMIT, join_all(channels.iter().map(Channel::barrier))).await;
+        self.host
+            .timeout(
+                timeouts::ETCD_MEMBERSHIP_CHANGE,
+                join_all(channels.iter().map(Channel::barrier)),
+            )
+            .await;
     }
 
     async fn change_identity(&self, channel: &Channel) -> Result<(), Fault> {

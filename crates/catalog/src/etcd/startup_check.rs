@@ -20,6 +20,7 @@ use futures::future::{join_all, select_all};
 use serde::{Deserialize, Serialize};
 use sheaf_core::cluster::CatalogMember;
 use sheaf_core::requests;
+use sheaf_core::timeouts;
 use sheaf_net::os::Site;
 use sheaf_net::{Backoff, Host, Incoming, Listener, Peer, Router};
 
@@ -28,8 +29,6 @@ use super::channel::Channel;
 use super::data::Position;
 
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
-/// How long one question to another member may take.
-const QUESTION_LIMIT: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// A waiting member's place in the line. Its number settles ties.
@@ -77,7 +76,7 @@ impl StartupCheck<'_> {
             self.others.iter().map(|other| Box::pin(self.until(|| self.has_quorum(other))));
         tokio::select! {
             biased;
-            never = sheaf_net::serve(self.host, listener, service, QUESTION_LIMIT) => match never {},
+            never = sheaf_net::serve(self.host, listener, service, timeouts::CATALOG_MEMBER_PROBE) => match never {},
             _ = select_all(quorums) => Start::Anew,
             () = self.until(|| self.is_ahead_of_another()), if has_disk => Start::FromDisk,
             never = self.explain_the_wait() => match never {},
@@ -100,7 +99,10 @@ impl StartupCheck<'_> {
         if Channel::new(self.host, self.site, address).connects().await {
             return Running;
         }
-        Peer::new(self.host, address, QUESTION_LIMIT).call(&RollCall).await.map_or(Away, Waiting)
+        Peer::new(self.host, address, timeouts::CATALOG_MEMBER_PROBE)
+            .call(&RollCall)
+            .await
+            .map_or(Away, Waiting)
     }
 
     async fn explain_the_wait(&self) -> Infallible {
@@ -116,7 +118,7 @@ impl StartupCheck<'_> {
 
     async fn until<F: Future<Output = bool>>(&self, holds: impl Fn() -> F) {
         let mut backoff = Backoff::up_to(LONGEST_PAUSE);
-        while self.host.timeout(QUESTION_LIMIT, holds()).await != Some(true) {
+        while self.host.timeout(timeouts::CATALOG_MEMBER_PROBE, holds()).await != Some(true) {
             backoff.wait(self.host).await;
         }
     }

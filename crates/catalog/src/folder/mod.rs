@@ -25,8 +25,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::{join, join_all};
-use sheaf_core::Status;
 use sheaf_core::folder::{CATALOG_DIR, DATA_DIR};
+use sheaf_core::{Status, timeouts};
 use sheaf_format::folder::{FolderLogEntry, KeyWrite};
 use sheaf_net::{Backoff, FileSystem, Host, InjectedBug, Step, file_failure, if_present, is_full};
 use tokio::sync::Mutex;
@@ -40,8 +40,6 @@ use crate::{Catalog, Item, Selector, Swap, Unknown, Version};
 const GENERATION: u64 = 32;
 /// The longest pause between two tries, when others keep winning or a cache is stale.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
-/// A log that still seems to have a hole after this long is damaged. NFS caches a directory for a minute.
-const STALE_AT_MOST: Duration = Duration::from_secs(90);
 
 /// The catalog of the folder that a machine saves to.
 pub struct FolderCatalog {
@@ -192,7 +190,7 @@ impl FolderCatalog {
                 self.refresh_listing().await.ok();
             }
             // Only a try that began late enough counts: a client may have hung in the middle of one.
-            if began > since + STALE_AT_MOST {
+            if began > since + timeouts::FOLDER_LOG_STALE {
                 return Err(self.damaged(
                     fresh.next,
                     "it is empty, or it or its staging directory is missing",
@@ -318,7 +316,7 @@ impl Catalog for FolderCatalog {
         if replica.next == 0 || !replica.meets(swap) {
             self.catch_up(&mut replica).await?;
         }
-        let fresh_by = self.host.now() + STALE_AT_MOST;
+        let fresh_by = self.host.now() + timeouts::FOLDER_LOG_STALE;
         while replica.meets(swap) {
             match self.append(&mut replica, swap).await {
                 Ok(true) => return Ok(true),

@@ -10,12 +10,11 @@ use sheaf_core::quorum::Copies;
 use sheaf_core::records::{
     File, KeptCheckpoint, MaintenanceOwner, OpenAttempt, Purpose, Rendezvous, Run, RunOutcomes,
 };
-use sheaf_core::{AttemptId, FileName, RunId, SheafError};
+use sheaf_core::{AttemptId, FileName, RunId, SheafError, timeouts};
 use sheaf_format::Stored;
 use sheaf_net::{Backoff, InjectedBug};
 
 use super::Ledger;
-use crate::kv::PATIENCE;
 use crate::{Selector, Swap, Unknown, Version};
 
 const RUNS: &str = "runs/";
@@ -446,7 +445,7 @@ impl Ledger {
                 }
                 result => return Ok(result?),
             }
-            waited += (self.host.now() - began).min(PATIENCE);
+            waited += (self.host.now() - began).min(timeouts::CATALOG_CALL);
         }
     }
 

@@ -18,7 +18,9 @@ use sheaf_core::folder::Format;
 use sheaf_core::image::{Entry, Manifest, Part, Root, Segment};
 use sheaf_core::layers::layers_of;
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_core::{AttemptId, Boot, ByteRange, Call, Checkpoint, Epoch, FileName, SheafError};
+use sheaf_core::{
+    AttemptId, Boot, ByteRange, Call, Checkpoint, Epoch, FileName, SheafError, timeouts,
+};
 use sheaf_core::{ObjectId, Rank, RunId, Status};
 use sheaf_net::Backoff;
 use sheaf_store::{Image, SegmentReader, SegmentWriter, Writer};
@@ -194,7 +196,7 @@ impl DraftAccess {
         change: &mut Change,
     ) -> Result<(Revision, u64), SheafError> {
         let context = &self.client.context;
-        let mut backoff = Backoff::up_to(context.cluster.suspicion() / 16);
+        let mut backoff = Backoff::up_to(timeouts::draft_retry_pause(&context.cluster));
         loop {
             change.overlay.take_if(|(generation, ..)| *generation <= known.overlay);
             if change.is_done_on(&known) {

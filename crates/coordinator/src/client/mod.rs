@@ -27,7 +27,7 @@ use sheaf_catalog::Ledger;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::folder::Format;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
-use sheaf_core::{AttemptId, Call, Cluster, FileName, RunId, SheafError, Status};
+use sheaf_core::{AttemptId, Call, Cluster, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Host, Step};
 use sheaf_store::Folder;
 pub use verify::Verdict;
@@ -153,7 +153,12 @@ impl StoreClient {
 
     /// The attempt of such a run.
     fn resume(&self, id: AttemptId) -> Attempt<'_> {
-        Attempt::new(&self.context, &self.pool, id, self.context.cluster.suspicion() * 5)
+        Attempt::new(
+            &self.context,
+            &self.pool,
+            id,
+            timeouts::silence_without_job(&self.context.cluster),
+        )
     }
 
     /// Ends such a run. Nobody else will ask for its outcome, so its record can go.

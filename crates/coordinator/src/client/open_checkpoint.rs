@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
-use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status};
+use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status, timeouts};
 use sheaf_net::{Budget, JoinHandle};
 use sheaf_store::Image;
 use tokio::sync::OnceCell;
@@ -241,5 +241,5 @@ impl OpenCheckpoint {
 
 /// A read waits for servers as long as a job's does.
 fn tries(context: &Context) -> Retries<'_> {
-    RetryPolicy::new(context, context.cluster.suspicion() * 5).start(1)
+    RetryPolicy::new(context, timeouts::silence_without_job(&context.cluster)).start(1)
 }

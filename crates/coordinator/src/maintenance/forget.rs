@@ -11,12 +11,11 @@ use std::time::Duration;
 
 use sheaf_catalog::Unknown;
 use sheaf_core::records::Run;
-use sheaf_core::{AttemptId, Call, RunId};
+use sheaf_core::{AttemptId, Call, RunId, timeouts};
 
 use super::Maintenance;
 use crate::Context;
 
-const TERM: Duration = Duration::from_secs(90 * 86_400);
 /// Ticks between two looks.
 const EVERY: u32 = 3600;
 
@@ -32,7 +31,7 @@ impl Watch {
             (id, (run, same.map_or(now, |(_, since)| *since)))
         };
         self.0 = resting.into_iter().map(date).collect();
-        let overdue = self.0.iter().filter(|(_, (_, since))| now > *since + TERM);
+        let overdue = self.0.iter().filter(|(_, (_, since))| now > *since + timeouts::FORGET_RUN);
         overdue.map(|(id, (run, _))| (*id, run.clone())).collect()
     }
 }
@@ -72,7 +71,7 @@ mod tests {
         let (mut watch, mut run) = (Watch::default(), Run::new("j"));
         let mut is_overdue = |run: Option<&Run>, terms: f64| {
             let resting = run.map(|run| (RunId(1), run.clone())).into_iter().collect();
-            !watch.overdue(resting, TERM.mul_f64(terms)).is_empty()
+            !watch.overdue(resting, timeouts::FORGET_RUN.mul_f64(terms)).is_empty()
         };
         assert!(!is_overdue(Some(&run), 5.0));
         assert!(!is_overdue(None, 5.5));

@@ -15,14 +15,12 @@ use std::time::Duration;
 
 use sheaf_catalog::Unknown;
 use sheaf_core::records::{MaintenanceOwner, OpenAttempt, Purpose};
-use sheaf_core::{ServerId, SheafError};
+use sheaf_core::{ServerId, SheafError, timeouts};
 
 use self::repair::Repairer;
 use crate::reclaim::Reclaimer;
 use crate::{Context, StoreClient, events};
 
-/// Ticks without a renewal after which another server takes the duty.
-const TAKE_OVER: u32 = 5;
 /// Ticks for which a keeper with an old cluster file leaves the duty to the others.
 const STEP_ASIDE: u32 = 60;
 /// If the duty comes back to it, their files are no better, and it then serves for this many.
@@ -108,7 +106,8 @@ impl Maintenance {
         let mut seen: Option<(MaintenanceOwner, Duration)> = None;
         let mut has_warned = false;
         loop {
-            let lapsed = seen.filter(|(_, since)| host.now() > *since + self.tick() * TAKE_OVER);
+            let lapsed =
+                seen.filter(|(_, since)| host.now() > *since + timeouts::owner_takeover(cluster));
             let claim = ledger.claim_duty(on, lapsed.map(|(duty, _)| duty)).await;
             if let (Err(why @ Unknown::Outdated(_)), false) = (&claim, has_warned) {
                 tracing::warn!("repair and reclaiming must wait: {why}");
@@ -125,9 +124,9 @@ impl Maintenance {
 
     /// Returns once another server has it.
     async fn hold_duty(&self, on: ServerId) {
-        let Context { host, ledger, .. } = self.context();
+        let Context { host, cluster, ledger, .. } = self.context();
         loop {
-            host.sleep(self.tick() * 2).await;
+            host.sleep(timeouts::owner_renewal(cluster)).await;
             if ledger.claim_duty(on, None).await.is_ok_and(|duty| duty.server != on) {
                 return;
             }

@@ -14,14 +14,9 @@ use std::time::Duration;
 use sheaf_catalog::{Sighting, Snapshot};
 use sheaf_core::last_seen::Judgement;
 use sheaf_core::records::{OpenAttempt, Purpose};
-use sheaf_core::{RunId, SheafError, Status};
+use sheaf_core::{RunId, SheafError, Status, timeouts};
 
 use crate::Context;
-
-/// The slack for an open attempt. By default that is ten minutes, as for a rank that is late.
-const LEASES: u32 = 20;
-/// The slack for a run between calls, which shows no life. Few batch jobs may run for so long.
-const BETWEEN_CALLS: Duration = Duration::from_secs(30 * 86_400);
 
 /// Whether a save is bound to conflict, because its base is no longer the newest checkpoint.
 fn is_overtaken(open: &OpenAttempt, snapshot: &Snapshot) -> bool {
@@ -73,7 +68,10 @@ impl Context {
         snapshot: &Snapshot,
     ) -> Result<bool, SheafError> {
         let (ledger, today) = (&self.ledger, self.host.date());
-        let slack = sighting.open.as_ref().map_or(BETWEEN_CALLS, |open| open.lease * LEASES);
+        let slack = sighting
+            .open
+            .as_ref()
+            .map_or(timeouts::FOLDER_IDLE_RUN, |open| timeouts::folder_attempt_silence(open.lease));
         let is_old = sighting.seen.is_old(today, slack);
         let failure = match (sighting.seen.judge(today, slack), &sighting.open) {
             // The read would have got this answer if it had come a moment later.

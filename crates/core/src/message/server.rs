@@ -14,7 +14,7 @@ use crate::catalog_log::{History, LogPosition, Policy};
 use crate::cluster::{Cluster, Server};
 use crate::codec::at_most;
 use crate::image::Part;
-use crate::{AttemptId, Boot, Epoch, ObjectId, ServerId, requests};
+use crate::{AttemptId, Boot, Epoch, ObjectId, ServerId, requests, timeouts};
 
 /// The most objects or parts that one message names.
 pub const MAX_BATCH: usize = 16_384;
@@ -199,7 +199,7 @@ pub struct Health {
 impl Health {
     /// Whether its disk has been stalled for as long as a server may be silent.
     pub fn is_hung(&self, cluster: &Cluster) -> bool {
-        self.disk_stall >= cluster.suspicion()
+        self.disk_stall >= timeouts::hung_disk(cluster)
     }
 }
 

@@ -14,19 +14,13 @@ use std::time::Duration;
 
 use super::CellStats;
 use super::unreachable::Unreachable;
-use crate::{Cluster, Epoch, NodeId};
+use crate::{Cluster, Epoch, NodeId, timeouts};
 
-/// How long a worker rests after a first failure. It doubles with each further one.
-const FIRST_REST: Duration = Duration::from_millis(100);
-const LONGEST_REST: Duration = Duration::from_secs(2);
-/// A grant is overdue after this many times what its work usually takes, plus [`GRACE`].
+/// A grant is overdue after this many times what its work usually takes, plus a short grace.
 const OVERDUE: f64 = 2.0;
-const GRACE: Duration = Duration::from_millis(150);
 /// A pinned grant gets this many times as long. Its rival would have to fetch the same bytes from the
 /// same node, which slows that node further unless it is only its way to the servers that is slow.
 const PINNED_PATIENCE: u32 = 4;
-/// A grant is also overdue after this long, while nothing has finished to compare it with.
-const BLIND_GRACE: Duration = Duration::from_secs(3);
 /// The most tasks that an aggregator has memory for at once.
 const MAX_DEPTH: u64 = 6;
 /// How far a worker looks into a queue for a task that needs no node which it cannot reach.
@@ -34,7 +28,7 @@ const LOOKAHEAD: usize = 256;
 
 /// The rest that follows a failure, after this many `earlier` ones.
 pub(super) fn rest_after(earlier: u32) -> Duration {
-    (FIRST_REST * (1 << earlier.min(8))).min(LONGEST_REST)
+    (timeouts::FIRST_AGGREGATOR_REST * (1 << earlier.min(8))).min(timeouts::LONGEST_AGGREGATOR_REST)
 }
 
 /// Permission for one worker to do one task.
@@ -236,8 +230,9 @@ impl Schedule {
     fn due(&self, grant: &Grant) -> Duration {
         let TaskState { cost, running, is_pinned, .. } = self.tasks[grant.task];
         let usual = self.paces.get(self.paces.len() / 2).map(|pace| pace * cost as f64);
-        let wait =
-            usual.map_or(BLIND_GRACE, |usual| Duration::from_secs_f64(usual * OVERDUE) + GRACE);
+        let wait = usual.map_or(timeouts::FIRST_TASK_OVERDUE, |usual| {
+            Duration::from_secs_f64(usual * OVERDUE) + timeouts::TASK_GRACE
+        });
         let wait = if is_pinned { wait * PINNED_PATIENCE } else { wait };
         grant.since + wait * 4u32.pow((running - 1).min(8))
     }

@@ -9,12 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use super::{Label, Link, LinkError};
+use sheaf_core::timeouts;
 
-/// The fewest ticks of silence that close a link.
-const LEAST_TICKS: u32 = 8;
-/// A link may close up to one tick before its limit, or one tick after it.
-const LONGEST_TICK: Duration = Duration::from_millis(500);
+use super::{Label, Link, LinkError};
 
 /// Keeps a link engaged until it is dropped.
 pub struct KeepAlive(Link);
@@ -41,7 +38,7 @@ impl Link {
         progress: Arc<AtomicU64>,
         silence: Duration,
     ) -> Result<(), LinkError> {
-        let (tick, mut quiet) = ((silence / LEAST_TICKS).min(LONGEST_TICK), Duration::ZERO);
+        let (tick, mut quiet) = (timeouts::link_tick(silence), Duration::ZERO);
         while quiet + tick / 2 < silence {
             let engaged = self.0.engaged.notified();
             if self.0.state.lock().vigils == 0 {

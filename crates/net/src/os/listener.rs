@@ -18,6 +18,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use sheaf_core::timeouts;
 use socket2::{SockAddr, Socket};
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
@@ -31,7 +32,6 @@ use super::{Site, address, descriptors, sys};
 use crate::{Address, Interface, Listener, Pipe, Watched};
 
 const MAX_HANDSHAKES: usize = 512;
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(30);
 /// How often to look for a free place while there is none.
 const TICK: Duration = Duration::from_millis(5);
 const GRACE_TICKS: u32 = 100;
@@ -224,7 +224,10 @@ impl Acceptor {
         self.refusal.update(Option::take);
         let (admitted, peer) = (self.admitted.clone(), peer.as_socket());
         let handshake = tokio::spawn(async move {
-            match timeout(HANDSHAKE_LIMIT, greeting).await.unwrap_or_else(|late| Err(late.into())) {
+            match timeout(timeouts::HANDSHAKE, greeting)
+                .await
+                .unwrap_or_else(|late| Err(late.into()))
+            {
                 Ok(pipe) => drop(admitted.send(pipe)),
                 // Not louder, or any stranger could fill the log.
                 Err(error) => tracing::debug!(?peer, "turned a connection away: {error}"),

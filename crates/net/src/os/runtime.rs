@@ -12,9 +12,9 @@ use std::{io, process, thread};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use sheaf_core::Cluster;
 use sheaf_core::message::Identity;
 use sheaf_core::message::job::SharedName;
+use sheaf_core::{Cluster, timeouts};
 use tokio::runtime::{Builder, Handle, Runtime as Threads};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -31,7 +31,6 @@ use crate::{Address, FileSystem, Host, Interface, Listener, Machine, Pipe, Secre
 const MAX_BLOCKING_THREADS: usize = 64;
 const BLOCKING_THREAD_LINGERS: Duration = Duration::from_secs(5);
 const WIDE_THREADS: usize = 4;
-const FILE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Owns the threads. Dropping it stops every task, and waits for blocking work that has begun.
 ///
@@ -210,7 +209,7 @@ impl Machine for Os {
             return std::future::ready(None).boxed();
         }
         // The file may be on a shared file system, whose troubles must not become a call's.
-        let (shared, too_long) = (self.shared.clone(), self.sleep(FILE_PATIENCE));
+        let (shared, too_long) = (self.shared.clone(), self.sleep(timeouts::CLUSTER_FILE_READ));
         let read = self.handle.spawn_blocking(move || shared.cluster_file.read(&shared.site));
         Box::pin(async {
             tokio::select! {

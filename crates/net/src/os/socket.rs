@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use nix::sys::socket::{getsockopt, sockopt};
 use nix::unistd::geteuid;
+use sheaf_core::timeouts;
 use socket2::{SockAddr, Socket, TcpKeepalive, Type};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, ReadBuf};
@@ -26,15 +27,9 @@ const LOCAL_SEND_BUFFER: usize = 2 << 20;
 
 /// The most slices that the kernel takes in one call.
 const MAX_SLICES: usize = 1024;
-/// An idle connection is probed this often.
-const KEEPALIVE: Duration = Duration::from_secs(60);
-/// When the kernel gives up on a host. It is long because judging silence is the link's business;
-/// left alone, a kernel that retransmits every second would give up in a quarter of a minute.
-const ABANDON_AFTER: Duration = Duration::from_secs(600);
 /// The pause before knocking again at a local listener whose backlog is full.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(10);
-/// How long one socket tries to connect, and how many are tried before the kernel is left to it.
-const SOCKET_LIFE: Duration = Duration::from_secs(2);
+/// How many sockets are tried in turn, before the last is left to the kernel.
 const FRESH_SOCKETS: u32 = 15;
 
 static SENT: AtomicU64 = AtomicU64::new(0);
@@ -83,7 +78,9 @@ impl Stream {
     async fn connect_afresh(place: &SockAddr, priority: Priority) -> io::Result<Self> {
         for _ in 0..FRESH_SOCKETS {
             let connecting = Self::connect_to(place, priority);
-            if let Ok(outcome) = tokio::time::timeout(SOCKET_LIFE, connecting).await {
+            if let Ok(outcome) =
+                tokio::time::timeout(timeouts::CONNECT_PER_SOCKET, connecting).await
+            {
                 return outcome;
             }
         }
@@ -117,10 +114,12 @@ impl Stream {
             return socket.set_send_buffer_size(LOCAL_SEND_BUFFER).map_err(explain);
         }
         sys::retransmit_every_second(socket);
-        let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE);
+        let keepalive = TcpKeepalive::new()
+            .with_time(timeouts::TCP_KEEPALIVE)
+            .with_interval(timeouts::TCP_KEEPALIVE);
         (socket.set_tcp_nodelay(true))
             .and(socket.set_tcp_keepalive(&keepalive))
-            .and(socket.set_tcp_user_timeout(Some(ABANDON_AFTER)))
+            .and(socket.set_tcp_user_timeout(Some(timeouts::TCP_GIVE_UP)))
             .map_err(explain)
     }
 

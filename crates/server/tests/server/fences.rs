@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use sheaf_core::message::server::{Fence, ServerError, Write};
-use sheaf_core::{AttemptId, Call, Epoch, ObjectId};
+use sheaf_core::{AttemptId, Call, Epoch, ObjectId, timeouts};
 
 use crate::rig::{ATTEMPT, EPOCH, Rig, Site, content, object, seconds};
 
@@ -40,7 +40,7 @@ async fn a_server_that_was_not_told_finds_out_within_a_lease() {
     let change = async {
         rig.site.host.sleep(seconds(0.01)).await;
         rig.site.fence_in_catalog().await;
-        rig.site.host.sleep(rig.site.cluster.fence_lease()).await;
+        rig.site.host.sleep(timeouts::fence_lease(&rig.site.cluster)).await;
         rig.put(0, 1, 1).await
     };
     assert_eq!(tokio::join!(rig.put(0, 0, 1), change), (Ok(rig.boot), Err(ServerError::Fenced)));
@@ -114,7 +114,7 @@ async fn without_the_catalog_writes_stop_and_reads_go_on() {
     rig.put(0, 0, 1).await.unwrap();
     rig.site.catalog.down.store(true, Relaxed);
     assert_eq!(rig.put(0, 1, 1).await, Ok(rig.boot));
-    rig.site.host.sleep(rig.site.cluster.fence_lease()).await;
+    rig.site.host.sleep(timeouts::fence_lease(&rig.site.cluster)).await;
     assert_eq!(rig.put(0, 2, 1).await, Err(ServerError::OutOfTouch));
     assert_eq!(rig.get(0, 1, 1).await, Ok(()));
 

@@ -1,6 +1,7 @@
 //! What a server reports of a disk that hangs.
 
 use sheaf_core::message::server::Seal;
+use sheaf_core::timeouts;
 use sheaf_net::DiskAccess;
 use tokio::time::{advance, sleep};
 
@@ -34,5 +35,5 @@ async fn time_in_which_the_process_did_not_run_is_no_stall() {
     hang(&rig, Some(DiskAccess::Read));
     assert!(rig.site.host.timeout(seconds(0.1), rig.get(0, 0, STRIPE)).await.is_none());
     advance(seconds(60.0)).await;
-    assert!(rig.health().await.disk_stall < rig.site.cluster.suspicion() / 2);
+    assert!(rig.health().await.disk_stall < timeouts::suspect_after(&rig.site.cluster) / 2);
 }

@@ -31,6 +31,7 @@ pub use sheaf_core::image::Segment;
 pub use sheaf_core::layers::MAX_DEPTH;
 use sheaf_core::summary::Intent;
 use sheaf_core::table::Table;
+use sheaf_core::timeouts;
 pub use sheaf_core::{ByteRange, FileName, MAX_FILE_SIZE, RunId};
 use sheaf_net::os::{Runtime, Site};
 use sheaf_net::{Backoff, JoinHandle};
@@ -84,7 +85,8 @@ impl Session {
         // If the launcher names its run, other runs on this node have places of their own.
         let run = Settings::from_env().ok().map(|launched| launched.job);
         let name = xxh3_128(&encode(&(site.scope(), run, &settings.node)));
-        let (host, patience) = (context.host.clone(), site.cluster.suspicion());
+        let (host, patience) =
+            (context.host.clone(), timeouts::memory_holder_answer(&site.cluster));
         let places = TransferPermits { host, name, patience, calls: Arc::default() };
         let settings = Settings { memory_group: Some(!name), ..settings };
         let (allowance, launch) = (Allowance::from_env(), Launch::from_env());

@@ -20,17 +20,13 @@ use sheaf_core::message::job::{
     Arrive, FAN_IN, Greet, JoinTree, MAX_NODE_RANKS, Node, TreePosition, Welcome,
 };
 use sheaf_core::records::{Rendezvous, RunOutcomes};
-use sheaf_core::{Call, NodeId, Rank, RunId, SheafError, Status};
+use sheaf_core::{Call, NodeId, Rank, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Backoff, Incoming, MAX_HEAD, Peer};
 
 use super::{Leader, State, Subtree};
 
 /// The bytes of names and addresses that fit in the message that introduces a run.
 const MAX_NAMES: usize = MAX_HEAD - 1024;
-/// After a rank with bad settings, the rest get this long to arrive and be told.
-const LINGER: Duration = Duration::from_secs(5);
-/// How often the root checks that the catalog still has its address, while ranks are missing.
-const RECHECK: Duration = Duration::from_millis(500);
 
 /// The root's record of who has arrived.
 pub struct Roll {
@@ -170,11 +166,10 @@ impl Leader {
             return self.stay_published_in(files).await;
         }
         let Context { host, ledger, .. } = &self.context;
-        // An outage may have begun while the last answer was on its way.
-        let patience = self.settings.link_silence() - 2 * RECHECK;
+        let patience = timeouts::rendezvous_outage(self.settings.silence);
         loop {
             let last_answer = host.now();
-            host.sleep(RECHECK).await;
+            host.sleep(timeouts::RENDEZVOUS_CHECK).await;
             let Err(unknown) = self.publish_if_lost(run).await else { continue };
             // Nodes that have not given up may still complete the job.
             ledger.insist(|| self.publish_if_lost(run)).await;
@@ -204,7 +199,7 @@ impl Leader {
                     tree_address: self.tree_address.clone(),
                 };
                 if let Ok(Some(seat)) =
-                    Peer::new(host, &address, cluster.suspicion()).call(&request).await
+                    Peer::new(host, &address, timeouts::link_silence(cluster)).call(&request).await
                 {
                     return Ok((run, seat));
                 }
@@ -231,7 +226,9 @@ impl Leader {
             failure = self.stay_published(run) => Some(failure),
         };
         let filled = self.state.wait_until(roll_is(Roll::is_full));
-        if let (None, Some(failure)) = (self.context.host.timeout(LINGER, filled).await, outage) {
+        if let (None, Some(failure)) =
+            (self.context.host.timeout(timeouts::FAILED_JOIN_LINGER, filled).await, outage)
+        {
             return Err(failure);
         }
         self.withdraw_job_file().await;

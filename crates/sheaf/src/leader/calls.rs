@@ -14,7 +14,7 @@ use futures::future::join_all;
 use sheaf_coordinator::{Context, Coordinator};
 use sheaf_core::message::job::{CallStarted, EdgeId, Enter, Leave, RunLost, TreePosition};
 use sheaf_core::summary::SummaryResult;
-use sheaf_core::{AttemptId, Call, NodeId, Outcome, Report, RunId, Status};
+use sheaf_core::{AttemptId, Call, NodeId, Outcome, Report, RunId, Status, timeouts};
 use sheaf_net::{Incoming, Link, Step};
 
 use super::neighbour::{Lost, Neighbour};
@@ -137,7 +137,7 @@ impl Leader {
     async fn give_up(&self, id: AttemptId, is_undecided: bool, reason: &str) {
         // If this node cannot reach the catalog, others may: losing this one sends them to try.
         let pass_it_on = async {
-            self.context.host.sleep(self.context.cluster.suspicion()).await;
+            self.context.host.sleep(timeouts::record_loss_alone(&self.context.cluster)).await;
             self.state.read(State::leaders).iter().for_each(|one| one.lose(reason.to_owned()));
             std::future::pending::<Infallible>().await
         };
@@ -226,8 +226,7 @@ impl Leader {
         tokio::join!(biased; stirred, self.context.host.sleep(lateness));
         let is_leader = |child: &Child| child.subtree.leader().is_some();
         if self.state.read(|state| state.yet_to_enter(call).all(is_leader)) {
-            // The leader that is next to the late rank can name it, so it should go first.
-            self.context.host.sleep(self.context.cluster.suspicion() / 4).await;
+            self.context.host.sleep(timeouts::late_leader_delay(&self.context.cluster)).await;
         }
         let late = self.state.read(|state| state.latecomers(call));
         let names = match late.split_at(late.len().min(MAX_NAMED)) {

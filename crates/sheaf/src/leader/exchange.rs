@@ -10,11 +10,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use sheaf_aggregator::{LocalNode, Size};
 use sheaf_coordinator::Context;
-use sheaf_core::AttemptId;
 use sheaf_core::message::job::{
     CopyResult, Deliver, DeliverWindow, Describe, Direction, List, Listed, PingRanks, Pull,
     RankRanges, Stale, WindowMap,
 };
+use sheaf_core::{AttemptId, timeouts};
 use sheaf_net::{Answer, Buffer, Incoming, Lease, Link, Permit, Router, Service};
 
 use super::windows::ReleaseSlots;
@@ -166,7 +166,8 @@ impl LocalNode for Leader {
 
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync> {
         let Some(name) = self.settings.memory_group else { return Box::new(()) };
-        let (host, patience) = (self.context.host.clone(), self.context.cluster.suspicion());
+        let (host, patience) =
+            (self.context.host.clone(), timeouts::memory_holder_answer(&self.context.cluster));
         let places = TransferPermits { host, name, patience, calls: Arc::default() };
         Box::new((ReleaseSlots(self.arenas.clone()), places.take(PermitHolder::Alone).await))
     }

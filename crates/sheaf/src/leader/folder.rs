@@ -13,7 +13,7 @@ use std::time::Duration;
 use sheaf_catalog::{JobFile, JobFiles, allows_reading};
 use sheaf_coordinator::Context;
 use sheaf_core::message::job::{JoinTree, TreePosition};
-use sheaf_core::{RunId, SheafError, Status};
+use sheaf_core::{RunId, SheafError, Status, timeouts};
 use sheaf_net::{Peer, Secret};
 
 use super::Leader;
@@ -147,7 +147,7 @@ impl Leader {
         let Context { host, cluster, ledger, .. } = &self.context;
         let (node, tree_address) = (self.node.clone(), self.tree_address.clone());
         host.set_secret(&file.secret);
-        let root = Peer::new(host, &file.address, cluster.suspicion());
+        let root = Peer::new(host, &file.address, timeouts::link_silence(cluster));
         let answer = root.call(&JoinTree { run: file.run, node, tree_address }).await;
         let error = answer.as_ref().err().map(|error| format!("{}: {error}", file.address));
         self.state.update(|state| state.meeting.dial_error = error);
@@ -164,13 +164,13 @@ impl Leader {
         write: impl Fn() -> F,
     ) -> SheafError {
         let (host, silence) = (&self.context.host, self.settings.silence);
-        let (mut pause, mut failures) = (silence / 4, 0);
+        let (mut pause, mut failures) = (timeouts::job_file_retry(silence), 0);
         loop {
             host.sleep(self.uneven(pause)).await;
             (pause, failures) = match write().await {
                 Ok(()) => (silence, 0),
                 Err(failure) if failures >= retries_for(failure.status) => return failure,
-                Err(_) => (silence / 4, failures + 1),
+                Err(_) => (timeouts::job_file_retry(silence), failures + 1),
             };
         }
     }

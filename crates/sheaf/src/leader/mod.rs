@@ -35,7 +35,7 @@ use sheaf_core::listing::NodeLists;
 use sheaf_core::message::job::{Node, PingLeader, PingRanks, Stale};
 use sheaf_core::records::RunOutcomes;
 use sheaf_core::summary::SummaryResult;
-use sheaf_core::{Call, NodeId, Rank, RunId, SheafError, Status};
+use sheaf_core::{Call, NodeId, Rank, RunId, SheafError, Status, timeouts};
 use sheaf_net::{
     Budget, Incoming, Interface, JoinHandle, Link, Listener, Router, Service, Watched,
 };
@@ -198,8 +198,8 @@ impl Leader {
         for_leaders: Box<dyn Listener>,
         for_aggregators: Box<dyn Listener>,
     ) {
-        let (host, suspicion) = (&self.context.host, self.context.cluster.suspicion());
-        let exchange = sheaf_net::serve(host, for_aggregators, self.exchange_service(), suspicion);
+        let (host, limit) = (&self.context.host, timeouts::link_silence(&self.context.cluster));
+        let exchange = sheaf_net::serve(host, for_aggregators, self.exchange_service(), limit);
         tokio::select! {
             biased;
             () = self.lead() => {}
@@ -220,7 +220,7 @@ impl Leader {
 
     /// Takes connections from other leaders, for as long as this one lasts.
     async fn admit_leaders(self: &Arc<Self>, listener: Box<dyn Listener>) -> Infallible {
-        let shut_out = listener.shut_out(self.settings.link_silence() * 3 / 2);
+        let shut_out = listener.shut_out(timeouts::shut_out(self.settings.silence));
         let watch = async {
             tokio::select! {
                 biased;
@@ -238,8 +238,7 @@ impl Leader {
         let (host, silence) = (&self.context.host, self.settings.link_silence());
         let (service, mut links) = (self.tree_service(), FuturesUnordered::new());
         let mut accepted = Vec::new();
-        // A rank that is turned away keeps trying for one silence.
-        let mut shut_out = listener.shut_out(silence * 3 / 2).fuse();
+        let mut shut_out = listener.shut_out(timeouts::shut_out(self.settings.silence)).fuse();
         loop {
             tokio::select! {
                 biased;

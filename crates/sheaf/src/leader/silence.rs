@@ -13,18 +13,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sheaf_core::RunId;
 use sheaf_core::message::job::{EdgeId, PingLeader};
+use sheaf_core::{RunId, timeouts};
 use sheaf_net::Watched;
 
 use super::neighbour::Neighbour;
 use super::{Leader, State};
-
-const TICK: Duration = Duration::from_millis(250);
-/// Pings are at most a second apart, so a neighbour that is in order is never quiet for this long.
-const QUIET: Duration = Duration::from_millis(1500);
-/// A node that nobody answers for this long is cut off, and one whose tick is this late was paused.
-const OUTAGE: Duration = Duration::from_secs(1);
 
 /// A time in which this node could have missed a neighbour that was in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,7 +42,9 @@ struct Silence {
 
 impl Silence {
     fn tick(&mut self, signs_of_life: (u64, u64), outage: Option<Outage>) {
-        let go_on = |time, restarts| if restarts { Duration::ZERO } else { time + TICK };
+        let go_on = |time, restarts| {
+            if restarts { Duration::ZERO } else { time + timeouts::NEIGHBOUR_TICK }
+        };
         let heard = signs_of_life != self.signs_of_life;
         *self = Self {
             signs_of_life,
@@ -101,17 +97,18 @@ impl Leader {
             let links = neighbours.iter().filter_map(Neighbour::link);
             let (_pinging, began) =
                 (Vec::from_iter(links.map(|link| link.keep_alive())), host.now());
-            host.sleep(TICK).await;
+            host.sleep(timeouts::NEIGHBOUR_TICK).await;
             let outage = self.own_outage(host.now() - began, contact);
             let mut is_in_question = false;
             for neighbour in &neighbours {
                 let silence = silences.entry(neighbour.edge()).or_default();
                 silence.tick(neighbour.signs_of_life(), outage);
-                is_in_question |= silence.total >= QUIET;
+                is_in_question |= silence.total >= timeouts::NEIGHBOUR_QUIET;
                 self.judge(neighbour, silence);
             }
             contact.update(|contact| {
-                let waited = (contact.unanswered_for + TICK) * u32::from(is_in_question);
+                let waited =
+                    (contact.unanswered_for + timeouts::NEIGHBOUR_TICK) * u32::from(is_in_question);
                 *contact = Contact { is_in_question, unanswered_for: waited };
             });
         }
@@ -119,11 +116,13 @@ impl Leader {
 
     /// What has happened to this node in a tick that `took` so long.
     fn own_outage(&self, took: Duration, contact: &Watched<Contact>) -> Option<Outage> {
-        let is_cut_off = contact.read(|contact| contact.unanswered_for + TICK >= OUTAGE);
-        if is_cut_off || took >= self.settings.link_silence() / 3 {
+        let is_cut_off = contact.read(|contact| {
+            contact.unanswered_for + timeouts::NEIGHBOUR_TICK >= timeouts::OWN_OUTAGE
+        });
+        if is_cut_off || took >= timeouts::long_pause(self.settings.silence) {
             return Some(Outage::CutOrLongPause);
         }
-        (took >= OUTAGE).then_some(Outage::ShortPause)
+        (took >= timeouts::OWN_OUTAGE).then_some(Outage::ShortPause)
     }
 
     /// Whoever is to blame, no neighbour is waited for longer than a rank may be late.
@@ -149,7 +148,7 @@ impl Leader {
             if ask().await {
                 contact.update(|contact| contact.unanswered_for = Duration::ZERO);
             }
-            self.context.host.sleep(TICK).await;
+            self.context.host.sleep(timeouts::NEIGHBOUR_TICK).await;
         }
     }
 

@@ -13,7 +13,7 @@ use std::{fs, thread};
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use parking_lot::RwLock;
-use sheaf_core::Cluster;
+use sheaf_core::{Cluster, timeouts};
 use sheaf_local::{LocalCluster, Process, Role, Shape, describe};
 
 use super::jobs::{self, Slot};
@@ -179,7 +179,7 @@ impl Stage {
     }
 
     pub fn suspicion(&self) -> Duration {
-        self.cluster.site().cluster.suspicion()
+        timeouts::suspect_after(&self.cluster.site().cluster)
     }
 
     pub fn silence(&self) -> Duration {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_coordinator::{StoreClient, Verdict};
-use sheaf_core::Checkpoint;
 use sheaf_core::message::server::Scrub;
+use sheaf_core::{Checkpoint, timeouts};
 use sheaf_net::Host;
 use sheaf_server::format::Kind;
 use sheaf_store::{Reader, SegmentReader, Servers};
@@ -125,7 +125,7 @@ async fn roll_back(world: &Arc<World>, host: &Host, file: &File) {
         if !statuses.is_empty() {
             world.violate(Promise::NoMixing, format!("a rolled-back catalog gave {statuses:?}"));
         }
-        world.sleep(2 * world.cluster.suspicion()).await;
+        world.sleep(2 * timeouts::suspect_after(&world.cluster)).await;
         // No recovery follows the right catalog's return: it would hide a wrong refusal.
         match world.dice.one_in(2) {
             true => world.records.restore(&new),
@@ -134,7 +134,7 @@ async fn roll_back(world: &Arc<World>, host: &Host, file: &File) {
     })
     .await;
     world.history.blind(false);
-    world.sleep(world.cluster.suspicion()).await;
+    world.sleep(timeouts::suspect_after(&world.cluster)).await;
     world.history.require_reported(world, &world.snapshot(host));
     run(&[Verb::Load(None)]).await;
 }

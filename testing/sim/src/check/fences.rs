@@ -16,7 +16,7 @@ use sheaf_core::codec::decode;
 use sheaf_core::message::Request;
 use sheaf_core::message::aggregator::{RunTask, Task};
 use sheaf_core::plan::NodeSet;
-use sheaf_core::{AttemptId, ByteRange, Epoch};
+use sheaf_core::{AttemptId, ByteRange, Epoch, timeouts};
 use sheaf_net::Frame;
 use sheaf_server::format::Kind;
 use sheaf_server::{Disk, Space, Stat};
@@ -96,7 +96,7 @@ impl Fences {
         let Some(epochs) = attempts.get(&object.attempt) else { return };
         if let Some(at) = epochs.fenced_at.get(&object.epoch)
             && (epochs.replaced.contains(&object.epoch)
-                || world.now() > *at + world.cluster.fence_lease())
+                || world.now() > *at + timeouts::fence_lease(&world.cluster))
         {
             world.violate(Promise::Fenced, format!("{file} was written, and fenced at {at:?}"));
         }

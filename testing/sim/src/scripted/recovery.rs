@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use sheaf_catalog::Swap;
 use sheaf_coordinator::StoreClient;
-use sheaf_core::{Cluster, Status};
+use sheaf_core::{Cluster, Status, timeouts};
 use sheaf_net::{Host, Step, Watched};
 
 use crate::check::check_aftermath;
@@ -62,7 +62,7 @@ pub async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
     };
     tokio::join!(biased; nemesis.run(), jobs, disasters);
     // A server that was away may have come back with a change that only it had seen.
-    host.sleep(3 * world.cluster.suspicion()).await;
+    host.sleep(3 * timeouts::suspect_after(&world.cluster)).await;
     recover(world, host).await;
     world.history.blind(false);
     world.history.require_reported(world, &world.snapshot(host));

@@ -1,0 +1,86 @@
+//! An attempt: its lease, its retries, and the tasks that it grants to aggregators.
+
+use std::time::Duration;
+
+use super::suspect_after;
+use crate::{Cluster, Status};
+
+/// An attempt whose lease is not renewed for this long is abandoned. The lease is longer than
+/// `silence`, so that a run's own ranks are the first to give up on it.
+pub fn lease(silence: Duration) -> Duration {
+    silence * 3 / 2
+}
+
+/// The time between two renewals of a [`lease`]. Several in a row can fail before it lapses.
+pub fn lease_renewal(cluster: &Cluster, silence: Duration) -> Duration {
+    (lease(silence) / 6).min(suspect_after(cluster))
+}
+
+/// How long nothing may work before an attempt is refused with `status`. A job must survive a cut
+/// of up to `silence`, and after the cut has ended a dial that began during it may still fail.
+/// Lack of space is no cut, so it only has to outlast a round of reclaiming.
+pub fn refuse_after(cluster: &Cluster, silence: Duration, status: Status) -> Duration {
+    let least = suspect_after(cluster) * 3;
+    match status {
+        Status::NoSpace => least,
+        _ => least.max(silence + suspect_after(cluster)),
+    }
+}
+
+/// The longest pause between two tries at one step of an attempt.
+pub fn retry_pause(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 4
+}
+
+/// If the catalog or the job's nodes take longer than this to answer, some node may be cut off.
+/// The attempt is then not refused, because the node will come back or be reported as lost.
+pub fn overdue_answer(cluster: &Cluster) -> Duration {
+    suspect_after(cluster)
+}
+
+/// How often the coordinator pings the tree, to find an [`overdue_answer`] well before it refuses.
+pub fn tree_ping(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 2
+}
+
+/// A task that has run for this long without failing is taken to be working, because a link to a
+/// silent process would have closed by then.
+pub fn task_proven_alive(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 2
+}
+
+/// The most that the time between two failed tasks counts towards [`refuse_after`]. A longer gap
+/// means that the coordinator was paused, or waited for the catalog.
+pub fn longest_failure_gap(cluster: &Cluster) -> Duration {
+    suspect_after(cluster)
+}
+
+/// How long an aggregator gets no task after its first failure. Each further failure doubles this.
+pub const FIRST_AGGREGATOR_REST: Duration = Duration::from_millis(100);
+
+/// The longest such rest. An aggregator that has recovered is tried again before an attempt is
+/// refused.
+pub const LONGEST_AGGREGATOR_REST: Duration = Duration::from_secs(2);
+
+/// What a task gets on top of a multiple of the usual time, before another aggregator races it.
+/// Without this, the jitter of very short tasks would start races.
+pub const TASK_GRACE: Duration = Duration::from_millis(150);
+
+/// A task is raced after this long, if none has finished yet to compare it with.
+pub const FIRST_TASK_OVERDUE: Duration = Duration::from_secs(3);
+
+/// An aggregator counts a job's silence in ticks of this length, so that its own pause counts as
+/// one tick at most.
+pub fn job_stall_tick(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 32
+}
+
+/// A job whose nodes answer nothing for this long gives an aggregator's memory back, if another job
+/// needs it. A job that is only busy gets some answer in that time.
+pub fn job_stall(cluster: &Cluster) -> Duration {
+    job_stall_tick(cluster) * 4
+}
+
+/// The last server to sync gets at least this much longer than the others, before its stripes are
+/// rebuilt elsewhere. Healthy syncs differ by less.
+pub const LATE_SEAL_GRACE: Duration = Duration::from_millis(200);

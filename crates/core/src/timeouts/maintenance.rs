@@ -1,0 +1,50 @@
+//! Maintenance: repair, reclaiming, and clearing away what dead jobs have left.
+
+use std::time::Duration;
+
+use super::suspect_after;
+use crate::Cluster;
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// How often maintenance looks for something to do. It counts leases in these ticks, so that its
+/// own pause does not make them lapse.
+pub fn maintenance_tick(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 4
+}
+
+/// How often the maintenance server renews its record as the owner.
+pub fn owner_renewal(cluster: &Cluster) -> Duration {
+    maintenance_tick(cluster) * 2
+}
+
+/// Another server takes over maintenance when the owner's record has not been renewed for this
+/// long. One renewal may fail, and repair still starts within 10 s of the owner's death.
+pub fn owner_takeover(cluster: &Cluster) -> Duration {
+    maintenance_tick(cluster) * 5
+}
+
+/// For how long maintenance and the commands keep asking a catalog that does not answer.
+pub fn maintenance_catalog_retry(cluster: &Cluster) -> Duration {
+    suspect_after(cluster)
+}
+
+/// What stands in for `SHEAF_SILENCE` in attempts that have no job, such as a repair or a read
+/// through the mount. With the defaults the two are equal.
+pub fn silence_without_job(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 5
+}
+
+/// In a folder, an attempt with this `lease` is suspected after so long a silence, and is ended
+/// after as long again. A job whose file system client hangs is silent too, and must not be failed
+/// for that. By default this is ten minutes, as for a rank that is late.
+pub fn folder_attempt_silence(lease: Duration) -> Duration {
+    lease * 20
+}
+
+/// The same for a run between calls, which shows no sign of life. Few batch jobs run for so long.
+pub const FOLDER_IDLE_RUN: Duration = DAY.saturating_mul(30);
+
+/// On a cluster, a run whose record has not changed for this long is declared lost, and is
+/// forgotten after as long again. A rank that finds no record could never learn its outcome.
+pub const FORGET_RUN: Duration = DAY.saturating_mul(90);

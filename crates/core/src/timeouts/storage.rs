@@ -1,0 +1,109 @@
+//! Storage servers, their disks, and the requests that clients send to them.
+
+use std::time::Duration;
+
+use super::suspect_after;
+use crate::Cluster;
+use crate::message::Request;
+use crate::message::server::{Confirm, Fence, Probe, Scrub, Seal};
+
+/// How long a server may trust what the catalog last told it about an attempt's fences. Whoever
+/// fences an epoch waits this long for a server that does not answer.
+pub fn fence_lease(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 2
+}
+
+/// How long a write waits for its server to learn the fences from the catalog. The write is then
+/// refused, so that the writer can use another server.
+pub fn fence_lookup(cluster: &Cluster) -> Duration {
+    suspect_after(cluster)
+}
+
+/// How many [`request_tick`]s there are in `suspect_after`.
+pub const REQUEST_TICKS: u32 = 8;
+
+/// How often a waiting request looks at its server. Waiting is counted in these ticks, so a process
+/// that was paused does not blame a server for the time that it missed.
+pub fn request_tick(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / REQUEST_TICKS
+}
+
+/// After this many ticks without an answer, the server is asked how its disk is. Most requests
+/// are answered sooner, and so cost no probe.
+pub const TICKS_BEFORE_PROBING: u32 = 2;
+
+/// After this many ticks a request is given up, although its server answers pings and says that its
+/// disk works. Silence and hung disks are noticed much sooner than this.
+pub fn request_deadline_ticks<R: Request>() -> u32 {
+    let times_suspect_after = match R::KIND {
+        // These need no disk, but may queue in the socket behind writes.
+        Probe::KIND | Fence::KIND => 10,
+        // A commit waits for these. Beyond this it is quicker to rebuild the parts elsewhere.
+        Seal::KIND | Confirm::KIND => 10,
+        // One request may read many gigabytes.
+        Scrub::KIND => 1000,
+        // A slow disk may have the stripes of every aggregator in its queue.
+        _ => 30,
+    };
+    times_suspect_after * REQUEST_TICKS
+}
+
+/// How long a question waits for a broken link to be dialled again. A server that has restarted
+/// answers at once, and counting it as down would have all its parts rebuilt.
+pub fn server_reconnect(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 16
+}
+
+/// How long a writer with too few servers waits for those that are down to be dialled again. One
+/// may seem down only because it has restarted since its link was made.
+pub fn too_few_servers(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 4
+}
+
+/// A server whose disk finishes nothing for this long is worked around, like one that is silent.
+pub fn hung_disk(cluster: &Cluster) -> Duration {
+    suspect_after(cluster)
+}
+
+/// A stall this long counts when judging whether many disks are stalling at once. It is well
+/// below [`hung_disk`], so disks that stall together are all counted before the first is hung.
+pub fn notable_stall(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 2
+}
+
+/// For how long a notable stall still counts after it has ended. A small save uses few servers,
+/// so it meets disks that are all slow one after another.
+pub fn stall_memory(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 5
+}
+
+/// A disk that stalls this long has hung, even if many others are stalled too.
+pub fn longest_shared_stall(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) * 10
+}
+
+/// How much longer to wait for a group's last stripes before hedging, when the others took
+/// `elapsed`. Healthy servers differ by less, and a hedge adds load.
+pub fn straggler_hedge(elapsed: Duration) -> Duration {
+    (elapsed * 2).max(Duration::from_millis(200))
+}
+
+/// How long to wait before hedging, when no other stripe has arrived to compare with. Rebuilding a
+/// stripe takes eight reads, so this is long enough that an ordinary queue does not cause it.
+pub fn lone_stripe_hedge(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 4
+}
+
+/// What a writer has learned of a server's speed fades by half in this time, so that a server that
+/// was slow gets another try.
+pub const SERVER_PACE_HALF_LIFE: Duration = Duration::from_secs(15);
+
+/// How often a server checks that its data folder is still there. If it is not, the server stops.
+pub fn data_folder_check(cluster: &Cluster) -> Duration {
+    suspect_after(cluster) / 4
+}
+
+/// How long a server that has just started waits before it scrubs, so that it serves clients first.
+pub fn first_scrub(cluster: &Cluster) -> Duration {
+    suspect_after(cluster)
+}

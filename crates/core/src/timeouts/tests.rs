@@ -1,0 +1,112 @@
+//! The orderings between the limits. Each message says what would go wrong without its ordering.
+
+use std::time::Duration;
+
+use super::*;
+use crate::Status;
+use crate::message::server::{Probe, Read, Seal, Write};
+
+/// Settings from those of fast tests to those of a very slow site.
+const SETTINGS: [(f64, f64); 5] =
+    [(4.0, 20.0), (0.5, 5.0), (1.0, 20.0), (4.0, 120.0), (30.0, 60.0)];
+
+fn for_all_settings(check: impl Fn(&Cluster, Duration)) {
+    for (suspect_after, silence) in SETTINGS {
+        check(&Cluster { suspect_after, ..Cluster::default() }, Duration::from_secs_f64(silence));
+    }
+}
+
+#[track_caller]
+fn shorter(first: Duration, second: Duration, otherwise: &str) {
+    assert!(first < second, "{first:?} is not shorter than {second:?}, so {otherwise}");
+}
+
+fn deadline<R: crate::message::Request>(cluster: &Cluster) -> Duration {
+    request_tick(cluster) * request_deadline_ticks::<R>()
+}
+
+#[test]
+fn a_lease_outlasts_its_renewals() {
+    for_all_settings(|cluster, silence| {
+        let (lease, renewal) = (lease(silence), lease_renewal(cluster, silence));
+        shorter(renewal * 5, lease, "a few failed renewals end an attempt");
+        shorter(silence + renewal, lease, "a pause that a job must survive ends its attempt");
+        shorter(job_link_silence(silence), lease, "maintenance gives up before the ranks do");
+        shorter(owner_renewal(cluster) * 2, owner_takeover(cluster), "one failure loses ownership");
+    });
+    shorter(PATH_DRAFT_KEEP_ALIVE * 5, PATH_DRAFT_SILENCE_WHEN_FULL, "live drafts are removed");
+    shorter(PATH_DRAFT_SILENCE_WHEN_FULL, PATH_DRAFT_SILENCE, "a full disk waits longer");
+}
+
+#[test]
+fn a_cut_shorter_than_the_silence_only_delays_a_job() {
+    for_all_settings(|cluster, silence| {
+        let (limit, refusal) =
+            (job_link_silence(silence), refuse_after(cluster, silence, Status::Unavailable));
+        shorter(silence + link_tick(limit) * 2, limit, "an old ping makes a rank seem dead");
+        shorter(silence, refusal, "the call is refused during the cut");
+        shorter(tree_ping(cluster) + overdue_answer(cluster), refusal, "the cut is noticed late");
+        shorter(leader_redial(silence) * 3, limit, "a stuck connection loses a node");
+        shorter(NEIGHBOUR_QUIET + OWN_OUTAGE, limit, "a node that is cut off blames another");
+        shorter(silence, rendezvous_outage(silence), "the root gives up during the cut");
+        shorter(rendezvous_outage(silence), limit, "the root waits for nodes that have left");
+        shorter(limit, shut_out(silence), "a join fails while ranks are still trying");
+    });
+}
+
+#[test]
+fn failures_are_worked_around_before_an_attempt_is_refused() {
+    for_all_settings(|cluster, silence| {
+        let refusal = refuse_after(cluster, silence, Status::NoSpace);
+        shorter(task_proven_alive(cluster), refusal, "a slow task is taken for failure");
+        shorter(link_silence(cluster), task_proven_alive(cluster), "a dead task seems to work");
+        shorter(longest_failure_gap(cluster) * 2, refusal, "a pause refuses the attempt");
+        shorter(retry_pause(cluster) * 4, refusal, "there is time for too few tries");
+        shorter(job_stall(cluster), link_silence(cluster), "a stalled job holds up others");
+    });
+}
+
+#[test]
+fn a_slow_server_is_hedged_then_avoided_then_given_up() {
+    for_all_settings(|cluster, _| {
+        let probed = request_tick(cluster) * TICKS_BEFORE_PROBING;
+        shorter(lone_stripe_hedge(cluster), hung_disk(cluster), "hedging never helps");
+        shorter(probed, notable_stall(cluster), "stalls are reported late");
+        shorter(notable_stall(cluster), hung_disk(cluster), "a shared stall is taken for a hang");
+        shorter(hung_disk(cluster), stall_memory(cluster), "stalls in a row do not add up");
+        shorter(hung_disk(cluster), deadline::<Probe>(cluster), "a hang is found by deadline");
+        assert!(longest_shared_stall(cluster) <= deadline::<Seal>(cluster));
+        shorter(longest_shared_stall(cluster), deadline::<Read>(cluster), "reads give up first");
+        shorter(fence_lookup(cluster), deadline::<Write>(cluster), "writes give up first");
+        shorter(fence_lease(cluster), link_silence(cluster), "fencing waits longer than needed");
+        shorter(copy_description(cluster), link_silence(cluster), "the asker gives up first");
+    });
+}
+
+#[test]
+fn the_defaults_keep_the_promised_times() {
+    let (cluster, silence) = (&Cluster::default(), DEFAULT_SILENCE);
+    let noticed = job_link_silence(silence) + NEIGHBOUR_TICK;
+    let outcome = noticed + replication_of_loss(cluster) + CATALOG_CALL;
+    shorter(outcome, Duration::from_secs(30), "a dead rank's outcome comes too late (promise 7)");
+    let takeover = owner_renewal(cluster) + owner_takeover(cluster) + maintenance_tick(cluster);
+    shorter(takeover, Duration::from_secs(10), "repair starts too late");
+    assert_eq!(silence_without_job(cluster), silence);
+    assert_eq!(folder_attempt_silence(lease(silence)), DEFAULT_LATENESS);
+    let refusal = refuse_after(cluster, silence, Status::Unavailable);
+    shorter(LONGEST_AGGREGATOR_REST, refusal, "an aggregator that is back is never tried");
+    shorter(REDIAL_PAUSE, server_reconnect(cluster), "a restarted server counts as down");
+}
+
+#[test]
+fn the_fixed_limits_nest() {
+    let nfs_cache = Duration::from_secs(60);
+    shorter(ETCD_HEAD_START * 3, CATALOG_CALL, "a call cannot try all three members");
+    shorter(CATALOG_CALL, CATALOG_CONNECTION, "a slow connection starts over with each call");
+    shorter(link_tick(Duration::MAX) * 2, NEIGHBOUR_QUIET, "a healthy neighbour seems quiet");
+    shorter(NEIGHBOUR_TICK, OWN_OUTAGE, "every tick is taken for a pause");
+    shorter(job_link_silence(DEFAULT_SILENCE), TCP_GIVE_UP, "the kernel judges silence");
+    shorter(nfs_cache, FOLDER_LOG_STALE, "a stale cache is taken for damage");
+    shorter(nfs_cache, PATH_CACHE_STALE, "a stale cache fails an open");
+    shorter(DEFAULT_LATENESS, FOLDER_IDLE_RUN.min(FORGET_RUN), "a late run is forgotten");
+}
