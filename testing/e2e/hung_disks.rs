@@ -52,7 +52,7 @@ fn status_of(rig: &Rig, id: u16) -> Value {
 /// The server that has the one data stripe of the newest manifest.
 fn holder_of_manifest(rig: &Rig, file: &str) -> ServerId {
     let client = Client::new(rig.site().clone(), 1).unwrap();
-    let newest = client.file(&FileName::new(file).unwrap()).unwrap().kept.pop().unwrap();
+    let newest = client.file(&FileName::new(file).unwrap()).unwrap().checkpoints.pop().unwrap();
     assert_eq!(newest.root.blob.groups()[0].width(), 1);
     newest.root.blob.groups()[0].stripes[0].server
 }

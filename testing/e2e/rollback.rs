@@ -9,7 +9,7 @@ use std::{env, thread};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use sheaf::Job;
-use sheaf_coordinator::Opening;
+use sheaf_coordinator::OpenFlags;
 use sheaf_core::cluster::CatalogKind;
 use sheaf_core::{FileName, Status};
 use sheaf_local::{Client, LocalCluster, Process, Role, Shape};
@@ -250,7 +250,7 @@ fn draft_meets_a_rolled_back_catalog() {
     rig.save_whole("f", 1, MIB);
     let Client { store, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
     let file = FileName::new("f").unwrap();
-    let draft = runtime.block_on(store.draft(&file, Opening::default())).unwrap();
+    let draft = runtime.block_on(store.draft(&file, OpenFlags::default())).unwrap();
     let lost = lose_a_commit(&rig);
     // For all that the draft's owner knows, the commit that was lost was a save to the draft.
     tracing::subscriber::set_global_default(worker_logger(&rig)).unwrap();

@@ -93,7 +93,7 @@ impl Observer {
     }
 
     pub fn newest(&self, file: &str) -> Result<Checkpoint> {
-        let newest = self.client.file(&FileName::new(file)?)?.kept.pop();
+        let newest = self.client.file(&FileName::new(file)?)?.checkpoints.pop();
         Ok(newest.with_context(|| format!("{file} has no checkpoint"))?.number)
     }
 

@@ -24,7 +24,7 @@ mod team;
 use std::sync::Arc;
 
 use sheaf::RankMemory;
-use sheaf::drafts::{ByteRange, Draft, FIRST_REVISION, FileName, MAX_DEPTH, Opening, RunId};
+use sheaf::drafts::{ByteRange, Draft, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
 use sheaf::drafts::{decode, encode};
 
 use self::ahead::Ahead;
@@ -79,7 +79,7 @@ impl DraftContents {
         let ticket = comm.lead_with_bytes(|| {
             let Mode { create, exclusive, truncate, writes, .. } = mode;
             let (store, job) = (session.store(), session.job_draft(name, writes));
-            let begun = store.draft_in(job, name, Opening { create, exclusive, truncate });
+            let begun = store.draft_in(job, name, OpenFlags { create, exclusive, truncate });
             let (draft, ticket) = session.wait(begun).map_err(|failure| match failure.into() {
                 Error { class: Class::FILE_IN_USE, .. } => Class::FILE_EXISTS.quietly(),
                 error => error,
@@ -89,7 +89,7 @@ impl DraftContents {
         })?;
         let stored = Stored::new(session, comm, decode(&ticket).expect("rank zero encoded it"));
         let (revision, buffer) = (stored.revision(), Buffer::new(stored.id()));
-        let has_changed = revision.kept.number == FIRST_REVISION && !revision.is_committed;
+        let has_changed = revision.checkpoint.number == FIRST_REVISION && !revision.is_committed;
         let (name, (order, ahead)) = (name.clone(), Default::default());
         let has_ended = false;
         let mut opened =
@@ -195,7 +195,7 @@ impl DraftContents {
             if goal != Goal::Visible || self.stored.has_segments() {
                 self.stored.add_alone(goal == Goal::Synced)?;
             }
-            self.order.note_published(self.stored.revision().kept.number.0);
+            self.order.note_published(self.stored.revision().checkpoint.number.0);
             Ok(())
         };
         let published = comm.agree(alone());

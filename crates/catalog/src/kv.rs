@@ -73,7 +73,7 @@ pub struct Swap {
 
 /// The catalog gave no answer. A swap may have happened, and may even happen later.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Unknown {
+pub enum CatalogError {
     /// It does not accept this process's key.
     #[error("the catalog does not accept this key")]
     Denied,
@@ -100,7 +100,7 @@ pub enum Unknown {
     Refused(SheafError),
 }
 
-impl From<LinkError> for Unknown {
+impl From<LinkError> for CatalogError {
     fn from(error: LinkError) -> Self {
         match error {
             LinkError::Denied => Self::Denied,
@@ -112,10 +112,10 @@ impl From<LinkError> for Unknown {
 /// Gives up on `call` in time.
 pub(crate) async fn in_time<T>(
     host: &Host,
-    call: impl Future<Output = Result<T, Unknown>>,
-) -> Result<T, Unknown> {
+    call: impl Future<Output = Result<T, CatalogError>>,
+) -> Result<T, CatalogError> {
     let late =
-        || Err(Unknown::Unreachable(format!("no answer within {:?}", timeouts::CATALOG_CALL)));
+        || Err(CatalogError::Unreachable(format!("no answer within {:?}", timeouts::CATALOG_CALL)));
     host.timeout(timeouts::CATALOG_CALL, call).await.unwrap_or_else(late)
 }
 
@@ -124,13 +124,13 @@ pub(crate) async fn in_time<T>(
 pub trait Catalog: Send + Sync {
     /// The selected keys, all as they were at one moment during the call. They come selector
     /// by selector, and in the order of their keys within each.
-    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown>;
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError>;
 
     /// Applies all of `swap`, durably, or none of it, and says which.
     ///
     /// `false` says only that the expectations do not hold now. An implementation may have sent
     /// the swap twice, so it can be this very swap that changed the versions.
-    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown>;
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError>;
 
     /// Whether it is a log in a shared folder, which promises less. Its calls take as long as the
     /// file system does. Its reads may be stale, and may show a swap that is not yet durable. A
@@ -140,12 +140,12 @@ pub trait Catalog: Send + Sync {
     }
 
     /// Refuses if there is so little space that a new run might not be able to record its outcomes.
-    async fn check_room(&self) -> Result<(), Unknown> {
+    async fn check_room(&self) -> Result<(), CatalogError> {
         Ok(())
     }
 
     /// Makes every swap that a read has shown durable.
-    async fn sync(&self) -> Result<(), Unknown> {
+    async fn sync(&self) -> Result<(), CatalogError> {
         Ok(())
     }
 
@@ -153,7 +153,7 @@ pub trait Catalog: Send + Sync {
     /// that is put back from a backup never has a number that it had before that backup was taken.
     ///
     /// The default suits a catalog that lives within its caller's process, or has no replicas.
-    async fn incarnation(&self) -> Result<u64, Unknown> {
+    async fn incarnation(&self) -> Result<u64, CatalogError> {
         Ok(0)
     }
 
@@ -162,18 +162,18 @@ pub trait Catalog: Send + Sync {
     async fn read_with_incarnation(
         &self,
         selectors: &[Selector],
-    ) -> Result<(Vec<Item>, u64), Unknown> {
+    ) -> Result<(Vec<Item>, u64), CatalogError> {
         Ok((self.read(selectors).await?, self.incarnation().await?))
     }
 }
 
-impl From<Unknown> for SheafError {
+impl From<CatalogError> for SheafError {
     /// For those who may fail without knowing: a job that has not joined yet, or a command.
-    fn from(unknown: Unknown) -> Self {
+    fn from(unknown: CatalogError) -> Self {
         let status = match unknown {
-            Unknown::Denied => Status::Denied,
-            Unknown::Foreign(_) => Status::Invalid,
-            Unknown::Refused(failure) => return failure,
+            CatalogError::Denied => Status::Denied,
+            CatalogError::Foreign(_) => Status::Invalid,
+            CatalogError::Refused(failure) => return failure,
             _ => Status::Unavailable,
         };
         status.because(unknown.to_string())

@@ -1,7 +1,7 @@
 //! The catalog: the one place where outcomes are decided.
 //!
 //! A [`Catalog`] is a small, linearizable key-value store that knows nothing of Sheaf. It is one
-//! [`embedded`] process or three etcd members, as the cluster file says, and [`Memory`] in tests.
+//! [`embedded`] process or three etcd members, as the cluster file says, and [`MemoryCatalog`] in tests.
 //! Without a cluster it is a [log in the shared folder](FolderCatalog).
 //! The [`Ledger`] keeps Sheaf's records in it.
 
@@ -16,10 +16,10 @@ mod memory;
 
 pub use etcd::decode_as_etcd;
 pub use folder::{FolderCatalog, JobFile, JobFiles};
-pub use kv::{Catalog, Item, Selector, Swap, Unknown, Version};
+pub use kv::{Catalog, CatalogError, Item, Selector, Swap, Version};
 pub use ledger::{
-    CopyUpdate, DraftStart, Ledger, Opened, Opening, Recovery, Replicas, Sighting, Snapshot,
+    CopyUpdate, DraftStart, Ledger, OpenFlags, Opened, Recovery, Replicas, Sighting, Snapshot,
     Update, allows_reading,
 };
 pub use member::{connect, format, probe_member, run_member};
-pub use memory::Memory;
+pub use memory::MemoryCatalog;

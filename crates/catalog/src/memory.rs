@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
-use crate::{Catalog, Item, Selector, Swap, Unknown, Version};
+use crate::{Catalog, CatalogError, Item, Selector, Swap, Version};
 
 /// A catalog in memory. It always answers, and at once.
 #[derive(Default)]
-pub struct Memory(Mutex<State>);
+pub struct MemoryCatalog(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -33,13 +33,13 @@ impl State {
 }
 
 #[async_trait]
-impl Catalog for Memory {
-    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+impl Catalog for MemoryCatalog {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         let state = self.0.lock();
         Ok(selectors.iter().flat_map(|selector| select(&state.items, selector)).collect())
     }
 
-    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         let mut state = self.0.lock();
         if swap.expect.iter().any(|(key, version)| state.version(key) != *version) {
             return Ok(false);

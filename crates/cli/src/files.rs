@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use serde::{Serialize, Serializer};
 use serde_json::json;
-use sheaf_coordinator::Verdict;
+use sheaf_coordinator::VerifyReport;
 use sheaf_core::arrays::{Array, ArrayMetadata, Attributes};
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{Checkpoint, FileName, Report, SheafError};
@@ -38,7 +38,7 @@ impl List {
         let files = match &self.file {
             Some(name) => {
                 let file = client.file(name)?;
-                ensure!(!file.kept.is_empty(), "there is no file {name}");
+                ensure!(!file.checkpoints.is_empty(), "there is no file {name}");
                 [(name.clone(), file)].into()
             }
             None => client.runtime.block_on(client.store.files())?,
@@ -112,7 +112,7 @@ impl From<(FileName, File)> for ListedFile {
                 attributes,
             }
         };
-        Self { name, checkpoints: file.kept.into_iter().map(list).collect() }
+        Self { name, checkpoints: file.checkpoints.into_iter().map(list).collect() }
     }
 }
 
@@ -229,7 +229,7 @@ impl Verify {
             bar.set_position(done);
         };
         let verdicts = client.runtime.block_on(client.store.verify(&self.file, progress))?;
-        let intact = verdicts.iter().all(Verdict::is_intact);
+        let intact = verdicts.iter().all(VerifyReport::is_intact);
         let table = show::table(["CHECKPOINT", "STORED", "FINDING"], verdicts.iter().map(row));
         let findings = json!({ "file": self.file, "intact": intact, "checkpoints": verdicts });
         self.output.print(&findings, table)?;
@@ -238,7 +238,7 @@ impl Verify {
     }
 }
 
-fn row(verdict: &Verdict) -> [String; 3] {
+fn row(verdict: &VerifyReport) -> [String; 3] {
     let servers: Vec<_> = verdict.damaged_servers.iter().map(ToString::to_string).collect();
     let finding = match &verdict.unreadable {
         Some(reason) => format!("unreadable: {reason}"),

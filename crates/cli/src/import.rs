@@ -58,9 +58,11 @@ impl Args {
         let client = self.location.connect()?;
         let checkpoint = Checkpoint(match self.checkpoint {
             Some(number) => number,
-            None => {
-                client.file(&name)?.kept.last().map_or(1, |kept| kept.number.0.saturating_add(1))
-            }
+            None => client
+                .file(&name)?
+                .checkpoints
+                .last()
+                .map_or(1, |kept| kept.number.0.saturating_add(1)),
         });
         let (mut job, spinner) = (client.join_alone()?, show::spinner("Importing"));
         let report = image.lend(|data| {

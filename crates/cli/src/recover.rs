@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use anyhow::Result;
 use serde_json::json;
-use sheaf_coordinator::Recovered;
+use sheaf_coordinator::RecoveryReport;
 use sheaf_core::ServerId;
 use sheaf_local::options::ClusterOption;
 
@@ -34,10 +34,10 @@ impl Recover {
     pub fn run(self) -> Result<()> {
         let (client, spinner) = (self.cluster.connect()?, show::spinner("Recovering"));
         let given_up = self.without.into_iter().map(ServerId).collect();
-        let Recovered { source, missing } =
+        let RecoveryReport { source, missing } =
             client.runtime.block_on(client.store.recover(&given_up))?;
         let files = client.runtime.block_on(client.store.files())?;
-        let checkpoints: usize = files.values().map(|file| file.kept.len()).sum();
+        let checkpoints: usize = files.values().map(|file| file.checkpoints.len()).sum();
         drop(spinner);
         let done = match source {
             Some(server) => format!("Rebuilt the catalog from the copy on server {server}"),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use sheaf_catalog::{Opened, Unknown};
+use sheaf_catalog::{CatalogError, Opened};
 use sheaf_core::arrays::Contents;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::folder::FilePolicy;
@@ -111,7 +111,7 @@ impl<'a> Attempt<'a> {
             let mut tries = self.retry.start(1);
             loop {
                 match ledger.open(self.id, file, purpose, timeouts::lease(self.silence)).await {
-                    Err(failure) if failure == Unknown::NoQuorum.into() => {
+                    Err(failure) if failure == CatalogError::NoQuorum.into() => {
                         tries.wait_or_fail(failure).await?
                     }
                     opened => return opened,

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use sheaf_catalog::Unknown;
+use sheaf_catalog::CatalogError;
 use sheaf_core::image::{Lost, Manifest, Part, Root, Segment, any_lost, distinct_parts};
 use sheaf_core::message::aggregator::{Done, Task};
 use sheaf_core::message::server::ServerError;
@@ -99,7 +99,7 @@ impl Attempt<'_> {
         let Some(((server, _), refusal)) = lacking.first_key_value() else {
             // After its swap a commit can only wait for servers, so this is the time to refuse.
             let can_commit = self.context.servers.can_replicate(self.policy.parity).await;
-            return if can_commit { Ok(Some(roots)) } else { Err(Unknown::NoQuorum.into()) };
+            return if can_commit { Ok(Some(roots)) } else { Err(CatalogError::NoQuorum.into()) };
         };
         self.late.clear();
         let why = refusal.as_ref().map_or("it does not answer".into(), ServerError::to_string);

@@ -45,7 +45,7 @@ impl Attempt<'_> {
         if is_writing && self.format() == Format::Flat {
             flat_path(file)?;
         }
-        if self.context.ledger.refusal().is_some() {
+        if self.context.ledger.read_only_reason().is_some() {
             return Ok(());
         }
         // The job that committed the newest may have died before it could publish it.
@@ -216,7 +216,7 @@ impl Context {
         let has_saved = outcome.is_some_and(|it| it.is_ok_and(|it| it.saved_by == Some(id)));
         let Some(folder) = self.folder.as_ref().filter(|_| has_saved) else { return };
         // If it is no longer the newest of its file, a later save has published it.
-        let found = self.ledger.insist(|| self.ledger.file_with_newest(id)).await;
+        let found = self.ledger.retry_forever(|| self.ledger.file_with_newest(id)).await;
         if let Some((name, _)) = found.filter(|(_, file)| file.format() == Format::Flat) {
             self.publish(folder, id, &name).await;
         }

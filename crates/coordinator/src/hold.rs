@@ -37,8 +37,8 @@ impl<'a> Hold<'a> {
                 Err(why) if matches!(why.status, Status::Corrupt | Status::Unavailable) => why,
                 result => return result,
             };
-            let now = self.ledger.hold_anew(self.holder, &self.file, &self.kept).await;
-            if now.is_none() && self.ledger.refusal().is_some() {
+            let now = self.ledger.refresh_hold(self.holder, &self.file, &self.kept).await;
+            if now.is_none() && self.ledger.read_only_reason().is_some() {
                 return Err(reclaimed_under_reader(&self.file, &self.kept));
             }
             self.kept = now.filter(|now| now.root != self.kept.root).ok_or(failure)?;

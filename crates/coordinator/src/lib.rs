@@ -30,14 +30,14 @@ use std::sync::Arc;
 
 pub use call::{Coordinator, JobTree};
 pub use client::{
-    Change, CheckedImage, Draft, DraftAccess, DraftTicket, FlatAttempt, OpenCheckpoint, Recovered,
-    StoreClient, Verdict,
+    CheckedImage, Draft, DraftAccess, DraftChange, DraftTicket, FlatAttempt, OpenCheckpoint,
+    RecoveryReport, StoreClient, VerifyReport,
 };
 pub use maintenance::Maintenance;
 pub use proxies::Proxy;
-pub use reclaim::Backlog;
+pub use reclaim::ReclaimBacklog;
 use sheaf_catalog::Ledger;
-pub use sheaf_catalog::Opening;
+pub use sheaf_catalog::OpenFlags;
 use sheaf_core::records::RunOutcomes;
 use sheaf_core::{AttemptId, Cluster, RunId, ServerId, timeouts};
 use sheaf_net::Host;
@@ -59,7 +59,7 @@ pub struct Context {
     /// The shared folder, if checkpoints are kept in one.
     pub folder: Option<Folder>,
     /// What this process has yet to reclaim in that folder.
-    pub backlog: Backlog,
+    pub backlog: ReclaimBacklog,
 }
 
 impl Context {
@@ -69,7 +69,7 @@ impl Context {
         let servers = Servers::new(host, &cluster, host.random() as usize % count, count);
         let replicas = Arc::new(ServerReplicas(servers.clone()));
         let ledger = ledger.replicated_to(replicas, timeouts::replication(&cluster));
-        let (folder, backlog) = (Folder::of(host, cluster.stripe), Backlog::default());
+        let (folder, backlog) = (Folder::of(host, cluster.stripe), ReclaimBacklog::default());
         Self { host: host.clone(), cluster, ledger, servers, folder, backlog }
     }
 
@@ -81,7 +81,7 @@ impl Context {
             self.ledger.replicated_to(replicas, timeouts::replication_of_loss(&self.cluster));
         let fate = tokio::select! {
             biased;
-            fate = hasty.insist(|| hasty.give_up(id, reason)) => fate,
+            fate = hasty.retry_forever(|| hasty.give_up(id, reason)) => fate,
             fate = self.ended_by_coordinator(id.run), if self.folder.is_none() => fate,
         };
         self.publish_if_saved(id, fate.outcome(id.call)).await;
@@ -95,14 +95,14 @@ impl Context {
             return self.give_up(id, reason).await;
         }
         events::lost(id.run, reason);
-        self.ledger.insist(|| self.ledger.end_run(id.run, knows, reason)).await
+        self.ledger.retry_forever(|| self.ledger.end_run(id.run, knows, reason)).await
     }
 
     /// Waits until the catalog says that the coordinator has ended `run`.
     async fn ended_by_coordinator(&self, run: RunId) -> RunOutcomes {
         loop {
             self.host.sleep(timeouts::run_ended_poll(&self.cluster)).await;
-            if let Ok(Some(fate)) = self.ledger.fate_if_ended(run).await {
+            if let Ok(Some(fate)) = self.ledger.outcomes_if_ended(run).await {
                 return fate;
             }
         }

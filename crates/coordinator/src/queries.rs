@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use sheaf_catalog::{Snapshot, Unknown};
+use sheaf_catalog::{CatalogError, Snapshot};
 use sheaf_core::image::{Part, Root};
 use sheaf_core::{SheafError, timeouts};
 
@@ -43,11 +43,11 @@ impl Context {
     }
 
     /// Asks the catalog for long enough to outlast an election.
-    pub(crate) async fn persistently<T, F: Future<Output = Result<T, Unknown>>>(
+    pub(crate) async fn persistently<T, F: Future<Output = Result<T, CatalogError>>>(
         &self,
         ask: impl Fn() -> F,
     ) -> Result<T, SheafError> {
-        self.ledger.ask_for(timeouts::maintenance_catalog_retry(&self.cluster), ask).await
+        self.ledger.retry_for(timeouts::maintenance_catalog_retry(&self.cluster), ask).await
     }
 
     /// How often maintenance looks for work.

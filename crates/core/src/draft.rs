@@ -27,12 +27,12 @@ pub struct DraftRecord {
     pub began: u64,
     /// The opens that use it.
     #[serde(deserialize_with = "at_most::<MAX_MEMBERS, _, _>")]
-    pub members: Vec<Member>,
+    pub members: Vec<DraftMember>,
 }
 
 /// One open of a file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
+pub struct DraftMember {
     /// The run of the attempt that stands for the open.
     pub owner: RunId,
     /// The newest generation of the open's overlay that the draft has. The *overlay* is small writes
@@ -46,8 +46,8 @@ pub struct Revision {
     /// The draft.
     pub draft: RunId,
     /// Its bytes. The number is one more with every change.
-    pub kept: KeptCheckpoint,
-    /// See [`Member::overlay`].
+    pub checkpoint: KeptCheckpoint,
+    /// See [`DraftMember::overlay`].
     pub overlay: u64,
     /// Whether the real file has these bytes.
     pub is_committed: bool,
@@ -67,9 +67,14 @@ pub struct JobDraft {
 impl File {
     /// This record of the `draft`, as the member `owner` sees it.
     pub fn revision(&self, draft: RunId, owner: RunId) -> Option<Revision> {
-        let (record, kept) = (self.draft.as_ref()?, self.kept.last()?.clone());
+        let (record, kept) = (self.draft.as_ref()?, self.checkpoints.last()?.clone());
         let overlay = record.members.iter().find(|member| member.owner == owner)?.overlay;
-        Some(Revision { draft, overlay, is_committed: kept.number <= record.committed, kept })
+        Some(Revision {
+            draft,
+            overlay,
+            is_committed: kept.number <= record.committed,
+            checkpoint: kept,
+        })
     }
 
     /// The runs of a draft's members.
@@ -79,7 +84,7 @@ impl File {
 
     /// Whether this is the draft of a `job` that began from what the `real` file still has.
     pub fn is_current_draft(&self, job: JobDraft, real: &Self) -> bool {
-        let newest = real.kept.last().map(|kept| kept.attempt);
+        let newest = real.checkpoints.last().map(|kept| kept.attempt);
         self.draft.as_ref().is_some_and(|it| it.began >= job.since && it.base == newest)
     }
 

@@ -78,8 +78,8 @@ pub struct Run {
     /// The job's name.
     pub job: String,
     /// The outcomes that a rank could still ask for.
-    pub fate: RunOutcomes,
-    /// Whether its coordinator has found it lost, with no commit in doubt. Then `fate` is right even
+    pub outcomes: RunOutcomes,
+    /// Whether its coordinator has found it lost, with no commit in doubt. Then `outcomes` is right even
     /// if the catalog has lost changes.
     pub ended_by_coordinator: bool,
 }
@@ -87,7 +87,7 @@ pub struct Run {
 impl Run {
     /// A run of `job` that has decided nothing yet.
     pub fn new(job: impl Into<String>) -> Self {
-        Self { job: job.into(), fate: RunOutcomes::default(), ended_by_coordinator: false }
+        Self { job: job.into(), outcomes: RunOutcomes::default(), ended_by_coordinator: false }
     }
 }
 
@@ -160,10 +160,10 @@ pub struct KeptCheckpoint {
 pub struct File {
     /// Oldest first.
     #[serde(deserialize_with = "at_most::<MAX_KEPT, _, _>")]
-    pub kept: Vec<KeptCheckpoint>,
+    pub checkpoints: Vec<KeptCheckpoint>,
     /// The numbers that were committed and have since been reclaimed, oldest first.
     #[serde(deserialize_with = "at_most::<MAX_SERIES, _, _>")]
-    pub expired: Vec<Series>,
+    pub expired: Vec<ExpiredSeries>,
     /// How it is stored, if it is in a folder. A cluster has one policy for all its files.
     pub policy: Option<FilePolicy>,
     /// Who uses it, if it is a draft.
@@ -174,14 +174,14 @@ checked! {
     /// Its numbers rise, from those that have expired to the newest.
     file: File => {
         let expired = file.expired.iter().map(|series| (series.first, series.last));
-        let spans = expired.chain(file.kept.iter().map(|kept| (kept.number.0, kept.number.0)));
+        let spans = expired.chain(file.checkpoints.iter().map(|kept| (kept.number.0, kept.number.0)));
         spans.clone().all(|(first, last)| first <= last) && spans.is_sorted_by(|a, b| a.1 < b.0)
     }
 }
 
 /// Evenly spaced numbers, which is how models number their checkpoints.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Series {
+pub struct ExpiredSeries {
     /// The lowest.
     pub first: u64,
     /// The highest.
@@ -202,7 +202,7 @@ impl File {
         name: &FileName,
         purpose: Purpose,
     ) -> Result<Vec<KeptCheckpoint>, SheafError> {
-        match (purpose, self.kept.last()) {
+        match (purpose, self.checkpoints.last()) {
             (_, None) if name.draft_owner().is_some() => Err(Status::PeerLost
                 .because("the draft is gone: it was closed, or its owner was silent for too long")),
             (Purpose::Save(number), Some(newest)) if number <= newest.number => {
@@ -217,13 +217,13 @@ impl File {
             (_, None) => Err(Status::NotCommitted.because(format!("{name} has no checkpoint"))),
             (Purpose::Load(None), Some(newest)) => Ok(vec![newest.clone()]),
             (Purpose::Load(Some(number)), _) => Ok(vec![self.find(name, number)?.clone()]),
-            (Purpose::Repair, _) => Ok(self.kept.clone()),
+            (Purpose::Repair, _) => Ok(self.checkpoints.clone()),
         }
     }
 
     fn find(&self, name: &FileName, number: Checkpoint) -> Result<&KeptCheckpoint, SheafError> {
-        self.kept.iter().find(|kept| kept.number == number).ok_or_else(|| {
-            let has = |series: &Series| {
+        self.checkpoints.iter().find(|kept| kept.number == number).ok_or_else(|| {
+            let has = |series: &ExpiredSeries| {
                 (series.first..=series.last).contains(&number.0)
                     && (number.0 - series.first).is_multiple_of(series.step)
             };
@@ -245,21 +245,22 @@ impl File {
         keep: u32,
         stored_size: fn(&Self) -> usize,
     ) -> Result<(), SheafError> {
-        if self.kept.last().map(|newest| newest.attempt) != base {
+        if self.checkpoints.last().map(|newest| newest.attempt) != base {
             return Err(Status::Conflict.because(format!(
                 "another job committed to {name}, or removed it, while checkpoint {} was written",
                 new.number
             )));
         }
-        self.kept.push(new);
-        let newest = self.kept.split_off(self.kept.len().saturating_sub(keep as usize));
-        for old in std::mem::replace(&mut self.kept, newest) {
+        self.checkpoints.push(new);
+        let newest =
+            self.checkpoints.split_off(self.checkpoints.len().saturating_sub(keep as usize));
+        for old in std::mem::replace(&mut self.checkpoints, newest) {
             self.expire(old.number.0);
         }
-        if self.kept.len() > MAX_KEPT || stored_size(self) > MAX_RECORD {
+        if self.checkpoints.len() > MAX_KEPT || stored_size(self) > MAX_RECORD {
             return Err(Status::NoSpace.because(format!(
                 "the catalog has no room for {} checkpoints of {name}: lower `keep`",
-                self.kept.len()
+                self.checkpoints.len()
             )));
         }
         Ok(())
@@ -270,17 +271,17 @@ impl File {
             Some(series) if series.first == series.last || number - series.last == series.step => {
                 (series.step, series.last) = (number - series.last, number);
             }
-            _ => self.expired.push(Series { first: number, last: number, step: 1 }),
+            _ => self.expired.push(ExpiredSeries { first: number, last: number, step: 1 }),
         }
         if self.expired.len() > MAX_SERIES {
             let first = self.expired.remove(0).first;
-            self.expired[0] = Series { first, step: 1, ..self.expired[0] };
+            self.expired[0] = ExpiredSeries { first, step: 1, ..self.expired[0] };
         }
     }
 
     /// Points a checkpoint at its repaired manifest, if it is still kept and still has the old one.
     pub fn repair(&mut self, before: &KeptCheckpoint, root: &Root) {
-        if let Some(kept) = self.kept.iter_mut().find(|kept| *kept == before) {
+        if let Some(kept) = self.checkpoints.iter_mut().find(|kept| *kept == before) {
             kept.root = root.clone();
         }
     }
@@ -292,7 +293,7 @@ mod tests {
 
     /// A stand-in. The tests of `sheaf-format` use the real measure.
     fn stored_size(file: &File) -> usize {
-        100 * file.kept.len()
+        100 * file.checkpoints.len()
     }
 
     fn kept(number: u64) -> KeptCheckpoint {
@@ -329,7 +330,7 @@ mod tests {
         let (name, mut file) = (FileName::new("f").unwrap(), File::default());
         let numbers = [10, 20, 30, 31, 33, 50, 51];
         for number in numbers {
-            let base = file.kept.last().map(|newest| newest.attempt);
+            let base = file.checkpoints.last().map(|newest| newest.attempt);
             file.commit(&name, base, kept(number), 2, stored_size).unwrap();
         }
         for number in 1..60 {
@@ -359,7 +360,7 @@ mod tests {
     #[test]
     fn a_record_that_outgrows_the_catalog_is_refused_until_fewer_are_kept() {
         let (name, next) = (FileName::new("f").unwrap(), MAX_KEPT as u64);
-        let full = File { kept: (1..next).map(kept).collect(), ..File::default() };
+        let full = File { checkpoints: (1..next).map(kept).collect(), ..File::default() };
         let commit = |keep| {
             full.clone().commit(&name, Some(kept(next - 1).attempt), kept(next), keep, stored_size)
         };
@@ -375,6 +376,6 @@ mod tests {
             file.commit(&name, None, kept(2), 2, stored_size).unwrap_err().status,
             Status::Conflict
         );
-        assert_eq!(file.kept, [kept(1)]);
+        assert_eq!(file.checkpoints, [kept(1)]);
     }
 }

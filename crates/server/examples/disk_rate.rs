@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use sheaf_catalog::{Ledger, Memory};
+use sheaf_catalog::{Ledger, MemoryCatalog};
 use sheaf_core::codec::scramble;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::{Delete, Probe, Read, Seal, Write};
@@ -41,7 +41,7 @@ fn main() -> Result<()> {
     sheaf_net::retain_buffers(1 << 30);
     runtime.block_on(async {
         let (host, mut clients) = (runtime.host(), Vec::new());
-        let ledger = Ledger::new(&host, Arc::new(Memory::default()));
+        let ledger = Ledger::new(&host, Arc::new(MemoryCatalog::default()));
         ledger.start_run("rate", ATTEMPT.run, None).await?;
         let (file, purpose) = (FileName::new("rate")?, Purpose::Save(Checkpoint(1)));
         ledger.open(ATTEMPT, &file, purpose, Duration::MAX).await?;

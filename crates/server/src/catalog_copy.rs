@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
-use sheaf_catalog::{CopyUpdate, Ledger, Unknown};
+use sheaf_catalog::{CatalogError, CopyUpdate, Ledger};
 use sheaf_core::catalog_log::{Changes, History, LogPosition, Policy};
 use sheaf_core::message::server::{
     CopyDescription, CopyPage, CopyPosition, MAX_BATCH, Replicate, ServerError,
@@ -175,7 +175,7 @@ impl Server {
                 false => ledger.changes_since(position, keys.clone()).await,
             };
             match found {
-                Err(Unknown::Outdated(_)) => Err(self.report_outdated(position).await),
+                Err(CatalogError::Outdated(_)) => Err(self.report_outdated(position).await),
                 found => found.map_err(|_| ServerError::OutOfTouch),
             }
         };
@@ -233,7 +233,7 @@ impl Server {
     async fn report_outdated(&self, position: LogPosition) -> ServerError {
         let why = format!("it lacks change {}, which server {} has", position.index, self.id);
         if self.copy.ledger.mark_outdated(&self.cluster.id, position, &why).await == Ok(true) {
-            let reason = Unknown::Outdated(why);
+            let reason = CatalogError::Outdated(why);
             tracing::error!(event = "catalog_outdated", server = self.id.0, "{reason}");
         }
         ServerError::OutOfTouch
@@ -289,7 +289,7 @@ impl Server {
 
     pub(crate) async fn describe_copy(self: Arc<Self>) -> Result<CopyDescription, ServerError> {
         let (ledger, limit) = (&self.copy.ledger, timeouts::copy_description(&self.cluster));
-        let outdated = self.host.timeout(limit, ledger.ask_for(limit, || ledger.why_outdated()));
+        let outdated = self.host.timeout(limit, ledger.retry_for(limit, || ledger.why_outdated()));
         let outdated = outdated.await.and_then(Result::ok).flatten();
         let cluster = self.latest_cluster().await;
         let in_service = cluster.in_service().map(|one| one.id);

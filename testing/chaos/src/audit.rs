@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use sheaf_coordinator::{Context, StoreClient, Verdict};
+use sheaf_coordinator::{Context, StoreClient, VerifyReport};
 use sheaf_core::message::server::{Inventory, Scrub, ServerError, Write};
 use sheaf_core::records::Purpose;
 use sheaf_core::{AttemptId, Boot, Call, Checkpoint, Epoch, FileName, ObjectId, RunId, ServerId};
@@ -132,7 +132,7 @@ impl Auditor {
     /// The sum of the files' newest numbers.
     pub fn progress(&self) -> u64 {
         let files = self.runtime.block_on(self.store.files()).unwrap_or_default();
-        files.values().filter_map(|file| file.kept.last()).map(|kept| kept.number.0).sum()
+        files.values().filter_map(|file| file.checkpoints.last()).map(|kept| kept.number.0).sum()
     }
 
     /// Has a server read all that it holds, as its patrol would within a day.
@@ -171,7 +171,7 @@ impl Auditor {
         let Context { host, ledger, servers, .. } = &self.context;
         let attempt = AttemptId { run: RunId(host.random()), call: Call(1) };
         self.runtime.block_on(async {
-            ledger.insist(|| ledger.start_run(PROBE, attempt.run, None)).await;
+            ledger.retry_forever(|| ledger.start_run(PROBE, attempt.run, None)).await;
             let (file, purpose) = (FileName::new(PROBE)?, Purpose::Save(Checkpoint(1)));
             ledger.open(attempt, &file, purpose, PATIENCE).await
         })?;
@@ -193,7 +193,7 @@ impl Auditor {
             servers.fence(attempt, [FENCED].into()).await;
         });
         let tried = challenge(1).and_then(|()| interlude()).and_then(|()| challenge(2));
-        self.runtime.block_on(ledger.insist(|| ledger.forget_run(PROBE, attempt.run)));
+        self.runtime.block_on(ledger.retry_forever(|| ledger.forget_run(PROBE, attempt.run)));
         tried
     }
 
@@ -218,14 +218,15 @@ impl Auditor {
             self.weigh(process, self.identify(process).unwrap_or(0))?;
         }
         self.await_redundancy()?;
-        self.recorder.count("checkpoints verified at the end", self.verify(Verdict::is_intact)?)?;
+        self.recorder
+            .count("checkpoints verified at the end", self.verify(VerifyReport::is_intact)?)?;
         eventually(Promise::Progress, "all leftovers were reclaimed", || {
             self.leftovers() == Some(0)
         })
     }
 
     /// Verifies every kept checkpoint, each of which must be `good`, and says how many there are.
-    pub fn verify(&self, good: fn(&Verdict) -> bool) -> Result<u64> {
+    pub fn verify(&self, good: fn(&VerifyReport) -> bool) -> Result<u64> {
         let mut count = 0;
         for file in self.runtime.block_on(self.store.files())?.keys() {
             for verdict in self.runtime.block_on(self.store.verify(file, |_, _| {}))? {
@@ -242,7 +243,7 @@ impl Auditor {
         let stored = self.runtime.block_on(self.context.folder.as_ref()?.attempts()).ok()?;
         let snapshot = self.runtime.block_on(self.context.ledger.snapshot()).ok()?;
         let reads = snapshot.open.iter().filter(|open| matches!(open.purpose, Purpose::Load(_)));
-        let kept = snapshot.files.values().flat_map(|file| &file.kept);
+        let kept = snapshot.files.values().flat_map(|file| &file.checkpoints);
         let needed = kept.chain(reads.flat_map(|open| &open.holds));
         let named = needed.flat_map(|kept| kept.root.attempts.iter().chain([&kept.attempt]));
         Some(stored.difference(&named.copied().collect()).count())
@@ -255,8 +256,12 @@ impl Auditor {
             stored.extend(self.inventory(server)?.into_iter().map(|object| (server, object)));
         }
         let reader = Reader::new(&self.context.servers, Default::default());
-        for kept in
-            self.runtime.block_on(self.store.files()).ok()?.values().flat_map(|file| &file.kept)
+        for kept in self
+            .runtime
+            .block_on(self.store.files())
+            .ok()?
+            .values()
+            .flat_map(|file| &file.checkpoints)
         {
             let parts = self.runtime.block_on(reader.manifest(&kept.root)).ok()?.parts();
             for part in parts.iter().chain(&kept.root.parts) {

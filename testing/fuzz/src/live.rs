@@ -72,7 +72,7 @@ pub async fn settle(host: &Host) {
 
 fn start_catalog_and_aggregators(host: &Host, cluster: Cluster) -> Context {
     let (cluster, address) = (Arc::new(cluster), "catalog:0");
-    let (own, records) = (host.clone(), Arc::new(sheaf_catalog::Memory::default()));
+    let (own, records) = (host.clone(), Arc::new(sheaf_catalog::MemoryCatalog::default()));
     host.task(async move { embedded::serve(&own, address, records).await }).detach();
     for id in cluster.aggregators.iter().map(|aggregator| aggregator.id) {
         let (own, cluster) = (host.clone(), cluster.clone());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_catalog::{Catalog, Ledger, Memory, Selector, Swap};
+use sheaf_catalog::{Catalog, Ledger, MemoryCatalog, Selector, Swap};
 use sheaf_coordinator::Context;
 use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
@@ -33,7 +33,8 @@ struct Store {
 
 impl Store {
     async fn start(host: &Host, dice: &mut Dice) -> Result<Self, SheafError> {
-        let (ledger, id) = (Ledger::new(host, Arc::new(Memory::default())), object(0).attempt);
+        let (ledger, id) =
+            (Ledger::new(host, Arc::new(MemoryCatalog::default())), object(0).attempt);
         ledger.start_run("job", id.run, None).await?;
         ledger.open(id, &FileName::new("f")?, Purpose::Save(Checkpoint(1)), LEASE).await?;
         let context = Context::new(host, Arc::new(small_cluster(1 + dice.byte() % 2)), ledger);
@@ -160,13 +161,13 @@ fn forge(disk: &dyn Disk, name: &str, dice: &mut Dice) -> std::io::Result<()> {
 /// The ledger's rules, on records that have been changed between one call and the next.
 pub fn records(dice: &mut Dice) {
     tell(async |host| {
-        let catalog = Arc::new(Memory::default());
+        let catalog = Arc::new(MemoryCatalog::default());
         let (ledger, name, run) =
             (Ledger::new(host, catalog.clone()), FileName::new("f")?, object(0).attempt.run);
         ledger.start_run("job", run, Some("node:1")).await?;
         for call in 1..=5 {
             let (id, number) = (AttemptId { run, call: Call(call) }, Checkpoint(call * 2));
-            ledger.claim_duty(ServerId(0), None).await.ok();
+            ledger.claim_maintenance(ServerId(0), None).await.ok();
             let holds = ledger.open(id, &name, Purpose::Save(number), LEASE).await;
             let items = catalog.read(&[Selector::Prefix(String::new())]).await?;
             let item = &items[dice.below(items.len())];

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use sheaf_catalog::{Catalog, Item, Ledger, Selector, Snapshot, Swap, Unknown, Version};
+use sheaf_catalog::{Catalog, CatalogError, Item, Ledger, Selector, Snapshot, Swap, Version};
 use sheaf_core::message::Identity;
 use sheaf_net::{Address, Host, Listener, Machine, Pipe};
 
@@ -35,7 +35,7 @@ impl Store {
     }
 
     /// Makes a call that changes nothing.
-    pub fn look<T>(&self, call: impl AsyncFnOnce(&Ledger) -> Result<T, Unknown>) -> T {
+    pub fn look<T>(&self, call: impl AsyncFnOnce(&Ledger) -> Result<T, CatalogError>) -> T {
         self.rehearse(call).0.expect("the records are whole")
     }
 
@@ -82,7 +82,7 @@ struct Stage {
 
 #[async_trait]
 impl Catalog for Stage {
-    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         let selected = selectors
             .iter()
             .flat_map(|selector| self.records.iter().filter(|(key, _)| selector.matches(key)));
@@ -92,7 +92,7 @@ impl Catalog for Stage {
         Ok(items.collect())
     }
 
-    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         *self.swap.lock() = Some(swap.clone());
         Ok(true)
     }

@@ -341,7 +341,8 @@ impl Job {
         let (base, any_base) = (self.base, cluster.scenario.has(Bug::AnyBase));
         let apply = |record: &mut File, _keep| {
             // Even this bug keeps the numbers in order, since no other record would decode.
-            let newest = record.kept.last().filter(|newest| any_base && newest.number < number);
+            let newest =
+                record.checkpoints.last().filter(|newest| any_base && newest.number < number);
             let base = newest.map(|newest| newest.attempt).or(base);
             record
                 .commit(&name, base, new.clone(), 1, File::stored_size)

@@ -28,7 +28,7 @@ pub const NOTHING_NEEDED: &str = "nothing needed is reclaimed";
 type Promise = Property<Scenario>;
 
 pub fn kept(world: &World) -> Vec<KeptCheckpoint> {
-    world.catalog.snapshot().files.into_values().flat_map(|file| file.kept).collect()
+    world.catalog.snapshot().files.into_values().flat_map(|file| file.checkpoints).collect()
 }
 
 fn succeeded(job: &Job) -> bool {

@@ -38,7 +38,7 @@ pub struct Needs {
 
 impl Needs {
     pub fn of(snapshot: &sheaf_catalog::Snapshot, with_holds: bool) -> Self {
-        let kept = snapshot.files.values().flat_map(|file| &file.kept);
+        let kept = snapshot.files.values().flat_map(|file| &file.checkpoints);
         let held = snapshot.open.iter().filter(|_| with_holds).flat_map(|open| &open.holds);
         let parts = kept.chain(held).flat_map(|kept| &kept.root.parts);
         Self {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use sheaf_coordinator::{Draft, Opening, StoreClient};
+use sheaf_coordinator::{Draft, OpenFlags, StoreClient};
 use sheaf_core::SheafError;
 use sheaf_net::Host;
 
@@ -37,7 +37,7 @@ impl Owner {
         world: &Arc<World>,
         lane: usize,
         file: File,
-        opening: Opening,
+        opening: OpenFlags,
     ) -> Option<Self> {
         let ((announce, draft), (order, ordered)) = (oneshot::channel(), oneshot::channel());
         let (alive, life) = oneshot::channel();
@@ -77,7 +77,7 @@ struct Program {
 }
 
 impl Program {
-    async fn begin(&self, opening: Opening) -> Option<Draft> {
+    async fn begin(&self, opening: OpenFlags) -> Option<Draft> {
         let Self { world, host, file, .. } = self;
         let (since, span) = (world.history.present(file), Span { is_join: true, ..self.span() });
         let client = StoreClient::new(host, world.cluster.clone(), world.ledger(host));

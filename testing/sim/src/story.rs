@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sheaf_coordinator::{Opening, StoreClient};
+use sheaf_coordinator::{OpenFlags, StoreClient};
 use sheaf_core::Cluster;
 use sheaf_net::Host;
 
@@ -117,7 +117,7 @@ pub async fn run_drafts(world: &Arc<World>, lane: usize, files: &[File]) {
     let dice = &world.dice;
     for _ in 0..dice.pick(&[1, 2, 2, 3]) {
         let (create, exclusive, truncate) = (!dice.one_in(8), dice.one_in(12), dice.one_in(5));
-        let opening = Opening { create, exclusive, truncate };
+        let opening = OpenFlags { create, exclusive, truncate };
         let Some(owner) = Owner::begin(world, lane, dice.pick(files), opening).await else {
             continue;
         };

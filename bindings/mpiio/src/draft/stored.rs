@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use sheaf::drafts::{Appender, Change, DirectReader, DraftAccess, DraftTicket, FileName, Revision};
+use sheaf::drafts::{
+    Appender, DirectReader, DraftAccess, DraftChange, DraftTicket, FileName, Revision,
+};
 use sheaf::drafts::{RunId, Segment, Session, decode, encode};
 use sheaf::{Rank, RankMemory};
 
@@ -116,7 +118,7 @@ impl Stored {
     }
 
     fn adopt(&mut self, revision: Revision) {
-        self.reader.take_if(|_| revision.kept != self.revision.kept);
+        self.reader.take_if(|_| revision.checkpoint != self.revision.checkpoint);
         self.overlay.drop_if_in(&revision);
         (self.revision, self.is_stale) = (revision, false);
     }
@@ -154,7 +156,7 @@ impl Stored {
 
     pub fn known_size(&self) -> u64 {
         let appended = self.appender.hull().map_or(0, |hull| hull.end);
-        self.revision.kept.size.max(self.overlay.least_size).max(appended)
+        self.revision.checkpoint.size.max(self.overlay.least_size).max(appended)
     }
 
     /// The ranks of `comm` have just published.
@@ -210,7 +212,7 @@ impl Stored {
         if syncs || !change.is_done_on(&self.revision) {
             self.adopt_from(Comm::ALONE, |it| it.apply(change))?;
         }
-        let number = self.revision.kept.number.0;
+        let number = self.revision.checkpoint.number.0;
         if let Some(Late { added, .. }) = &mut self.late {
             added.extend(late.into_iter().map(|segment| (number, segment)));
         }
@@ -219,7 +221,7 @@ impl Stored {
 
     /// Brings all the ranks of the open to one revision, unless one has `failed` to write.
     pub fn status(&mut self, comm: Comm, failed: Result<()>, has_buffered: bool) -> Result<Status> {
-        let number = self.revision.kept.number.0;
+        let number = self.revision.checkpoint.number.0;
         let flags = [failed.is_err(), self.is_stale, has_buffered, self.has_segments()];
         let [a, b, c, d] = flags.map(u64::from);
         let [has_failed, is_stale, has_buffered, has_segments, newest, oldest] =
@@ -267,7 +269,7 @@ impl Stored {
             let mut all: Vec<(u64, Arc<Segment>)> = messages.iter().flat_map(decoded).collect();
             all.sort_by_key(|(order, _)| *order);
             let segments = all.into_iter().map(|(_, segment)| segment).collect();
-            it.apply(Change { segments, ..change.unwrap_or_default() })
+            it.apply(DraftChange { segments, ..change.unwrap_or_default() })
         })
     }
 
@@ -282,9 +284,9 @@ impl Stored {
     }
 
     /// Stores the overlay, unless the draft is known to have it, and gives the change that adds it.
-    fn change(&mut self, syncs: bool) -> Result<Change> {
+    fn change(&mut self, syncs: bool) -> Result<DraftChange> {
         self.session.wait(self.access.update());
-        let mut change = Change { syncs, ..Change::default() };
+        let mut change = DraftChange { syncs, ..DraftChange::default() };
         if self.overlay.is_unstored {
             let Overlay { pending, least_size, generation, .. } = &self.overlay;
             let mut appender = Appender::new(self.session, self.access.clone());
@@ -295,7 +297,7 @@ impl Stored {
     }
 
     /// Makes revisions until they have all of `change`. A save of nothing folds what has piled up.
-    fn apply(&mut self, mut change: Change) -> Result<Revision> {
+    fn apply(&mut self, mut change: DraftChange) -> Result<Revision> {
         let mut revision = self.revision.clone();
         loop {
             let mut excess;
@@ -368,7 +370,7 @@ impl Stored {
                 Err(failure) => failure,
             };
             let newest = self.newest()?;
-            if newest.kept == self.revision.kept {
+            if newest.checkpoint == self.revision.checkpoint {
                 return Err(failure);
             }
             self.adopt(newest);
@@ -379,7 +381,7 @@ impl Stored {
         if self.reader.is_none() {
             self.session.wait(self.access.update());
             self.reader =
-                Some(DirectReader::open(self.session, &self.access, &self.revision.kept)?);
+                Some(DirectReader::open(self.session, &self.access, &self.revision.checkpoint)?);
         }
         Ok(self.reader.as_ref().and_then(Option::as_ref))
     }
@@ -391,7 +393,7 @@ impl Stored {
         runs: &dyn Runs,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
-        let size = self.revision.kept.size;
+        let size = self.revision.checkpoint.size;
         self.with_team(comm, |team| team.read(runs.spans(), size, memory))
     }
 }

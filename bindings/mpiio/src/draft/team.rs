@@ -171,7 +171,7 @@ impl Team {
         loop {
             let [number, size] = comm.lead(|| {
                 session.await_turn(draft);
-                let newest = session.wait(self.access.newest(draft, false))?.kept;
+                let newest = session.wait(self.access.newest(draft, false))?.checkpoint;
                 Ok([newest.number.0 + 1, newest.size.max(least_size)])
             })?;
             let outcome =

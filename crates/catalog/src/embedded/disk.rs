@@ -18,7 +18,7 @@ use sheaf_net::Host;
 use tokio::sync::{mpsc, oneshot};
 
 use super::file::PreallocatedFile;
-use crate::{Catalog, Item, Selector, Swap, Unknown, Version};
+use crate::{Catalog, CatalogError, Item, Selector, Swap, Version};
 
 const FILE: &str = "catalog.redb";
 const ITEMS: TableDefinition<&str, Versioned> = TableDefinition::new("items");
@@ -68,14 +68,15 @@ impl Disk {
 
 #[async_trait]
 impl Catalog for Disk {
-    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         let (snapshot, selectors) = (self.durable.lock().clone(), selectors.to_vec());
         let items = self.host.blocking(move || select(&snapshot, &selectors)).await;
-        items.map_err(|error| Unknown::Unreachable(format!("it cannot read its disk: {error}")))
+        items
+            .map_err(|error| CatalogError::Unreachable(format!("it cannot read its disk: {error}")))
     }
 
-    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
-        let failed = || Unknown::Unreachable("it cannot write to its disk".into());
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
+        let failed = || CatalogError::Unreachable("it cannot write to its disk".into());
         let (sender, outcome) = oneshot::channel();
         self.queue.send((swap.clone(), sender)).await.map_err(|_| failed())?;
         outcome.await.map_err(|_| failed())

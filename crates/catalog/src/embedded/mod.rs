@@ -24,7 +24,7 @@ use sheaf_net::{Address, Answer, Host, Incoming, LinkError, Peer, Router};
 
 pub(crate) use self::disk::Disk;
 use crate::kv::{MAX_ANSWER, MAX_ITEMS, MAX_KEYS, in_time};
-use crate::{Catalog, Item, Selector, Swap, Unknown};
+use crate::{Catalog, CatalogError, Item, Selector, Swap};
 
 /// Asks for items. The bulk data of the reply is the first page of their encoding.
 #[derive(Serialize, Deserialize)]
@@ -56,12 +56,12 @@ struct Incarnation;
 pub struct Items(#[serde(deserialize_with = "at_most::<MAX_ITEMS, _, _>")] Vec<Item>, u64);
 
 /// Says where the next page is, unless this was the last.
-type Paged = Result<Option<Ticket>, Unknown>;
+type Paged = Result<Option<Ticket>, CatalogError>;
 
 requests! {
     96: Read => Paged;
     97: Ticket => Paged;
-    98: Swap => Result<bool, Unknown>;
+    98: Swap => Result<bool, CatalogError>;
     100: Incarnation => u64;
 }
 
@@ -102,8 +102,10 @@ struct Server {
 impl Server {
     async fn read(self: Arc<Self>, incoming: Incoming<Read>) -> Answer<Paged> {
         if !incoming.request.is_modest() {
-            return Err(Unknown::Unreachable("the read asks for the same keys many times".into()))
-                .into();
+            return Err(CatalogError::Unreachable(
+                "the read asks for the same keys many times".into(),
+            ))
+            .into();
         }
         self.usage.lock().reads += 1;
         match self.catalog.read(&incoming.request.0).await {
@@ -119,11 +121,13 @@ impl Server {
         let rest = self.unsent.lock().remove(&incoming.request);
         match rest {
             Some(rest) => self.first_page(rest),
-            None => Err(Unknown::Unreachable("the rest of its answer has lapsed".into())).into(),
+            None => {
+                Err(CatalogError::Unreachable("the rest of its answer has lapsed".into())).into()
+            }
         }
     }
 
-    async fn swap(self: Arc<Self>, incoming: Incoming<Swap>) -> Result<bool, Unknown> {
+    async fn swap(self: Arc<Self>, incoming: Incoming<Swap>) -> Result<bool, CatalogError> {
         let began = self.host.now();
         let swapped = self.catalog.swap(&incoming.request).await;
         let mut usage = self.usage.lock();
@@ -174,12 +178,12 @@ impl Client {
         Self { host: host.clone(), peer: Peer::new(host, address, timeouts::CATALOG_CONNECTION) }
     }
 
-    async fn read_pages(&self, read: Read) -> Result<(Vec<Item>, u64), Unknown> {
+    async fn read_pages(&self, read: Read) -> Result<(Vec<Item>, u64), CatalogError> {
         let (mut next, page) = self.peer.exchange(&read, Vec::new()).await?;
         let mut answer = page.to_vec();
         while let Some(ticket) = next? {
             if answer.len() >= MAX_ANSWER {
-                return Err(Unknown::Unreachable("its answer is too long".into()));
+                return Err(CatalogError::Unreachable("its answer is too long".into()));
             }
             let (after, page) = self.peer.exchange(&ticket, Vec::new()).await?;
             answer.extend_from_slice(&page);
@@ -192,22 +196,22 @@ impl Client {
 
 #[async_trait]
 impl Catalog for Client {
-    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         Ok(self.read_with_incarnation(selectors).await?.0)
     }
 
     async fn read_with_incarnation(
         &self,
         selectors: &[Selector],
-    ) -> Result<(Vec<Item>, u64), Unknown> {
+    ) -> Result<(Vec<Item>, u64), CatalogError> {
         in_time(&self.host, self.read_pages(Read(selectors.to_vec()))).await
     }
 
-    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         in_time(&self.host, async { self.peer.call(swap).await? }).await
     }
 
-    async fn incarnation(&self) -> Result<u64, Unknown> {
+    async fn incarnation(&self) -> Result<u64, CatalogError> {
         in_time(&self.host, async { Ok(self.peer.call(&Incarnation).await?) }).await
     }
 }

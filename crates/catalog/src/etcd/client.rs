@@ -23,7 +23,7 @@ use sheaf_net::{Backoff, Host};
 use super::channel::{Channel, Fault};
 use super::messages::{Condition, Entry, Operation, Outcome, Transaction};
 use crate::kv::in_time;
-use crate::{Catalog, Item, Selector, Swap, Unknown, Version};
+use crate::{Catalog, CatalogError, Item, Selector, Swap, Version};
 
 /// What the catalog's keys start with in etcd.
 const ITEMS: &str = "items/";
@@ -73,7 +73,10 @@ impl Client {
     }
 
     /// A connection to a machine that has lost power can stay silent long after it is back.
-    async fn limit<T>(&self, call: impl Future<Output = Result<T, Unknown>>) -> Result<T, Unknown> {
+    async fn limit<T>(
+        &self,
+        call: impl Future<Output = Result<T, CatalogError>>,
+    ) -> Result<T, CatalogError> {
         let result = in_time(&self.host, call).await;
         result.inspect_err(|_| self.members.iter().for_each(Channel::distrust))
     }
@@ -122,23 +125,23 @@ impl Client {
 }
 
 impl Call<'_> {
-    async fn read(mut self, selectors: &[Selector]) -> Result<(Vec<Item>, u64), Unknown> {
+    async fn read(mut self, selectors: &[Selector]) -> Result<(Vec<Item>, u64), CatalogError> {
         let reads = selectors.iter().map(|selector| match selector {
             Selector::Key(key) => Operation::read(Selector::Key(stored(key))),
             Selector::Prefix(prefix) => Operation::read(Selector::Prefix(stored(prefix))),
         });
         let transaction = Transaction::through_the_log(reads.chain([read_era()]).collect());
-        let outcome = self.insist(&transaction).await?;
+        let outcome = self.retry_forever(&transaction).await?;
         let term = outcome.term();
         Ok((self.client.learn(outcome).0, term))
     }
 
-    async fn swap(mut self, swap: &Swap) -> Result<bool, Unknown> {
+    async fn swap(mut self, swap: &Swap) -> Result<bool, CatalogError> {
         let client = self.client;
         let mut era = Version(client.era.load(Relaxed));
         loop {
             era = match self.send(&swap_during(era, swap)).await? {
-                None => client.learn(self.insist(&end(era)).await?).1,
+                None => client.learn(self.retry_forever(&end(era)).await?).1,
                 Some(outcome) if outcome.conditions_held => return Ok(true),
                 Some(outcome) => match client.learn(outcome).1 {
                     now if now == era => return Ok(false),
@@ -149,7 +152,7 @@ impl Call<'_> {
     }
 
     /// For transactions that do no harm if they are applied twice, or late.
-    async fn insist(&mut self, transaction: &Transaction) -> Result<Outcome, Unknown> {
+    async fn retry_forever(&mut self, transaction: &Transaction) -> Result<Outcome, CatalogError> {
         loop {
             if let Some(outcome) = self.send(transaction).await? {
                 return Ok(outcome);
@@ -158,7 +161,7 @@ impl Call<'_> {
     }
 
     /// Tries the favourite. `None` means that there was no answer, and another try is in order.
-    async fn send(&mut self, transaction: &Transaction) -> Result<Option<Outcome>, Unknown> {
+    async fn send(&mut self, transaction: &Transaction) -> Result<Option<Outcome>, CatalogError> {
         let (client, member) = (self.client, self.client.favourite.load(Relaxed));
         tokio::select! {
             biased;
@@ -177,15 +180,15 @@ impl Call<'_> {
     }
 
     /// Moves on from a member that failed, or ends the call if there is no point.
-    fn bear(&mut self, member: usize, fault: &Fault) -> Result<(), Unknown> {
+    fn bear(&mut self, member: usize, fault: &Fault) -> Result<(), CatalogError> {
         let members = &self.client.members;
         self.client.replace(member, self.client.after(member));
         self.faults += 1;
         self.denials.extend(matches!(fault, Fault::Denied).then_some(member));
         if self.denials.len() > members.len() / 2 {
-            Err(Unknown::Denied)
+            Err(CatalogError::Denied)
         } else if matches!(fault, Fault::Rejected(_)) || self.faults == ROUNDS * members.len() {
-            Err(Unknown::Unreachable(format!("etcd at {}: {fault}", members[member].address)))
+            Err(CatalogError::Unreachable(format!("etcd at {}: {fault}", members[member].address)))
         } else {
             Ok(())
         }
@@ -194,25 +197,25 @@ impl Call<'_> {
 
 #[async_trait]
 impl Catalog for Client {
-    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         Ok(self.read_with_incarnation(selectors).await?.0)
     }
 
     async fn read_with_incarnation(
         &self,
         selectors: &[Selector],
-    ) -> Result<(Vec<Item>, u64), Unknown> {
+    ) -> Result<(Vec<Item>, u64), CatalogError> {
         self.limit(self.call().read(selectors)).await
     }
 
-    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         self.limit(self.call().swap(swap)).await
     }
 
     /// Members that start from their disks hold an election, in a term above any on those disks.
-    async fn incarnation(&self) -> Result<u64, Unknown> {
+    async fn incarnation(&self) -> Result<u64, CatalogError> {
         let nothing = Transaction::through_the_log(Vec::new());
-        Ok(self.limit(self.call().insist(&nothing)).await?.term())
+        Ok(self.limit(self.call().retry_forever(&nothing)).await?.term())
     }
 }
 

@@ -34,7 +34,7 @@ use tokio::sync::Mutex;
 pub use self::job_files::{JobFile, JobFiles};
 use self::reserve::Reserve;
 use crate::memory::select;
-use crate::{Catalog, Item, Selector, Swap, Unknown, Version};
+use crate::{Catalog, CatalogError, Item, Selector, Swap, Version};
 
 /// Entries in a generation. A new client reads half as many on average, and two generations are kept.
 const GENERATION: u64 = 32;
@@ -128,24 +128,24 @@ impl FolderCatalog {
         Self { host: host.clone(), files, reserve, replica }
     }
 
-    fn unknown(&self, verb: &str, error: &io::Error) -> Unknown {
+    fn unknown(&self, verb: &str, error: &io::Error) -> CatalogError {
         match file_failure(verb, &self.files.show(CATALOG_DIR), error) {
             // Another client has removed something that this one was using.
             failure if matches!(failure.status, Status::Unavailable | Status::Corrupt) => {
-                Unknown::Unreachable(failure.message)
+                CatalogError::Unreachable(failure.message)
             }
-            failure => Unknown::Refused(failure),
+            failure => CatalogError::Refused(failure),
         }
     }
 
-    fn damaged(&self, number: u64, why: impl std::fmt::Display) -> Unknown {
+    fn damaged(&self, number: u64, why: impl std::fmt::Display) -> CatalogError {
         let path = self.files.show(&entry_path(number));
-        Unknown::Refused(Status::Corrupt.because(format!("the catalog's file {path}: {why}")))
+        CatalogError::Refused(Status::Corrupt.because(format!("the catalog's file {path}: {why}")))
     }
 
     /// Reads entries for as long as there are any, and says whether the replica may be built on.
     /// It may not if the log has been compacted past it, or the next entry cannot be read yet.
-    async fn follow(&self, replica: &mut Replica) -> Result<bool, Unknown> {
+    async fn follow(&self, replica: &mut Replica) -> Result<bool, CatalogError> {
         let unreadable = |error| self.unknown("read", &error);
         while let Some(file) = if_present(self.files.read_whole(&entry_path(replica.next)).await)
             .map_err(unreadable)?
@@ -166,7 +166,7 @@ impl FolderCatalog {
     }
 
     /// Brings the replica as far as this client can see, starting afresh if it has fallen behind.
-    async fn catch_up(&self, replica: &mut Replica) -> Result<(), Unknown> {
+    async fn catch_up(&self, replica: &mut Replica) -> Result<(), CatalogError> {
         if replica.next > 0 && self.follow(replica).await? {
             return Ok(());
         }
@@ -304,13 +304,13 @@ impl FolderCatalog {
 
 #[async_trait]
 impl Catalog for FolderCatalog {
-    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         let mut replica = self.replica.lock().await;
         self.catch_up(&mut replica).await?;
         Ok(selectors.iter().flat_map(|selector| select(&replica.items, selector)).collect())
     }
 
-    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         let (mut replica, mut backoff) = (self.replica.lock().await, Backoff::up_to(LONGEST_PAUSE));
         // The caller has usually just read, and a replica that is behind only loses the race.
         if replica.next == 0 || !replica.meets(swap) {
@@ -336,11 +336,11 @@ impl Catalog for FolderCatalog {
         true
     }
 
-    async fn check_room(&self) -> Result<(), Unknown> {
+    async fn check_room(&self) -> Result<(), CatalogError> {
         self.reserve.check().await.map_err(|error| self.unknown("write to", &error))
     }
 
-    async fn sync(&self) -> Result<(), Unknown> {
+    async fn sync(&self) -> Result<(), CatalogError> {
         self.sync_entries().await.map_err(|error| self.unknown("sync", &error))
     }
 }

@@ -9,7 +9,7 @@ use sheaf_core::{RunId, SheafError};
 
 use super::Ledger;
 use super::transaction::{Key, Transaction};
-use crate::Unknown;
+use crate::CatalogError;
 
 /// A run, as one read of the catalog found it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -25,7 +25,7 @@ pub struct Sighting {
 
 impl Ledger {
     /// Every run in a folder's catalog. This may be stale.
-    pub async fn sightings(&self) -> Result<Vec<Sighting>, Unknown> {
+    pub async fn sightings(&self) -> Result<Vec<Sighting>, CatalogError> {
         let found = self.look(&[Key::all_runs(), Key::all_open(), Key::all_seen()]).await?;
         let (seen, mut sightings) = (found.seen()?, Vec::new());
         for (run, record) in found.runs()? {
@@ -36,7 +36,7 @@ impl Ledger {
     }
 
     /// Records that a run looked dead on this `date`.
-    pub async fn suspect(&self, sighting: &Sighting, date: u64) -> Result<(), Unknown> {
+    pub async fn suspect(&self, sighting: &Sighting, date: u64) -> Result<(), CatalogError> {
         let suspected = LastSeen { suspected: Some(date), ..sighting.seen };
         self.if_unchanged(sighting, |transaction| {
             transaction.put(&Key::seen(sighting.run), &suspected);
@@ -46,22 +46,26 @@ impl Ledger {
     }
 
     /// Makes a run's attempt fail. If the run is alive after all, it may go on to its next call.
-    pub async fn abort_silent(&self, sighting: &Sighting, why: &SheafError) -> Result<(), Unknown> {
+    pub async fn abort_silent(
+        &self,
+        sighting: &Sighting,
+        why: &SheafError,
+    ) -> Result<(), CatalogError> {
         let Some(OpenAttempt { id, .. }) = sighting.open else { return Ok(()) };
         let abort = |it: &mut Transaction| Self::settle(it, id, || Err(why.clone())).map(drop);
         self.if_unchanged(sighting, abort).await
     }
 
     /// Removes the records of a run. If it is alive after all, it is lost.
-    pub async fn forget_silent(&self, sighting: &Sighting) -> Result<(), Unknown> {
+    pub async fn forget_silent(&self, sighting: &Sighting) -> Result<(), CatalogError> {
         self.if_unchanged(sighting, |it| Self::forget(it, &sighting.job, sighting.run)).await
     }
 
     async fn if_unchanged(
         &self,
         Sighting { run, seen, open, job }: &Sighting,
-        change: impl Fn(&mut Transaction) -> Result<(), Unknown>,
-    ) -> Result<(), Unknown> {
+        change: impl Fn(&mut Transaction) -> Result<(), CatalogError>,
+    ) -> Result<(), CatalogError> {
         let mut keys = Self::keys_of(*run, None);
         keys.extend([Key::seen(*run).into(), Key::job(job).into()]);
         self.try_change(&keys, |transaction| {

@@ -3,18 +3,20 @@
 //! A member is added only while its attempt is open. So a draft none of whose members has an open
 //! attempt is abandoned, and anyone may remove it.
 
-use sheaf_core::draft::{DraftRecord, FIRST_REVISION, JobDraft, MAX_MEMBERS, Member, Revision};
+use sheaf_core::draft::{
+    DraftMember, DraftRecord, FIRST_REVISION, JobDraft, MAX_MEMBERS, Revision,
+};
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, FileName, Outcome, RunId, SheafError, Status};
 
 use super::transaction::{Key, Transaction};
 use super::{Ledger, interrupted};
-use crate::{Selector, Unknown};
+use crate::{CatalogError, Selector};
 
 /// How a draft begins.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Opening {
+pub struct OpenFlags {
     /// The file need not exist. Otherwise a missing one is [`Status::NotCommitted`].
     pub create: bool,
     /// The file must not exist. One that does is a [`Status::Conflict`].
@@ -28,7 +30,7 @@ pub struct DraftStart<'a> {
     /// The real file.
     pub real: &'a FileName,
     /// What the application asked for.
-    pub opening: Opening,
+    pub opening: OpenFlags,
     /// The real file's newest checkpoint when the attempt was opened.
     pub held: Option<&'a KeptCheckpoint>,
     /// An empty image, if the draft may have to start as one.
@@ -48,7 +50,7 @@ fn key_of(draft: RunId) -> Key<File> {
     Key::file(&FileName::of_draft(draft))
 }
 
-fn record_of(transaction: &Transaction, draft: RunId) -> Result<File, Unknown> {
+fn record_of(transaction: &Transaction, draft: RunId) -> Result<File, CatalogError> {
     Ok(transaction.get(&key_of(draft))?.unwrap_or_default())
 }
 
@@ -61,7 +63,7 @@ impl DraftStart<'_> {
         mut shared: File,
         now: u64,
     ) -> Result<(RunId, File), SheafError> {
-        let member = Member { owner, overlay: 0 };
+        let member = DraftMember { owner, overlay: 0 };
         let current = self.job.filter(|job| shared.is_current_draft(*job, real));
         if let Some((job, record)) = current.filter(|job| job.writes).zip(shared.draft.as_mut()) {
             self.check(true)?;
@@ -75,9 +77,9 @@ impl DraftStart<'_> {
         let is_base = |kept: &&KeptCheckpoint| {
             self.job.is_some() || self.held.is_some_and(|held| held.attempt == kept.attempt)
         };
-        let base = real.kept.iter().rfind(is_base).or(self.held);
+        let base = real.checkpoints.iter().rfind(is_base).or(self.held);
         let is_synced = current.and(shared.draft.as_ref()).is_some_and(|it| it.is_synced);
-        let inherited = shared.kept.last().filter(|_| is_synced).or(base);
+        let inherited = shared.checkpoints.last().filter(|_| is_synced).or(base);
         self.check(inherited.is_some())?;
         let inherited = inherited.filter(|_| !self.opening.truncate);
         let first = inherited.or(self.blank).expect("a file that may be new has a blank image");
@@ -91,16 +93,16 @@ impl DraftStart<'_> {
         let is_free = |job: &JobDraft| shared.draft.as_ref().is_none_or(|it| it.began < job.since);
         let id = self.job.filter(|job| job.writes && is_free(job)).map_or(owner, |job| job.id);
         let kept = vec![KeptCheckpoint { number: FIRST_REVISION, ..first.clone() }];
-        Ok((id, File { kept, draft: Some(record), ..File::default() }))
+        Ok((id, File { checkpoints: kept, draft: Some(record), ..File::default() }))
     }
 
     fn check(&self, exists: bool) -> Result<(), SheafError> {
         let file = self.real;
         match self.opening {
-            Opening { create: false, .. } if !exists => {
+            OpenFlags { create: false, .. } if !exists => {
                 Err(Status::NotCommitted.because(format!("there is no file {file}")))
             }
-            Opening { exclusive: true, .. } if exists => {
+            OpenFlags { exclusive: true, .. } if exists => {
                 Err(Status::Conflict.because(format!("there is already a file {file}")))
             }
             _ => Ok(()),
@@ -149,7 +151,7 @@ impl Ledger {
         &self,
         (owner, draft): (AttemptId, RunId),
         more_keys: &[Selector],
-        rule: impl Fn(&mut Transaction, &mut File) -> Result<(), Unknown>,
+        rule: impl Fn(&mut Transaction, &mut File) -> Result<(), CatalogError>,
     ) -> Result<Revision, SheafError> {
         self.change(&[&Self::draft_keys(owner, draft), more_keys].concat(), |transaction| {
             transaction.needs = Some(Copies::Quorum);
@@ -189,9 +191,9 @@ impl Ledger {
     ) -> Result<Revision, SheafError> {
         let rule = |_: &mut Transaction, file: &mut File| {
             if let Some(record) = &mut file.draft
-                && file.kept.last() == Some(&old.kept)
+                && file.checkpoints.last() == Some(&old.checkpoint)
             {
-                file.kept = vec![new.kept.clone()];
+                file.checkpoints = vec![new.checkpoint.clone()];
                 record.is_synced |= syncs;
                 let members = record.members.iter_mut();
                 members.filter(|it| it.owner == owner.run).for_each(|it| it.overlay = new.overlay);
@@ -217,7 +219,7 @@ impl Ledger {
             let source =
                 if is_synced && shared.is_current_draft(job, &real) { shared } else { real };
             if let (Some(new), [old], Some(record)) =
-                (source.kept.last(), &mut own.kept[..], &mut own.draft)
+                (source.checkpoints.last(), &mut own.checkpoints[..], &mut own.draft)
                 && new.root != old.root
             {
                 record.committed = Checkpoint(old.number.0 + 1);
@@ -238,11 +240,13 @@ impl Ledger {
             }
             match file.revision(draft, owner.run).zip(transaction.attempt(owner)?) {
                 // Another member may have committed it, and not yet know that this is durable.
-                Some((newest, _)) if newest.is_committed && newest.kept.number > FIRST_REVISION => {
+                Some((newest, _))
+                    if newest.is_committed && newest.checkpoint.number > FIRST_REVISION =>
+                {
                     transaction.needs = Some(Copies::Durable)
                 }
-                Some((newest, mut open)) if !open.holds.contains(&newest.kept) => {
-                    open.holds.push(newest.kept);
+                Some((newest, mut open)) if !open.holds.contains(&newest.checkpoint) => {
+                    open.holds.push(newest.checkpoint);
                     transaction.put(&Key::open(owner.run), &open);
                 }
                 _ => {}
@@ -270,9 +274,9 @@ impl Ledger {
             let keep = transaction.head()?.policy.map_or(u32::MAX, |policy| policy.keep);
             let outcome = Self::settle(transaction, owner, || match &mut draft.draft {
                 _ if !is_open => interrupted(owner),
-                Some(record) if is_member && record.committed < revision.kept.number => {
+                Some(record) if is_member && record.committed < revision.checkpoint.number => {
                     let report = apply(&mut file, record.base, keep)?;
-                    (record.base, record.committed) = (Some(owner), revision.kept.number);
+                    (record.base, record.committed) = (Some(owner), revision.checkpoint.number);
                     Ok(report)
                 }
                 Some(_) if is_member => Ok(Default::default()),
@@ -297,7 +301,7 @@ impl Ledger {
         owner: RunId,
         draft: RunId,
         spoils: bool,
-    ) -> Result<(), Unknown> {
+    ) -> Result<(), CatalogError> {
         self.try_change(&[key_of(draft).into()], |transaction| {
             let mut record = record_of(transaction, draft)?;
             if record.members().any(|member| member == owner) {
@@ -311,7 +315,7 @@ impl Ledger {
     }
 
     /// Removes a draft that was `found` to be abandoned, unless it has other members by now.
-    pub async fn remove_draft(&self, name: &FileName, found: &File) -> Result<(), Unknown> {
+    pub async fn remove_draft(&self, name: &FileName, found: &File) -> Result<(), CatalogError> {
         self.try_change(&[Key::file(name).into()], |transaction| {
             transaction.needs = Some(Copies::Durable);
             let record = transaction.get(&Key::file(name))?.unwrap_or_default();
@@ -326,7 +330,7 @@ impl Ledger {
     /// Whether an attempt is saving to a draft. Only a hint: of two that do, the second conflicts.
     pub async fn is_draft_busy(&self, draft: RunId) -> bool {
         let name = FileName::of_draft(draft);
-        let open = self.insist(|| self.open_attempts()).await;
+        let open = self.retry_forever(|| self.open_attempts()).await;
         open.iter().any(|open| open.file == name && matches!(open.purpose, Purpose::Save(_)))
     }
 }

@@ -9,7 +9,7 @@ use sheaf_core::{AttemptId, FileName};
 
 use super::Ledger;
 use super::transaction::{Key, Transaction, file_of, is_replicated};
-use crate::{Selector, Swap, Unknown};
+use crate::{CatalogError, Selector, Swap};
 
 /// How many entries past the known end of the log are asked for, in case it has grown.
 const READ_AHEAD: u64 = 4;
@@ -84,8 +84,8 @@ impl Reading {
     }
 }
 
-fn entries(found: &Transaction, after: u64, last: u64) -> Result<Vec<LogEntry>, Unknown> {
-    let missing = |index| Unknown::Unreachable(format!("its log lacks entry {index}"));
+fn entries(found: &Transaction, after: u64, last: u64) -> Result<Vec<LogEntry>, CatalogError> {
+    let missing = |index| CatalogError::Unreachable(format!("its log lacks entry {index}"));
     let entry = |index| found.get(&Key::log(index))?.ok_or_else(|| missing(index));
     (after..last).map(|before| entry(before + 1)).collect()
 }
@@ -94,25 +94,25 @@ impl Ledger {
     /// What a server's copy at `since` lacks. `keys` are records that have probably changed.
     ///
     /// # Errors
-    /// [`Unknown::Outdated`] if the catalog has lost changes that the copy has.
+    /// [`CatalogError::Outdated`] if the catalog has lost changes that the copy has.
     pub async fn changes_since(
         &self,
         since: LogPosition,
         keys: Vec<String>,
-    ) -> Result<CopyUpdate, Unknown> {
+    ) -> Result<CopyUpdate, CatalogError> {
         let whole = [Key::all_files(), Key::all_runs()];
         let reading = self.read_since(since, keys, (&[], &whole), is_replicated).await?;
         Ok(reading.into_changes(since))
     }
 
     /// As [`Self::changes_since`], for a copy that has lost its records.
-    pub async fn whole_copy(&self, since: LogPosition) -> Result<CopyUpdate, Unknown> {
+    pub async fn whole_copy(&self, since: LogPosition) -> Result<CopyUpdate, CatalogError> {
         Ok(self.read_whole(since, &[Key::all_files(), Key::all_runs()]).await?.into_changes(since))
     }
 
     /// Every file and every open attempt, checked against the servers. In a folder it is as new as
     /// the start of this call, and durable.
-    pub async fn snapshot(&self) -> Result<Snapshot, Unknown> {
+    pub async fn snapshot(&self) -> Result<Snapshot, CatalogError> {
         if self.catalog.is_in_folder() {
             self.catalog.swap(&Swap::default()).await?;
         }
@@ -124,13 +124,13 @@ impl Ledger {
 
     /// Brings `snapshot` up to date, at a cost that depends only on what has changed. The servers
     /// are not asked: see [`Self::make_durable`].
-    pub async fn update(&self, snapshot: &mut Snapshot) -> Result<Update, Unknown> {
+    pub async fn update(&self, snapshot: &mut Snapshot) -> Result<Update, CatalogError> {
         let (since, selectors) = (snapshot.head.position, [[Key::all_open()], [Key::all_files()]]);
         let is_file = |key: &str| file_of(key).is_some();
         let read = |at| self.read_since(at, Vec::new(), (&selectors[0], &selectors[1]), is_file);
         let reading = match read(since).await {
             // It is the snapshot that is from a catalog which has since been replaced.
-            Err(Unknown::Outdated(_)) => read(LogPosition::default()).await?,
+            Err(CatalogError::Outdated(_)) => read(LogPosition::default()).await?,
             reading => reading?,
         };
         let (mut files, open) = (reading.found.files()?, reading.found.open()?);
@@ -152,7 +152,7 @@ impl Ledger {
     }
 
     /// Makes sure that no recovery can go back to a state before `snapshot`.
-    pub async fn make_durable(&self, snapshot: &Snapshot) -> Result<(), Unknown> {
+    pub async fn make_durable(&self, snapshot: &Snapshot) -> Result<(), CatalogError> {
         self.replicate(&snapshot.head, Vec::new(), Copies::Durable).await.map(drop)
     }
 
@@ -164,7 +164,7 @@ impl Ledger {
         keys: Vec<String>,
         (always, whole): (&[Selector], &[Selector]),
         is_wanted: fn(&str) -> bool,
-    ) -> Result<Reading, Unknown> {
+    ) -> Result<Reading, CatalogError> {
         let (mut keys, mut last) = (BTreeSet::from_iter(keys), since.index + READ_AHEAD);
         // Each read names more keys than the last, until one has all that changed before it.
         loop {
@@ -189,7 +189,11 @@ impl Ledger {
         }
     }
 
-    async fn read_whole(&self, since: LogPosition, all: &[Selector]) -> Result<Reading, Unknown> {
+    async fn read_whole(
+        &self,
+        since: LogPosition,
+        all: &[Selector],
+    ) -> Result<Reading, CatalogError> {
         let (found, head) = self.look_beyond(since, &[&[Key::all_log()], all].concat()).await?;
         let index = head.position.index;
         let after = head.trimmed.max(index.saturating_sub(KEPT_CHANGES as u64));
@@ -201,10 +205,10 @@ impl Ledger {
         &self,
         since: LogPosition,
         selectors: &[Selector],
-    ) -> Result<(Transaction, Head), Unknown> {
+    ) -> Result<(Transaction, Head), CatalogError> {
         let found = self.look(selectors).await?;
         if !found.continues(since)? {
-            return Err(Unknown::Outdated(format!("it lacks change {}", since.index)));
+            return Err(CatalogError::Outdated(format!("it lacks change {}", since.index)));
         }
         found.head().map(|head| (found, head))
     }

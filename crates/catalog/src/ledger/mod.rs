@@ -10,7 +10,7 @@
 //! | `head`, `log/<index>` | the [log of changes](sheaf_core::catalog_log) | its nonces |
 //! | `duty` | [`MaintenanceOwner`] | |
 //!
-//! A method that returns [`Unknown`] tries once. The others wait, logging why, until the catalog
+//! A method that returns [`CatalogError`] tries once. The others wait, logging why, until the catalog
 //! has answered: not knowing is never turned into an outcome. An answer counts only once the
 //! servers have [replicated](replication) it.
 
@@ -37,13 +37,13 @@ use sheaf_core::{AttemptId, Call, Epoch, FileName, Outcome, RunId, ServerId, She
 use sheaf_net::Host;
 
 pub use self::dead_runs::Sighting;
-pub use self::draft::{DraftStart, Opening};
+pub use self::draft::{DraftStart, OpenFlags};
 pub use self::feed::{CopyUpdate, Snapshot, Update};
 pub use self::read_only::allows_reading;
 pub use self::recovery::Recovery;
 pub use self::replication::Replicas;
 use self::transaction::{Key, Transaction};
-use crate::{Catalog, Selector, Unknown};
+use crate::{Catalog, CatalogError, Selector};
 
 /// The catalog, in Sheaf's own terms.
 #[derive(Clone)]
@@ -97,7 +97,7 @@ impl Ledger {
         job: &str,
         run: RunId,
         address: Option<&str>,
-    ) -> Result<u64, Unknown> {
+    ) -> Result<u64, CatalogError> {
         let record = Run::new(job);
         self.try_change(&[Key::run(run).into(), Key::job(job).into()], |transaction| {
             let known = transaction.get(&Key::run(run))?;
@@ -105,7 +105,9 @@ impl Ledger {
                 transaction.put(&Key::run(run), &record);
             }
             // A lost run's name may have passed to another.
-            if let Some(address) = address.filter(|_| known.is_none_or(|r| r.fate.lost.is_none())) {
+            if let Some(address) =
+                address.filter(|_| known.is_none_or(|r| r.outcomes.lost.is_none()))
+            {
                 transaction.put(&Key::job(job), &Rendezvous { run, address: address.to_owned() });
             }
             transaction.needs = Some(Copies::Few);
@@ -116,23 +118,27 @@ impl Ledger {
 
     /// Whether the catalog may have lost the rendezvous of a run that was started in `generation`.
     /// One that another run has replaced is not lost.
-    pub async fn may_lack_rendezvous(&self, run: RunId, generation: u64) -> Result<bool, Unknown> {
+    pub async fn may_lack_rendezvous(
+        &self,
+        run: RunId,
+        generation: u64,
+    ) -> Result<bool, CatalogError> {
         let found = self.look(&[Key::run(run).into()]).await?;
         Ok(found.head()?.position.generation != generation || found.get(&Key::run(run))?.is_none())
     }
 
     /// Where the last run of `job` gathered.
-    pub async fn rendezvous(&self, job: &str) -> Result<Option<Rendezvous>, Unknown> {
+    pub async fn rendezvous(&self, job: &str) -> Result<Option<Rendezvous>, CatalogError> {
         self.look(&[Key::job(job).into()]).await?.get(&Key::job(job))
     }
 
     /// Forgets a run. The caller vouches that none of its ranks will ask for an outcome again.
-    pub async fn forget_run(&self, job: &str, run: RunId) -> Result<(), Unknown> {
+    pub async fn forget_run(&self, job: &str, run: RunId) -> Result<(), CatalogError> {
         let keys = [Key::run(run).into(), Key::open(run).into(), Key::job(job).into()];
         self.try_change(&keys, |transaction| Self::forget(transaction, job, run)).await
     }
 
-    fn forget(transaction: &mut Transaction, job: &str, run: RunId) -> Result<(), Unknown> {
+    fn forget(transaction: &mut Transaction, job: &str, run: RunId) -> Result<(), CatalogError> {
         transaction.remove(&Key::run(run));
         transaction.close_attempt(run)?;
         if transaction.get(&Key::job(job))?.is_some_and(|found| found.run == run) {
@@ -145,7 +151,7 @@ impl Ledger {
     /// is refused now, and does not wait at its commit, if too few servers can take copies.
     ///
     /// # Errors
-    /// Among others, [`Unknown::NoQuorum`] as a failure. The caller may then try again.
+    /// Among others, [`CatalogError::NoQuorum`] as a failure. The caller may then try again.
     pub async fn open(
         &self,
         id: AttemptId,
@@ -161,7 +167,7 @@ impl Ledger {
             if matches!(purpose, Purpose::Load(_)) { Copies::Quorum } else { Copies::Durable };
         let rule = |transaction: &mut Transaction| {
             transaction.needs = Some(Copies::Quorum);
-            if let Some(outcome) = transaction.run(id.run)?.fate.outcome(id.call) {
+            if let Some(outcome) = transaction.run(id.run)?.outcomes.outcome(id.call) {
                 let over = Status::Invalid.because(format!("attempt {id} is already over"));
                 return Ok(outcome.and(Err(over)));
             }
@@ -187,9 +193,9 @@ impl Ledger {
             Ok(holds.map(|holds| Opened { holds, policy, file_policy }))
         };
         let keys = Self::keys_of(id.run, Some(file));
-        self.insist(|| async {
+        self.retry_forever(|| async {
             match self.try_change(&keys, &rule).await {
-                Err(Unknown::NoQuorum) => Ok(Err(Unknown::NoQuorum.into())),
+                Err(CatalogError::NoQuorum) => Ok(Err(CatalogError::NoQuorum.into())),
                 answer => answer,
             }
         })
@@ -198,7 +204,7 @@ impl Ledger {
 
     /// Renews an attempt's lease, and fences `epochs`. Says whether it is still open.
     pub async fn renew(&self, id: AttemptId, epochs: &BTreeSet<Epoch>) -> bool {
-        self.insist(|| self.try_renew(id, epochs)).await
+        self.retry_forever(|| self.try_renew(id, epochs)).await
     }
 
     /// As [`Self::renew`], but tries once.
@@ -206,7 +212,7 @@ impl Ledger {
         &self,
         id: AttemptId,
         epochs: &BTreeSet<Epoch>,
-    ) -> Result<bool, Unknown> {
+    ) -> Result<bool, CatalogError> {
         self.try_change(&[Key::open(id.run).into()], |transaction| {
             let Some(mut open) = transaction.attempt(id)? else { return Ok(false) };
             open.fenced.extend(epochs);
@@ -223,7 +229,7 @@ impl Ledger {
 
     /// Has an open attempt hold a checkpoint as it is now, which repair may have changed, and gives
     /// that. Gives nothing, and changes nothing, if the checkpoint is no longer kept.
-    pub async fn hold_anew(
+    pub async fn refresh_hold(
         &self,
         id: AttemptId,
         file: &FileName,
@@ -240,7 +246,10 @@ impl Ledger {
     }
 
     /// The fenced epochs of an attempt, or `None` if it is not open.
-    pub async fn fences(&self, attempt: AttemptId) -> Result<Option<BTreeSet<Epoch>>, Unknown> {
+    pub async fn fences(
+        &self,
+        attempt: AttemptId,
+    ) -> Result<Option<BTreeSet<Epoch>>, CatalogError> {
         let open = self.look(&[Key::open(attempt.run).into()]).await?.attempt(attempt)?;
         Ok(open.map(|open| open.fenced))
     }
@@ -303,12 +312,12 @@ impl Ledger {
         id: AttemptId,
         proposed: &Outcome,
         outcome: impl FnOnce() -> Outcome,
-    ) -> Result<Outcome, Unknown> {
+    ) -> Result<Outcome, CatalogError> {
         let outcome = Self::settle(transaction, id, outcome)?;
         if proposed.is_err() && outcome.is_err() {
             transaction.needs = Some(Copies::Few);
             let run = transaction.run(id.run)?;
-            if run.fate.lost.is_some() && !self.catalog.is_in_folder() {
+            if run.outcomes.lost.is_some() && !self.catalog.is_in_folder() {
                 transaction.put(&Key::run(id.run), &Run { ended_by_coordinator: true, ..run });
             }
         }
@@ -319,10 +328,10 @@ impl Ledger {
         transaction: &mut Transaction,
         id: AttemptId,
         outcome: impl FnOnce() -> Outcome,
-    ) -> Result<Outcome, Unknown> {
+    ) -> Result<Outcome, CatalogError> {
         let mut run = transaction.run(id.run)?;
-        let is_settled = run.fate.outcome(id.call).is_some();
-        let outcome = run.fate.decide(id.call, outcome);
+        let is_settled = run.outcomes.outcome(id.call).is_some();
+        let outcome = run.outcomes.decide(id.call, outcome);
         if !is_settled {
             transaction.put(&Key::run(id.run), &run);
             transaction.close_attempt(id.run)?;
@@ -333,19 +342,19 @@ impl Ledger {
 
     /// Declares a run lost, which aborts its open attempt if that has not won its commit. `id` is
     /// the call whose outcome the caller is going to take from the result.
-    pub async fn give_up(&self, id: AttemptId, reason: &str) -> Result<RunOutcomes, Unknown> {
+    pub async fn give_up(&self, id: AttemptId, reason: &str) -> Result<RunOutcomes, CatalogError> {
         // A commit that is durable already need not wait for copies of this change.
         let most =
             if self.has_durable_commit(id).await? { Copies::Quorum } else { Copies::Durable };
         self.try_change(&Self::keys_of(id.run, None), |transaction| {
             let mut record = transaction.run(id.run)?;
-            transaction.is_final = record.fate.lost.is_some();
-            record.fate.give_up(reason);
+            transaction.is_final = record.outcomes.lost.is_some();
+            record.outcomes.give_up(reason);
             transaction.put(&Key::run(id.run), &record);
             transaction.close_attempt(id.run)?;
             transaction.needs =
-                Some(copies_for(id, record.fate.outcome(id.call).as_ref()).min(most));
-            Ok(record.fate)
+                Some(copies_for(id, record.outcomes.outcome(id.call).as_ref()).min(most));
+            Ok(record.outcomes)
         })
         .await
     }
@@ -357,26 +366,26 @@ impl Ledger {
         run: RunId,
         knows: &RunOutcomes,
         reason: &str,
-    ) -> Result<RunOutcomes, Unknown> {
+    ) -> Result<RunOutcomes, CatalogError> {
         self.try_change(&Self::keys_of(run, None), |transaction| {
             let mut record = transaction.run(run)?;
-            (record.fate.decided, record.ended_by_coordinator) = (knows.decided.clone(), true);
-            record.fate.give_up(reason);
+            (record.outcomes.decided, record.ended_by_coordinator) = (knows.decided.clone(), true);
+            record.outcomes.give_up(reason);
             transaction.put(&Key::run(run), &record);
             transaction.close_attempt(run)?;
-            Ok(record.fate)
+            Ok(record.outcomes)
         })
         .await
     }
 
     /// The fate of a run that its coordinator has ended. No server need vouch for that.
-    pub async fn fate_if_ended(&self, run: RunId) -> Result<Option<RunOutcomes>, Unknown> {
+    pub async fn outcomes_if_ended(&self, run: RunId) -> Result<Option<RunOutcomes>, CatalogError> {
         let record = self.look(&[Key::run(run).into()]).await?.get(&Key::run(run))?;
-        Ok(record.filter(|record| record.ended_by_coordinator).map(|record| record.fate))
+        Ok(record.filter(|record| record.ended_by_coordinator).map(|record| record.outcomes))
     }
 
     /// Makes another run's attempt fail, if it is still open. That run may go on to its next call.
-    pub async fn abort(&self, id: AttemptId, failure: &SheafError) -> Result<(), Unknown> {
+    pub async fn abort(&self, id: AttemptId, failure: &SheafError) -> Result<(), CatalogError> {
         self.try_change(&Self::keys_of(id.run, None), |transaction| {
             if transaction.attempt(id)?.is_some() {
                 Self::settle(transaction, id, || Err(failure.clone()))?.ok();
@@ -388,13 +397,13 @@ impl Ledger {
 
     /// Why a run is lost, if the catalog says that it is. This is only a hint, since no server has
     /// vouched for it: an outcome must come from [`Self::give_up`].
-    pub async fn peek_loss(&self, run: RunId) -> Result<Option<String>, Unknown> {
+    pub async fn peek_loss(&self, run: RunId) -> Result<Option<String>, CatalogError> {
         let record = self.read(&[Key::run(run).into()]).await?.get(&Key::run(run))?;
-        Ok(record.and_then(|record| record.fate.lost))
+        Ok(record.and_then(|record| record.outcomes.lost))
     }
 
     /// A file's record, which is empty if there is no such file.
-    pub async fn file(&self, name: &FileName) -> Result<File, Unknown> {
+    pub async fn file(&self, name: &FileName) -> Result<File, CatalogError> {
         self.try_change(&[Key::file(name).into()], |transaction| {
             transaction.needs = Some(Copies::Quorum);
             Ok(transaction.get(&Key::file(name))?.unwrap_or_default())
@@ -406,14 +415,15 @@ impl Ledger {
     pub async fn file_with_newest(
         &self,
         id: AttemptId,
-    ) -> Result<Option<(FileName, File)>, Unknown> {
-        let is_newest = |file: &File| file.kept.last().is_some_and(|kept| kept.attempt == id);
+    ) -> Result<Option<(FileName, File)>, CatalogError> {
+        let is_newest =
+            |file: &File| file.checkpoints.last().is_some_and(|kept| kept.attempt == id);
         let mut files = self.look(&[Key::all_files()]).await?.files()?.into_iter();
         Ok(files.find(|(name, file)| name.draft_owner().is_none() && is_newest(file)))
     }
 
     /// Removes a file's record, if there is one.
-    pub async fn remove(&self, file: &FileName) -> Result<(), Unknown> {
+    pub async fn remove(&self, file: &FileName) -> Result<(), CatalogError> {
         self.try_change(&[Key::file(file).into()], |transaction| {
             transaction.remove(&Key::file(file));
             transaction.needs = Some(Copies::Durable);
@@ -427,11 +437,11 @@ impl Ledger {
         &self,
         file: &FileName,
         newest: AttemptId,
-    ) -> Result<File, Unknown> {
+    ) -> Result<File, CatalogError> {
         self.try_change(&[Key::file(file).into()], |transaction| {
             transaction.needs = Some(Copies::Durable);
             let found = transaction.get(&Key::file(file))?.unwrap_or_default();
-            if found.kept.last().is_some_and(|kept| kept.attempt != newest) {
+            if found.checkpoints.last().is_some_and(|kept| kept.attempt != newest) {
                 return Ok(found);
             }
             transaction.remove(&Key::file(file));
@@ -441,7 +451,7 @@ impl Ledger {
     }
 
     /// The attempts in progress. Cheap enough to ask for every second.
-    pub async fn open_attempts(&self) -> Result<Vec<OpenAttempt>, Unknown> {
+    pub async fn open_attempts(&self) -> Result<Vec<OpenAttempt>, CatalogError> {
         self.look(&[Key::all_open()]).await?.open()
     }
 
@@ -449,7 +459,7 @@ impl Ledger {
     pub async fn change_policy(
         &self,
         change: impl Fn(Option<Policy>) -> Option<Policy> + Sync,
-    ) -> Result<Option<Policy>, Unknown> {
+    ) -> Result<Option<Policy>, CatalogError> {
         self.try_change(&[], |transaction| {
             let head = transaction.head()?;
             let policy = change(head.policy.clone());
@@ -465,11 +475,11 @@ impl Ledger {
     }
 
     /// Takes or renews the keeper's duty, if it is free, is ours, or is still as `lapsed`.
-    pub async fn claim_duty(
+    pub async fn claim_maintenance(
         &self,
         server: ServerId,
         lapsed: Option<MaintenanceOwner>,
-    ) -> Result<MaintenanceOwner, Unknown> {
+    ) -> Result<MaintenanceOwner, CatalogError> {
         self.try_change(&[Key::duty().into()], |transaction| {
             let duty = match transaction.get(&Key::duty())? {
                 Some(duty) if duty.server != server && Some(duty) != lapsed => duty,
@@ -485,7 +495,7 @@ impl Ledger {
     }
 
     /// Every run on record.
-    pub async fn runs(&self) -> Result<Vec<(RunId, Run)>, Unknown> {
+    pub async fn runs(&self) -> Result<Vec<(RunId, Run)>, CatalogError> {
         self.look(&[Key::all_runs()]).await?.runs()
     }
 

@@ -15,25 +15,25 @@ use sheaf_core::{RunId, SheafError, Status};
 
 use super::Ledger;
 use super::transaction::{FILES, Key};
-use crate::{Catalog, Item, Memory, Selector, Swap, Unknown};
+use crate::{Catalog, CatalogError, Item, MemoryCatalog, Selector, Swap};
 
 /// The folder's catalog, until it is told why that cannot be written.
 pub(super) struct Fallback {
     folder: Arc<dyn Catalog>,
-    refusal: Mutex<Option<SheafError>>,
-    memory: Memory,
+    read_only_reason: Mutex<Option<SheafError>>,
+    memory: MemoryCatalog,
 }
 
 impl Fallback {
-    fn refusal(&self) -> Option<SheafError> {
-        self.refusal.lock().clone()
+    fn read_only_reason(&self) -> Option<SheafError> {
+        self.read_only_reason.lock().clone()
     }
 }
 
 #[async_trait]
 impl Catalog for Fallback {
-    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
-        if self.refusal().is_none() {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
+        if self.read_only_reason().is_none() {
             return self.folder.read(selectors).await;
         }
         let (of_files, own): (Vec<_>, Vec<_>) =
@@ -47,10 +47,12 @@ impl Catalog for Fallback {
         Ok(items)
     }
 
-    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
-        let Some(refusal) = self.refusal() else { return self.folder.swap(swap).await };
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
+        let Some(read_only_reason) = self.read_only_reason() else {
+            return self.folder.swap(swap).await;
+        };
         if swap.write.iter().any(|(key, _)| key.starts_with(FILES)) {
-            return Err(Unknown::Refused(refusal));
+            return Err(CatalogError::Refused(read_only_reason));
         }
         let mut own = swap.clone();
         own.expect.retain(|(key, _)| !key.starts_with(FILES));
@@ -64,13 +66,13 @@ impl Catalog for Fallback {
         true
     }
 
-    async fn check_room(&self) -> Result<(), Unknown> {
+    async fn check_room(&self) -> Result<(), CatalogError> {
         self.folder.check_room().await
     }
 
-    async fn sync(&self) -> Result<(), Unknown> {
+    async fn sync(&self) -> Result<(), CatalogError> {
         // A read-only mount may refuse this too.
-        self.folder.sync().await.or_else(|why| self.refusal().map(drop).ok_or(why))
+        self.folder.sync().await.or_else(|why| self.read_only_reason().map(drop).ok_or(why))
     }
 }
 
@@ -86,20 +88,21 @@ impl Ledger {
         if !self.catalog.is_in_folder() {
             return self.clone();
         }
-        let (refusal, memory) = Default::default();
-        let fallback = Arc::new(Fallback { folder: self.catalog.clone(), refusal, memory });
+        let (read_only_reason, memory) = Default::default();
+        let fallback =
+            Arc::new(Fallback { folder: self.catalog.clone(), read_only_reason, memory });
         Self { catalog: fallback.clone(), fallback: Some(fallback), ..self.clone() }
     }
 
-    fn set_refusal(&self, refusal: Option<SheafError>) {
+    fn set_read_only_reason(&self, read_only_reason: Option<SheafError>) {
         if let Some(fallback) = &self.fallback {
-            *fallback.refusal.lock() = refusal;
+            *fallback.read_only_reason.lock() = read_only_reason;
         }
     }
 
     /// Records a new run in a folder, unless there would be no room for its outcomes. A run would
     /// have to wait for that room, where one that is refused here can still read.
-    pub async fn start_run_in_folder(&self, job: &str, run: RunId) -> Result<(), Unknown> {
+    pub async fn start_run_in_folder(&self, job: &str, run: RunId) -> Result<(), CatalogError> {
         self.catalog.check_room().await?;
         self.start_run(job, run, None).await?;
         // A folder's first entry is what makes the reserve.
@@ -107,24 +110,25 @@ impl Ledger {
     }
 
     /// Starts a run that the folder has refused to record. The ledger must have a fallback.
-    pub async fn run_in_memory(&self, job: &str, run: RunId, refusal: SheafError) {
-        self.set_refusal(Some(refusal));
-        self.insist(|| self.start_run(job, run, None)).await;
+    pub async fn run_in_memory(&self, job: &str, run: RunId, read_only_reason: SheafError) {
+        self.set_read_only_reason(Some(read_only_reason));
+        self.retry_forever(|| self.start_run(job, run, None)).await;
     }
 
     /// Fails if `run` is in memory, unless that was for lack of space and it can be recorded now.
     /// Such a run must have only one rank, and that rank must ask the folder if it loses its leader.
     pub(super) async fn leave_memory(&self, run: RunId) -> Result<(), SheafError> {
-        let (Some(fallback), Some(refusal)) = (&self.fallback, self.refusal()) else {
+        let (Some(fallback), Some(read_only_reason)) = (&self.fallback, self.read_only_reason())
+        else {
             return Ok(());
         };
         let record = self.look(&[Key::run(run).into()]).await?.run(run)?;
-        if refusal.status != Status::NoSpace || record.fate.lost.is_some() {
-            return Err(refusal);
+        if read_only_reason.status != Status::NoSpace || record.outcomes.lost.is_some() {
+            return Err(read_only_reason);
         }
         let folder = Self::new(&self.host, fallback.folder.clone());
         folder.start_run_in_folder(&record.job, run).await?;
-        self.set_refusal(None);
+        self.set_read_only_reason(None);
         Ok(())
     }
 
@@ -138,20 +142,22 @@ impl Ledger {
             self.catalog.swap(&Swap::default()).await
         };
         match write.await {
-            Err(Unknown::Refused(refusal)) if allows_reading(&refusal) => self.read_only(refusal),
+            Err(CatalogError::Refused(read_only_reason)) if allows_reading(&read_only_reason) => {
+                self.read_only(read_only_reason)
+            }
             _ => self.clone(),
         }
     }
 
-    /// A ledger of the same folder that only reads, and answers any change with `refusal`.
-    fn read_only(&self, refusal: SheafError) -> Self {
+    /// A ledger of the same folder that only reads, and answers any change with `read_only_reason`.
+    fn read_only(&self, read_only_reason: SheafError) -> Self {
         let ledger = self.with_fallback();
-        ledger.set_refusal(Some(refusal));
+        ledger.set_read_only_reason(Some(read_only_reason));
         ledger
     }
 
     /// Why this ledger only reads, if it does.
-    pub fn refusal(&self) -> Option<SheafError> {
-        self.fallback.as_ref()?.refusal()
+    pub fn read_only_reason(&self) -> Option<SheafError> {
+        self.fallback.as_ref()?.read_only_reason()
     }
 }

@@ -7,7 +7,7 @@ use sheaf_core::catalog_log::{Head, History, LogEntry, LogPosition, Policy};
 
 use super::Ledger;
 use super::transaction::{Key, Transaction, is_replicated};
-use crate::Unknown;
+use crate::CatalogError;
 
 /// The most keys that are removed in one swap.
 const BATCH: usize = 4096;
@@ -27,22 +27,22 @@ impl Ledger {
         cluster: &str,
         incarnation: u64,
         positions: &[LogPosition],
-    ) -> Result<bool, Unknown> {
+    ) -> Result<bool, CatalogError> {
         let found = self.read(&Key::log_at(positions)).await?;
         let head = found.head()?;
-        head.require_cluster(cluster).map_err(Unknown::Foreign)?;
+        head.require_cluster(cluster).map_err(CatalogError::Foreign)?;
         let is_verified = head.verified == Some(incarnation);
         let agrees = |at| if is_verified { found.continues(at) } else { found.includes(at) };
         positions.iter().try_fold(head.outdated.is_none(), |so_far, at| Ok(so_far && agrees(*at)?))
     }
 
     /// Why the catalog must not be used, if that is so.
-    pub async fn why_outdated(&self) -> Result<Option<String>, Unknown> {
+    pub async fn why_outdated(&self) -> Result<Option<String>, CatalogError> {
         Ok(self.read(&[]).await?.head()?.outdated)
     }
 
     /// Stops all use of the catalog, in order to recover it.
-    pub async fn begin_recovery(&self) -> Result<Recovery<'_>, Unknown> {
+    pub async fn begin_recovery(&self) -> Result<Recovery<'_>, CatalogError> {
         let mark = format!("recovery {:016x} has begun and not finished", self.host.random());
         loop {
             let mut transaction = self.read(&[]).await?;
@@ -54,7 +54,7 @@ impl Ledger {
         }
     }
 
-    async fn swap_with_head(&self, transaction: Transaction) -> Result<bool, Unknown> {
+    async fn swap_with_head(&self, transaction: Transaction) -> Result<bool, CatalogError> {
         self.catalog.swap(&transaction.into_swap(&[Key::head().into()])).await
     }
 }
@@ -66,11 +66,11 @@ impl Recovery<'_> {
     }
 
     /// Applies `change`, provided that the catalog still has this recovery's mark.
-    async fn step(&self, change: impl Fn(&mut Transaction)) -> Result<(), Unknown> {
+    async fn step(&self, change: impl Fn(&mut Transaction)) -> Result<(), CatalogError> {
         loop {
             let mut transaction = self.ledger.read(&[]).await?;
             if transaction.head()?.outdated.as_ref() != Some(&self.mark) {
-                return Err(Unknown::Unreachable("it was changed during the recovery".into()));
+                return Err(CatalogError::Unreachable("it was changed during the recovery".into()));
             }
             // A swap may be applied again much later. One that clears would then remove what has
             // been restored since, unless each step makes the versions of the earlier ones stale.
@@ -84,7 +84,7 @@ impl Recovery<'_> {
 
     /// Removes every file, run, open attempt and log entry. The attempts are not brought back: they
     /// fail, since their fences and holds are lost.
-    pub async fn clear(&self) -> Result<(), Unknown> {
+    pub async fn clear(&self) -> Result<(), CatalogError> {
         let all = [Key::all_files(), Key::all_runs(), Key::all_open(), Key::all_log()];
         let items = self.ledger.catalog.read(&all).await?;
         for batch in items.chunks(BATCH) {
@@ -95,7 +95,7 @@ impl Recovery<'_> {
     }
 
     /// Writes one page of a server's copy.
-    pub async fn restore(&self, records: &[(String, bytes::Bytes)]) -> Result<(), Unknown> {
+    pub async fn restore(&self, records: &[(String, bytes::Bytes)]) -> Result<(), CatalogError> {
         let records = records.iter().filter(|(key, _)| is_replicated(key));
         let writes = || records.clone().map(|(key, value)| (key.clone(), Some(value.to_vec())));
         self.step(|transaction| transaction.changed.extend(writes())).await
@@ -109,7 +109,7 @@ impl Recovery<'_> {
         policy: Option<Policy>,
         newest: u64,
         incarnation: u64,
-    ) -> Result<(), Unknown> {
+    ) -> Result<(), CatalogError> {
         let position = LogPosition { generation: newest + 1, ..history.position() };
         let trimmed = history.index - history.nonces.len() as u64;
         self.step(|transaction| {

@@ -18,7 +18,7 @@ use sheaf_net::InjectedBug;
 
 use super::transaction::Key;
 use super::{Ledger, copies_for};
-use crate::Unknown;
+use crate::CatalogError;
 
 /// How often a caller that reaches too few servers looks whether the catalog knows of more copies.
 const LOOKS: u32 = 8;
@@ -55,11 +55,11 @@ impl Ledger {
         head: &Head,
         keys: Vec<String>,
         needed: Copies,
-    ) -> Result<Copies, Unknown> {
+    ) -> Result<Copies, CatalogError> {
         let replicas =
             self.replicas.as_ref().filter(|_| !self.host.flawed(InjectedBug::NoReplication));
         let Some((replicas, limit)) = replicas else { return Ok(Copies::Durable) };
-        head.require_cluster(replicas.cluster()).map_err(Unknown::Foreign)?;
+        head.require_cluster(replicas.cluster()).map_err(CatalogError::Foreign)?;
         let (position, parity) = (head.position, head.policy.as_ref().map(|policy| policy.parity));
         let (is_own_change, request) = (!keys.is_empty(), Replicate { position, keys });
         // A verified catalog is as good as a quorum, so only durability is worth a long wait.
@@ -86,7 +86,7 @@ impl Ledger {
             }
             self.host.sleep(*limit / LOOKS).await;
         }
-        Err(Unknown::NoQuorum)
+        Err(CatalogError::NoQuorum)
     }
 
     /// Checks that the catalog still includes `ours`, and all that the `others` have. A server that
@@ -96,27 +96,27 @@ impl Ledger {
         &self,
         ours: LogPosition,
         others: &[LogPosition],
-    ) -> Result<Head, Unknown> {
+    ) -> Result<Head, CatalogError> {
         let found = self.look(&Key::log_at(&[&[ours], others].concat())).await?;
         if found.head()?.position.generation != ours.generation || !found.continues(ours)? {
-            return Err(Unknown::Unreachable("it was restored or recovered just now".into()));
+            return Err(CatalogError::Unreachable("it was restored or recovered just now".into()));
         }
         for &other in others {
             if !found.continues(other)? {
                 let why = format!("it lacks change {}, which a server has", other.index);
-                return Err(Unknown::Outdated(why));
+                return Err(CatalogError::Outdated(why));
             }
         }
         found.head()
     }
 
     /// Whether attempt `id` has committed, in the part of the log that is known to be durable.
-    pub(super) async fn has_durable_commit(&self, id: AttemptId) -> Result<bool, Unknown> {
+    pub(super) async fn has_durable_commit(&self, id: AttemptId) -> Result<bool, CatalogError> {
         if self.replicas.is_none() || self.catalog.is_in_folder() {
             return Ok(false);
         }
         let mut found = self.look(&[Key::run(id.run).into()]).await?;
-        let (head, outcome) = (found.head()?, found.run(id.run)?.fate.outcome(id.call));
+        let (head, outcome) = (found.head()?, found.run(id.run)?.outcomes.outcome(id.call));
         // The entries that a recovery writes name no attempts, and it knows of no copies.
         if copies_for(id, outcome.as_ref()) < Copies::Durable
             || head.copied == 0
@@ -127,9 +127,11 @@ impl Ledger {
         let later: Vec<_> = (head.copied + 1..=head.position.index).map(Key::log).collect();
         let found = self.look(&later.iter().cloned().map(Into::into).collect::<Vec<_>>()).await?;
         let is_other = |key| {
-            Ok::<_, Unknown>(found.get(key)?.is_some_and(|entry: LogEntry| entry.ended != Some(id)))
+            Ok::<_, CatalogError>(
+                found.get(key)?.is_some_and(|entry: LogEntry| entry.ended != Some(id)),
+            )
         };
-        later.iter().try_fold(true, |so_far, key| Ok::<_, Unknown>(so_far && is_other(key)?))
+        later.iter().try_fold(true, |so_far, key| Ok::<_, CatalogError>(so_far && is_other(key)?))
     }
 
     /// Fails unless the catalog shows that these `commits`, which it had at `ours`, are durable. A
@@ -139,36 +141,36 @@ impl Ledger {
         &self,
         ours: LogPosition,
         commits: &[AttemptId],
-    ) -> Result<(), Unknown> {
+    ) -> Result<(), CatalogError> {
         if commits.is_empty() {
             return Ok(());
         }
         let runs = commits.iter().map(|id| Key::run(id.run).into());
         let found = self.look(&Vec::from_iter(runs.chain([Key::all_log()]))).await?;
         if !found.includes(ours)? {
-            return Err(Unknown::Unreachable("it was restored or recovered just now".into()));
+            return Err(CatalogError::Unreachable("it was restored or recovered just now".into()));
         }
         let head = found.head()?;
         for index in head.copied.max(head.trimmed) + 1..=ours.index {
             let ended = found.get(&Key::log(index))?.and_then(|entry| entry.ended);
             let Some(id) = ended.filter(|id| commits.contains(id)) else { continue };
             // A run goes on to another call, or leaves, only once it has seen its commit durable.
-            let decided = found.get(&Key::run(id.run))?.and_then(|run| run.fate.decided);
+            let decided = found.get(&Key::run(id.run))?.and_then(|run| run.outcomes.decided);
             if decided.is_some_and(|(call, _)| call == id.call) {
-                return Err(Unknown::NoQuorum);
+                return Err(CatalogError::NoQuorum);
             }
         }
         Ok(())
     }
 
     /// Succeeds if all that the catalog has now is durable.
-    pub async fn require_durable(&self) -> Result<(), Unknown> {
+    pub async fn require_durable(&self) -> Result<(), CatalogError> {
         self.replicate(&self.look(&[]).await?.head()?, Vec::new(), Copies::Durable).await.map(drop)
     }
 
     /// Logs a change that changes nothing, and gives a position that includes it. Only a server
     /// that follows this very catalog can reach that position.
-    pub async fn fresh_position(&self) -> Result<LogPosition, Unknown> {
+    pub async fn fresh_position(&self) -> Result<LogPosition, CatalogError> {
         self.try_change(&[], |transaction| {
             (transaction.entry, transaction.needs) =
                 (Some(LogEntry::default()), Some(Copies::Durable));
@@ -185,7 +187,7 @@ impl Ledger {
         cluster: &str,
         position: LogPosition,
         why: &str,
-    ) -> Result<bool, Unknown> {
+    ) -> Result<bool, CatalogError> {
         let keys = [Key::head().into(), Key::log(position.index).into()];
         self.try_change(&keys, |transaction| {
             let head = transaction.head()?;
@@ -204,7 +206,7 @@ impl Ledger {
     ///
     /// A server whose position has been trimmed away accepts the catalog unchecked. So trimming
     /// needs a quorum: a catalog that was rolled back must never get that far.
-    pub async fn tend_log(&self) -> Result<(), Unknown> {
+    pub async fn maintain_log(&self) -> Result<(), CatalogError> {
         /// The most entries that are removed at a time.
         const BATCH: u64 = 4096;
         let (seen, kept) = (self.look(&[]).await?.head()?, KEPT_CHANGES as u64);

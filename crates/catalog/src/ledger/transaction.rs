@@ -15,7 +15,7 @@ use sheaf_format::Stored;
 use sheaf_net::{Backoff, InjectedBug};
 
 use super::Ledger;
-use crate::{Selector, Swap, Unknown, Version};
+use crate::{CatalogError, Selector, Swap, Version};
 
 const RUNS: &str = "runs/";
 const OPEN: &str = "open/";
@@ -136,16 +136,17 @@ pub(super) struct Transaction {
     misses_run: bool,
 }
 
-fn unreadable(key: &str) -> Unknown {
-    Unknown::Unreachable(format!("its record {key:?} is damaged"))
+fn unreadable(key: &str) -> CatalogError {
+    CatalogError::Unreachable(format!("its record {key:?} is damaged"))
 }
 
-fn parse<T: Stored>(key: &str, value: &[u8]) -> Result<T, Unknown> {
-    T::decode(value).map_err(|error| Unknown::Unreachable(format!("at its key {key:?}, {error}")))
+fn parse<T: Stored>(key: &str, value: &[u8]) -> Result<T, CatalogError> {
+    T::decode(value)
+        .map_err(|error| CatalogError::Unreachable(format!("at its key {key:?}, {error}")))
 }
 
 impl Transaction {
-    pub fn get<T: Stored>(&self, key: &Key<T>) -> Result<Option<T>, Unknown> {
+    pub fn get<T: Stored>(&self, key: &Key<T>) -> Result<Option<T>, CatalogError> {
         self.values.get(&key.0).map(|value| parse(&key.0, value)).transpose()
     }
 
@@ -183,22 +184,22 @@ impl Transaction {
         self.entry.get_or_insert_default()
     }
 
-    pub fn head(&self) -> Result<Head, Unknown> {
+    pub fn head(&self) -> Result<Head, CatalogError> {
         Ok(self.get(&Key::head())?.unwrap_or_default())
     }
 
     /// See [`Head::continues`]. The log's entry at `position` must have been read.
-    pub fn continues(&self, position: LogPosition) -> Result<bool, Unknown> {
+    pub fn continues(&self, position: LogPosition) -> Result<bool, CatalogError> {
         Ok(self.head()?.continues(position, self.get(&Key::log(position.index))?.as_ref()))
     }
 
     /// See [`Head::includes`]. The log's entry at `position` must have been read.
-    pub fn includes(&self, position: LogPosition) -> Result<bool, Unknown> {
+    pub fn includes(&self, position: LogPosition) -> Result<bool, CatalogError> {
         Ok(self.head()?.includes(position, self.get(&Key::log(position.index))?.as_ref()))
     }
 
     /// Ends the attempt that `run` has open, if it has one.
-    pub fn close_attempt(&mut self, run: RunId) -> Result<(), Unknown> {
+    pub fn close_attempt(&mut self, run: RunId) -> Result<(), CatalogError> {
         let open = self.get(&Key::open(run))?;
         if let Some(writer) = open.filter(|open| !matches!(open.purpose, Purpose::Load(_))) {
             self.log().ended = Some(writer.id);
@@ -209,10 +210,10 @@ impl Transaction {
 
     /// A run without a record is lost, provided that enough servers vouch for this catalog. Any
     /// save that was reported is then in it, with the record of its run.
-    pub fn run(&mut self, run: RunId) -> Result<Run, Unknown> {
+    pub fn run(&mut self, run: RunId) -> Result<Run, CatalogError> {
         let record = self.get(&Key::run(run))?.unwrap_or_else(|| {
             let lost = "the catalog was restored or recovered, and has no record of the job";
-            Run { fate: RunOutcomes { decided: None, lost: Some(lost.into()) }, ..Run::new("") }
+            Run { outcomes: RunOutcomes { decided: None, lost: Some(lost.into()) }, ..Run::new("") }
         });
         // No job has an empty name, so this also holds if an earlier try has stored that record.
         self.misses_run |= record.job.is_empty();
@@ -220,7 +221,7 @@ impl Transaction {
     }
 
     /// The record of this very attempt, if it is open.
-    pub fn attempt(&self, id: AttemptId) -> Result<Option<OpenAttempt>, Unknown> {
+    pub fn attempt(&self, id: AttemptId) -> Result<Option<OpenAttempt>, CatalogError> {
         Ok(self.get(&Key::open(id.run))?.filter(|open| open.id == id))
     }
 
@@ -229,28 +230,28 @@ impl Transaction {
         &self,
         file: &FileName,
         held: &KeptCheckpoint,
-    ) -> Result<Option<KeptCheckpoint>, Unknown> {
-        let kept = self.get(&Key::file(file))?.unwrap_or_default().kept;
+    ) -> Result<Option<KeptCheckpoint>, CatalogError> {
+        let kept = self.get(&Key::file(file))?.unwrap_or_default().checkpoints;
         Ok(kept.into_iter().find(|kept| kept.attempt == held.attempt))
     }
 
     /// A file without checkpoints has no record.
     pub fn put_file(&mut self, name: &FileName, file: &File) {
-        match file.kept.is_empty() {
+        match file.checkpoints.is_empty() {
             true => self.remove(&Key::file(name)),
             false => self.put(&Key::file(name), file),
         }
     }
 
-    pub fn files(&self) -> Result<BTreeMap<FileName, File>, Unknown> {
+    pub fn files(&self) -> Result<BTreeMap<FileName, File>, CatalogError> {
         self.under(FILES, |name| FileName::try_from(name.to_owned()).ok()).collect()
     }
 
-    pub fn runs(&self) -> Result<Vec<(RunId, Run)>, Unknown> {
+    pub fn runs(&self) -> Result<Vec<(RunId, Run)>, CatalogError> {
         self.under(RUNS, |run| run.parse().ok().map(RunId)).collect()
     }
 
-    pub fn seen(&self) -> Result<BTreeMap<RunId, LastSeen>, Unknown> {
+    pub fn seen(&self) -> Result<BTreeMap<RunId, LastSeen>, CatalogError> {
         self.under(SEEN, |run| run.parse().ok().map(RunId)).collect()
     }
 
@@ -265,7 +266,7 @@ impl Transaction {
         }
     }
 
-    pub fn open(&self) -> Result<Vec<OpenAttempt>, Unknown> {
+    pub fn open(&self) -> Result<Vec<OpenAttempt>, CatalogError> {
         self.under(OPEN, |_| Some(())).map(|found| Ok(found?.1)).collect()
     }
 
@@ -273,7 +274,7 @@ impl Transaction {
         &self,
         prefix: &str,
         name: impl Fn(&str) -> Option<N>,
-    ) -> impl Iterator<Item = Result<(N, T), Unknown>> {
+    ) -> impl Iterator<Item = Result<(N, T), CatalogError>> {
         self.values.iter().filter_map(move |(key, value)| {
             let name = name(key.strip_prefix(prefix)?).ok_or_else(|| unreadable(key));
             Some(name.and_then(|name| Ok((name, parse(key, value)?))))
@@ -293,7 +294,7 @@ impl Transaction {
 
 impl Ledger {
     /// Reads the head and the selected records, even from a catalog that is outdated.
-    pub(super) async fn read(&self, selectors: &[Selector]) -> Result<Transaction, Unknown> {
+    pub(super) async fn read(&self, selectors: &[Selector]) -> Result<Transaction, CatalogError> {
         let selectors = [&[Key::head().into()], selectors].concat();
         let (items, incarnation) = self.catalog.read_with_incarnation(&selectors).await?;
         Ok(Transaction {
@@ -310,9 +311,9 @@ impl Ledger {
     }
 
     /// Reads the head and the selected records, unless the catalog is known to be outdated.
-    pub(super) async fn look(&self, selectors: &[Selector]) -> Result<Transaction, Unknown> {
+    pub(super) async fn look(&self, selectors: &[Selector]) -> Result<Transaction, CatalogError> {
         let found = self.read(selectors).await?;
-        found.head()?.outdated.map_or(Ok(found), |why| Err(Unknown::Outdated(why)))
+        found.head()?.outdated.map_or(Ok(found), |why| Err(CatalogError::Outdated(why)))
     }
 
     /// Applies `rule` to `keys` atomically, trying again for as long as others get in between.
@@ -320,8 +321,8 @@ impl Ledger {
     pub(super) async fn try_change<T>(
         &self,
         keys: &[Selector],
-        mut rule: impl FnMut(&mut Transaction) -> Result<T, Unknown>,
-    ) -> Result<T, Unknown> {
+        mut rule: impl FnMut(&mut Transaction) -> Result<T, CatalogError>,
+    ) -> Result<T, CatalogError> {
         let mut backoff = Backoff::up_to(Duration::from_millis(100));
         loop {
             let mut transaction = self.look(keys).await?;
@@ -361,7 +362,7 @@ impl Ledger {
         mut transaction: Transaction,
         keys: &[Selector],
         is_told: bool,
-    ) -> Result<bool, Unknown> {
+    ) -> Result<bool, CatalogError> {
         transaction.date_runs(self.host.date());
         let is_final = transaction.is_final || self.host.flawed(InjectedBug::StaleOutcome);
         match (transaction.changed.is_empty(), is_told, is_final) {
@@ -384,37 +385,40 @@ impl Ledger {
     pub(super) async fn change<T>(
         &self,
         keys: &[Selector],
-        rule: impl Fn(&mut Transaction) -> Result<T, Unknown>,
+        rule: impl Fn(&mut Transaction) -> Result<T, CatalogError>,
     ) -> T {
-        self.insist(|| self.try_change(keys, &rule)).await
+        self.retry_forever(|| self.try_change(keys, &rule)).await
     }
 
     /// Asks until the catalog answers or refuses the key, or `patience` runs out.
     ///
     /// No try counts for more than a call may take, so a pause of this process counts for little.
-    pub async fn ask_for<T, F: Future<Output = Result<T, Unknown>>>(
+    pub async fn retry_for<T, F: Future<Output = Result<T, CatalogError>>>(
         &self,
         patience: Duration,
         ask: impl Fn() -> F,
     ) -> Result<T, SheafError> {
         self.ask_while(
             patience,
-            |unknown| matches!(unknown, Unknown::Unreachable(_) | Unknown::NoQuorum),
+            |unknown| matches!(unknown, CatalogError::Unreachable(_) | CatalogError::NoQuorum),
             ask,
         )
         .await
     }
 
-    /// As [`Self::ask_for`], and an outdated catalog gets the same time to be recovered.
+    /// As [`Self::retry_for`], and an outdated catalog gets the same time to be recovered.
     ///
     /// The first try does not count: it may have waited for servers while the catalog was well.
-    pub async fn ask_through_recovery<T, F: Future<Output = Result<T, Unknown>>>(
+    pub async fn retry_through_recovery<T, F: Future<Output = Result<T, CatalogError>>>(
         &self,
         patience: Duration,
         ask: impl Fn() -> F,
     ) -> Result<T, SheafError> {
-        let may_pass = |unknown: &Unknown| {
-            !matches!(unknown, Unknown::Denied | Unknown::Foreign(_) | Unknown::Refused(_))
+        let may_pass = |unknown: &CatalogError| {
+            !matches!(
+                unknown,
+                CatalogError::Denied | CatalogError::Foreign(_) | CatalogError::Refused(_)
+            )
         };
         match ask().await {
             Err(unknown) if may_pass(&unknown) => self.ask_while(patience, may_pass, ask).await,
@@ -422,10 +426,10 @@ impl Ledger {
         }
     }
 
-    async fn ask_while<T, F: Future<Output = Result<T, Unknown>>>(
+    async fn ask_while<T, F: Future<Output = Result<T, CatalogError>>>(
         &self,
         patience: Duration,
-        may_pass: fn(&Unknown) -> bool,
+        may_pass: fn(&CatalogError) -> bool,
         ask: impl Fn() -> F,
     ) -> Result<T, SheafError> {
         let (mut waited, mut last_mark) = (Duration::ZERO, None);
@@ -434,7 +438,7 @@ impl Ledger {
             let began = self.host.now();
             let answer = ask().await;
             // Each time that it is found outdated, a recovery gets the whole time.
-            if let Err(Unknown::Outdated(mark)) = &answer
+            if let Err(CatalogError::Outdated(mark)) = &answer
                 && last_mark.replace(mark.clone()).is_none_or(|last| last != *mark)
             {
                 waited = Duration::ZERO;
@@ -450,7 +454,7 @@ impl Ledger {
     }
 
     /// Asks until the catalog answers, and logs now and then why it is waiting.
-    pub async fn insist<T, F: Future<Output = Result<T, Unknown>>>(
+    pub async fn retry_forever<T, F: Future<Output = Result<T, CatalogError>>>(
         &self,
         ask: impl Fn() -> F,
     ) -> T {

@@ -14,11 +14,11 @@ use sheaf_net::Backoff;
 
 use super::Ledger;
 use super::transaction::{Key, Transaction};
-use crate::Unknown;
+use crate::CatalogError;
 
 impl Ledger {
     /// See [`Catalog::incarnation`](crate::Catalog::incarnation).
-    pub async fn incarnation(&self) -> Result<u64, Unknown> {
+    pub async fn incarnation(&self) -> Result<u64, CatalogError> {
         self.catalog.incarnation().await
     }
 
@@ -27,10 +27,10 @@ impl Ledger {
         &self,
         cluster: &Cluster,
         ask_servers: impl FnOnce() -> F,
-    ) -> Result<(), Unknown> {
+    ) -> Result<(), CatalogError> {
         let found = self.look(&[]).await?;
         let (head, incarnation) = (found.head()?, found.incarnation);
-        head.require_cluster(&cluster.id).map_err(Unknown::Foreign)?;
+        head.require_cluster(&cluster.id).map_err(CatalogError::Foreign)?;
         if head.verified == Some(incarnation) {
             return Ok(());
         }
@@ -62,7 +62,7 @@ impl Ledger {
     }
 
     /// Verifies an `incarnation` on the word of a recovery, which has not heard some servers.
-    pub async fn mark_verified(&self, incarnation: u64) -> Result<(), Unknown> {
+    pub async fn mark_verified(&self, incarnation: u64) -> Result<(), CatalogError> {
         self.try_change(&[Key::head().into()], |transaction| {
             mark(transaction, incarnation, Some(0))
         })
@@ -76,10 +76,10 @@ fn judge(
     incarnation: u64,
     quorums: &Quorums,
     answers: &BTreeMap<ServerId, CopyPosition>,
-) -> Result<(), Unknown> {
+) -> Result<(), CatalogError> {
     // The answers say nothing of a later incarnation, whose own mark must not be overwritten.
     if transaction.incarnation != incarnation {
-        return Err(Unknown::Unreachable("it restarted while it was being verified".into()));
+        return Err(CatalogError::Unreachable("it restarted while it was being verified".into()));
     }
     let (mut witnesses, mut caught_up) = (BTreeMap::new(), BTreeSet::new());
     let mut has_objection = false;
@@ -93,7 +93,7 @@ fn judge(
         false => quorums.have_heard_enough(&witnesses.keys().copied().collect(), &caught_up),
     };
     if !is_enough {
-        return Err(Unknown::NoQuorum);
+        return Err(CatalogError::NoQuorum);
     }
     let is_unanimous = quorums.servers().all(|server| witnesses.contains_key(&server));
     // If empty servers turn out not to be a new cluster, the others must still be able to object.
@@ -107,7 +107,7 @@ fn mark(
     transaction: &mut Transaction,
     incarnation: u64,
     outrank: Option<u64>,
-) -> Result<(), Unknown> {
+) -> Result<(), CatalogError> {
     let mut head = transaction.head()?;
     let is_first = head.verified.replace(incarnation) != Some(incarnation);
     if let Some(other) = outrank.filter(|_| is_first) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sheaf_catalog::{Catalog, Ledger, Selector, Unknown, Version};
+use sheaf_catalog::{Catalog, CatalogError, Ledger, Selector, Version};
 
 use crate::meaning::{get, set};
 use crate::rig::Rig;
@@ -59,7 +59,7 @@ pub async fn a_pause_does_not_use_up_a_clients_patience(rig: &Rig) {
             1 => {}
             _ => return Ok(()),
         }
-        Err(Unknown::Unreachable("connection reset".into()))
+        Err(CatalogError::Unreachable("connection reset".into()))
     };
-    assert_eq!(Ledger::new(&host, rig.client()).ask_for(patience, ask).await, Ok(()));
+    assert_eq!(Ledger::new(&host, rig.client()).retry_for(patience, ask).await, Ok(()));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use sheaf_catalog::{Catalog, Item, Ledger, Memory, Replicas, Selector, Swap, Unknown};
+use sheaf_catalog::{Catalog, CatalogError, Item, Ledger, MemoryCatalog, Replicas, Selector, Swap};
 use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
@@ -27,7 +27,7 @@ async fn open(
 }
 
 async fn with_the_first_call_open(rig: &Rig) -> Ledger {
-    let ledger = Ledger::new(&rig.host, Arc::new(Memory::default()));
+    let ledger = Ledger::new(&rig.host, Arc::new(MemoryCatalog::default()));
     ledger.mark_verified(0).await.unwrap();
     ledger.start_run("job", RUN, None).await.unwrap();
     open(&ledger, 1, Purpose::Save(Checkpoint(1))).await.unwrap();
@@ -122,7 +122,7 @@ pub async fn a_rank_that_reaches_no_server_learns_of_the_copies_from_the_catalog
 
     let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
     cut_off.give_up(id, "a rank died").await.unwrap_err();
-    ledger.tend_log().await.unwrap();
+    ledger.maintain_log().await.unwrap();
     assert_eq!(cut_off.give_up(id, "a rank died").await.unwrap().outcome(id.call), Some(saved));
 }
 
@@ -140,9 +140,9 @@ pub async fn a_commit_that_may_not_be_durable_is_not_read_without_a_quorum(rig: 
     let read = || cut_off.open(reader, &name, Purpose::Load(None), Duration::from_secs(30));
     // The second try finds the attempt that the first has opened.
     for _ in 0..2 {
-        assert_eq!(read().await.unwrap_err(), Unknown::NoQuorum.into());
+        assert_eq!(read().await.unwrap_err(), CatalogError::NoQuorum.into());
     }
-    ledger.tend_log().await.unwrap();
+    ledger.maintain_log().await.unwrap();
     assert_eq!(read().await.unwrap().holds, [kept]);
 }
 
@@ -155,17 +155,17 @@ fn first_checkpoint(attempt: AttemptId) -> KeptCheckpoint {
 /// A catalog that remembers its swaps, so that they can be applied again.
 #[derive(Default)]
 struct Recording {
-    memory: Memory,
+    memory: MemoryCatalog,
     swaps: Mutex<Vec<Swap>>,
 }
 
 #[async_trait::async_trait]
 impl Catalog for Recording {
-    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         self.memory.read(selectors).await
     }
 
-    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         self.swaps.lock().push(swap.clone());
         self.memory.swap(swap).await
     }
@@ -188,7 +188,7 @@ pub async fn a_late_copy_of_a_recovery_step_removes_nothing_that_was_restored(ri
 
 pub async fn a_missing_run_is_lost_only_once_the_servers_vouch_for_the_catalog(rig: &Rig) {
     let (ledger, id) = (
-        Ledger::new(&rig.host, Arc::new(Memory::default())),
+        Ledger::new(&rig.host, Arc::new(MemoryCatalog::default())),
         AttemptId { run: RUN, call: Call(1) },
     );
     let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));

@@ -12,7 +12,7 @@ mod rig;
 use std::sync::Arc;
 
 use libtest_mimic::{Arguments, Trial};
-use sheaf_catalog::{Catalog, Memory};
+use sheaf_catalog::{Catalog, MemoryCatalog};
 use sheaf_core::cluster::CatalogKind::{self, Embedded, Etcd};
 
 use crate::rig::Rig;
@@ -80,7 +80,7 @@ fn on_every_kind(
     test: impl AsyncFn(&Arc<dyn Catalog>) + Copy + Send + 'static,
 ) -> [Trial; 3] {
     let in_memory = Trial::test(format!("{name}::memory"), move || {
-        Rig::bare(Embedded).runtime.block_on(test(&(Arc::new(Memory::default()) as _)));
+        Rig::bare(Embedded).runtime.block_on(test(&(Arc::new(MemoryCatalog::default()) as _)));
         Ok(())
     });
     let served = async move |rig: &Rig| test(&rig.client()).await;

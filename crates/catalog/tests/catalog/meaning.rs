@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use sheaf_catalog::{Catalog, Item, Selector, Swap, Unknown, Version, connect, format};
+use sheaf_catalog::{Catalog, CatalogError, Item, Selector, Swap, Version, connect, format};
 use sheaf_net::MAX_HEAD;
 use sheaf_net::os::Runtime;
 
@@ -15,7 +15,7 @@ pub fn set(key: &str, expected: Version, value: Option<&[u8]>) -> Swap {
     Swap { expect: vec![(key.into(), expected)], write: vec![(key.into(), value.map(Vec::from))] }
 }
 
-pub async fn get(catalog: &Arc<dyn Catalog>, key: &str) -> Result<Option<Item>, Unknown> {
+pub async fn get(catalog: &Arc<dyn Catalog>, key: &str) -> Result<Option<Item>, CatalogError> {
     Ok(catalog.read(&[Selector::Key(key.into())]).await?.pop())
 }
 
@@ -161,7 +161,7 @@ pub async fn a_wrong_key_is_denied(rig: &Rig) {
         runtime.block_on(async { (get(&catalog, "key").await, catalog.swap(&swap).await) })
     };
     let answers = std::thread::spawn(intrude).join().unwrap();
-    assert_eq!(answers, (Err(Unknown::Denied), Err(Unknown::Denied)));
+    assert_eq!(answers, (Err(CatalogError::Denied), Err(CatalogError::Denied)));
     assert_eq!(get(&rig.client(), "key").await, Ok(None));
 }
 

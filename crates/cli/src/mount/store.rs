@@ -93,7 +93,7 @@ impl Store {
         }
         let asked = self.host.now();
         let mut files = self.ask(|client| async move { client.files().await }).await?;
-        files.retain(|_, file| !file.kept.is_empty());
+        files.retain(|_, file| !file.checkpoints.is_empty());
         let names = Arc::new(Names::new(files.into_keys()));
         *self.names.lock() = Some((names.clone(), asked));
         Ok(names)
@@ -122,7 +122,7 @@ impl Store {
 
     async fn newest(&self, name: &FileName) -> Result<Option<Saved>, SheafError> {
         let file = self.ask(|client| async move { client.file(name).await }).await?;
-        Ok(file.kept.last().map(|kept| Saved::new(name, kept)))
+        Ok(file.checkpoints.last().map(|kept| Saved::new(name, kept)))
     }
 
     /// See [`StoreClient::open`].

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
-use sheaf_catalog::{Ledger, Snapshot, Unknown};
+use sheaf_catalog::{CatalogError, Ledger, Snapshot};
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{Health, Probe};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
@@ -28,7 +28,7 @@ pub type Reading<T> = Option<(T, Duration)>;
 pub struct Sample {
     pub servers: Vec<Reading<Health>>,
     pub aggregators: Vec<Reading<Activity>>,
-    pub catalog: Result<Records, Unknown>,
+    pub catalog: Result<Records, CatalogError>,
 }
 
 #[derive(Clone)]
@@ -80,7 +80,7 @@ impl Sampler {
         };
         self.host.sleep(self.interval).await;
         let now = self.sample().await;
-        let is_refused = matches!(now.catalog, Err(Unknown::Denied));
+        let is_refused = matches!(now.catalog, Err(CatalogError::Denied));
         let view = View::between(&self.cluster, &before, self.last.insert(now));
         (!is_refused).then(|| if self.are_listed { view } else { view.without_aggregators() })
     }
@@ -94,7 +94,7 @@ impl Sampler {
         )
         .await;
         self.snapshot = snapshot;
-        let silent = || Err(Unknown::Unreachable(format!("silent for {PATIENCE:?}")));
+        let silent = || Err(CatalogError::Unreachable(format!("silent for {PATIENCE:?}")));
         Sample { servers, aggregators, catalog: catalog.unwrap_or_else(silent) }
     }
 
@@ -104,7 +104,7 @@ impl Sampler {
     }
 
     /// Only the files that have changed are read again.
-    async fn records(&self, snapshot: &mut Snapshot) -> Result<Records, Unknown> {
+    async fn records(&self, snapshot: &mut Snapshot) -> Result<Records, CatalogError> {
         self.ledger.update(snapshot).await?;
         Ok(Records { open: snapshot.open.clone(), recent: newest(&snapshot.files, RECENT_FILES) })
     }
@@ -114,7 +114,7 @@ impl Sampler {
 pub fn newest(files: &BTreeMap<FileName, File>, most: usize) -> Vec<(FileName, KeptCheckpoint)> {
     let real = files.iter().filter(|(name, _)| name.draft_owner().is_none());
     let mut newest: Vec<_> =
-        real.filter_map(|(name, file)| Some((name, file.kept.last()?))).collect();
+        real.filter_map(|(name, file)| Some((name, file.checkpoints.last()?))).collect();
     newest.sort_by_key(|(_, kept)| Reverse(kept.time));
     newest.into_iter().take(most).map(|(name, kept)| (name.clone(), kept.clone())).collect()
 }

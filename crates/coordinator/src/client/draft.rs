@@ -9,7 +9,7 @@
 //! base is still the newest. If the lease lapses instead, the real file has never been touched.
 
 use futures::FutureExt;
-use sheaf_catalog::{DraftStart, Opening};
+use sheaf_catalog::{DraftStart, OpenFlags};
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 use sheaf_core::folder::FilePolicy;
@@ -42,7 +42,7 @@ pub struct Draft {
 
 impl StoreClient {
     /// Begins a draft of the next checkpoint of `file`, which no other open shares.
-    pub async fn draft(&self, file: &FileName, opening: Opening) -> Result<Draft, SheafError> {
+    pub async fn draft(&self, file: &FileName, opening: OpenFlags) -> Result<Draft, SheafError> {
         Ok(self.draft_in(None, file, opening).await?.0)
     }
 
@@ -52,7 +52,7 @@ impl StoreClient {
         &self,
         job: Option<JobDraft>,
         file: &FileName,
-        opening: Opening,
+        opening: OpenFlags,
     ) -> Result<(Draft, DraftTicket), SheafError> {
         let (Attempt { id, policy, file_policy, .. }, mut holds) =
             self.begin(file, Purpose::Draft).await?;
@@ -98,7 +98,7 @@ impl Draft {
     async fn start(
         &mut self,
         job: Option<JobDraft>,
-        opening: Opening,
+        opening: OpenFlags,
     ) -> Result<Revision, SheafError> {
         let blank = match opening.truncate || (opening.create && self.base.is_none()) {
             true => Some(self.blank().await?),
@@ -147,10 +147,11 @@ impl Draft {
         if revision.is_committed {
             return Ok(());
         }
-        let (lease, KeptCheckpoint { size, arrays, .. }) = (attempt.lease(), &revision.kept);
+        let (lease, KeptCheckpoint { size, arrays, .. }) = (attempt.lease(), &revision.checkpoint);
         (attempt.report.file_size, attempt.report.bytes) = (*size, declared);
         lease.during(attempt.create_image(file, *size, self.base.as_ref(), arrays)).await?;
-        let mut hold = Hold::new(&attempt, &FileName::of_draft(self.draft), revision.kept.clone());
+        let mut hold =
+            Hold::new(&attempt, &FileName::of_draft(self.draft), revision.checkpoint.clone());
         let secured = hold
             .with_checkpoint(&mut attempt, |attempt, newest| secure_as(attempt, newest).boxed());
         let root = lease.throughout(secured).await?;
@@ -161,7 +162,7 @@ impl Draft {
             time,
             report,
             root,
-            ..revision.kept.clone()
+            ..revision.checkpoint.clone()
         };
         let add = |record: &mut File, base, keep| self.add(record, base, new.clone(), keep);
         let report = context.ledger.commit_draft(self.id, (file, &revision), add).await?;
@@ -183,7 +184,7 @@ impl Draft {
         keep: u32,
     ) -> Result<Report, SheafError> {
         let file = &self.file;
-        let number = record.kept.last().map_or(0, |newest| newest.number.0).checked_add(1);
+        let number = record.checkpoints.last().map_or(0, |newest| newest.number.0).checked_add(1);
         let number = number.map(Checkpoint).ok_or_else(|| {
             Status::Conflict.because(format!("{file} has used the highest checkpoint number"))
         })?;

@@ -53,7 +53,7 @@ pub struct DraftAccess {
 
 /// What is to become of a draft, in this order.
 #[derive(Debug, Default)]
-pub struct Change {
+pub struct DraftChange {
     /// A generation of the open's overlay, with its least size and its segments. They are left out if
     /// the draft has that generation.
     pub overlay: Option<(u64, u64, Vec<Arc<Segment>>)>,
@@ -67,10 +67,10 @@ pub struct Change {
     pub syncs: bool,
 }
 
-impl Change {
+impl DraftChange {
     /// Whether nothing is left of it that `revision` lacks.
     pub fn is_done_on(&self, revision: &Revision) -> bool {
-        let is_long_enough = self.least_size <= revision.kept.size && self.size.is_none();
+        let is_long_enough = self.least_size <= revision.checkpoint.size && self.size.is_none();
         self.overlay.is_none() && self.segments.is_empty() && is_long_enough
     }
 }
@@ -193,7 +193,7 @@ impl DraftAccess {
     pub async fn revise(
         &self,
         mut known: Revision,
-        change: &mut Change,
+        change: &mut DraftChange,
     ) -> Result<(Revision, u64), SheafError> {
         let context = &self.client.context;
         let mut backoff = Backoff::up_to(timeouts::draft_retry_pause(&context.cluster));
@@ -206,7 +206,7 @@ impl DraftAccess {
                 Ok(next) => next,
                 // The revision may have been replaced, and then reclaimed.
                 Err(failure) => match self.newest(known.draft, false).await? {
-                    newest if newest.kept == known.kept => return Err(failure),
+                    newest if newest.checkpoint == known.checkpoint => return Err(failure),
                     newest => {
                         known = newest;
                         continue;
@@ -214,7 +214,7 @@ impl DraftAccess {
                 },
             };
             known = context.ledger.revise_draft(self.owner, &known, &new, change.syncs).await?;
-            if known.kept.root.parts == new.kept.root.parts {
+            if known.checkpoint.root.parts == new.checkpoint.root.parts {
                 (change.overlay, change.size, change.least_size) = (None, None, 0);
                 change.segments.drain(..count);
                 return Ok((known, excess));
@@ -228,29 +228,29 @@ impl DraftAccess {
     async fn next_revision(
         &self,
         old: &Revision,
-        change: &Change,
+        change: &DraftChange,
     ) -> Result<(Revision, usize, u64), SheafError> {
-        let mut image = self.manifest(&old.kept.root).await?;
+        let mut image = self.manifest(&old.checkpoint.root).await?;
         let (overlay, least_size, small) =
             change.overlay.clone().unwrap_or((old.overlay, 0, Vec::new()));
         let (new, count) = layers_of(&[&small[..], &change.segments].concat());
         let ends = new.slices().map(|slice| slice.range.end);
         let sizes = ends.chain([least_size, change.least_size]);
-        let size = change.size.unwrap_or(sizes.fold(old.kept.size, u64::max));
+        let size = change.size.unwrap_or(sizes.fold(old.checkpoint.size, u64::max));
         let hidden = self.hidden_by(&new, &image).await?;
         image = image.under(new, &hidden).cut_to(ByteRange::new(0, size));
-        let number = Checkpoint(old.kept.number.0 + 1);
+        let number = Checkpoint(old.checkpoint.number.0 + 1);
         let attempt = AttemptId { call: Call(number.0), ..self.owner };
         let (root, arrays) = (self.store(&image).await?, Default::default());
-        let kept = KeptCheckpoint { number, attempt, size, root, arrays, ..old.kept.clone() };
+        let kept = KeptCheckpoint { number, attempt, size, root, arrays, ..old.checkpoint.clone() };
         let excess = image.excess(&self.client.context.cluster, size);
-        Ok((Revision { kept, overlay, ..old.clone() }, count - small.len(), excess))
+        Ok((Revision { checkpoint: kept, overlay, ..old.clone() }, count - small.len(), excess))
     }
 
     /// Zero unless `revision` should be folded before more is added. Folding makes it less.
     pub async fn excess(&self, revision: &Revision) -> Result<u64, SheafError> {
-        let image = self.manifest(&revision.kept.root).await?;
-        Ok(image.excess(&self.client.context.cluster, revision.kept.size))
+        let image = self.manifest(&revision.checkpoint.root).await?;
+        Ok(image.excess(&self.client.context.cluster, revision.checkpoint.size))
     }
 
     /// Reads a manifest, waiting a while for servers to return if that is what it takes.

@@ -42,7 +42,7 @@ impl StoreClient {
         let Some(options) = self.context.cluster.folder else { return Ok(None) };
         let mut record = self.context.persistently(|| self.context.ledger.file(file)).await?;
         let is_flat = options.policy_for(file, record.policy).format == Format::Flat;
-        Ok(is_flat.then(|| record.kept.pop()))
+        Ok(is_flat.then(|| record.checkpoints.pop()))
     }
 
     /// Begins the next checkpoint of the flat `file`.

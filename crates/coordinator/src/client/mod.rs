@@ -18,10 +18,10 @@ use std::sync::Arc;
 
 pub use draft::Draft;
 pub(crate) use draft_access::FIRST_RANK_EPOCH;
-pub use draft_access::{Change, DraftAccess, DraftTicket};
+pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
 pub use flat_attempt::{CheckedImage, FlatAttempt};
 pub use open_checkpoint::OpenCheckpoint;
-pub use recover::Recovered;
+pub use recover::RecoveryReport;
 pub(crate) use redundancy::Degraded;
 use sheaf_catalog::Ledger;
 use sheaf_core::catalog_log::Policy;
@@ -30,7 +30,7 @@ use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, Call, Cluster, FileName, RunId, SheafError, Status, timeouts};
 use sheaf_net::{Host, Step};
 use sheaf_store::Folder;
-pub use verify::Verdict;
+pub use verify::VerifyReport;
 
 use crate::Context;
 use crate::attempt::Attempt;
@@ -77,7 +77,7 @@ impl StoreClient {
     /// Removes a file, and frees the space that no attempt in progress still needs.
     pub async fn remove(&self, name: &FileName) -> Result<(), SheafError> {
         let file = self.file(name).await?;
-        if file.kept.is_empty() {
+        if file.checkpoints.is_empty() {
             if let Some(folder) = &self.context.folder {
                 // A job may have died in the file's first save.
                 self.context.reclaim_folder(folder, &BTreeSet::new()).await.ok();
@@ -106,7 +106,7 @@ impl StoreClient {
         name: &FileName,
         mut file: File,
     ) -> Result<(), SheafError> {
-        while let Some(newest) = file.kept.last().map(|kept| kept.attempt) {
+        while let Some(newest) = file.checkpoints.last().map(|kept| kept.attempt) {
             if file.format() == Format::Flat {
                 folder.unpublish(newest, name).await?;
                 self.context.host.step(Step::Unpublished).await;
@@ -144,7 +144,7 @@ impl StoreClient {
         let (mut attempt, ledger) = (self.resume(id), &self.context.ledger);
         // This stands for a job's joining, and so outwaits a hiccup as that does.
         let patience = attempt.retry.timeout(Status::Unavailable);
-        ledger.ask_for(patience, || ledger.start_run(JOB, id.run, None)).await?;
+        ledger.retry_for(patience, || ledger.start_run(JOB, id.run, None)).await?;
         match attempt.open(file, purpose).await {
             Ok(holds) => Ok((attempt, holds)),
             Err(failure) => self.end(id, Err(failure)).await,

@@ -119,7 +119,7 @@ impl Held {
 
     /// The checkpoint as the catalog has it now, if it is still kept.
     async fn as_kept_now(&self) -> Result<Option<KeptCheckpoint>, SheafError> {
-        let kept = self.client.file(&self.file).await?.kept;
+        let kept = self.client.file(&self.file).await?.checkpoints;
         Ok(kept.into_iter().find(|kept| kept.attempt == self.kept.attempt))
     }
 
@@ -129,7 +129,7 @@ impl Held {
         let context = client.context.renewed().await;
         let kept = match self.as_kept_now().await {
             Ok(Some(now)) if now.root != kept.root => {
-                client.context.ledger.hold_anew(*holder, file, kept).await.unwrap_or(now)
+                client.context.ledger.refresh_hold(*holder, file, kept).await.unwrap_or(now)
             }
             _ if context.is_some() => kept.clone(),
             _ => return None,
@@ -231,7 +231,7 @@ impl OpenCheckpoint {
         let held = self.held();
         let context = &held.client.context;
         held.client.end(held.holder, Ok(())).await.ok();
-        if let (Some(folder), None) = (&context.folder, context.ledger.refusal())
+        if let (Some(folder), None) = (&context.folder, context.ledger.read_only_reason())
             && held.as_kept_now().await == Ok(None)
         {
             held.client.context.reclaim_folder(folder, &[held.file.clone()].into()).await.ok();

@@ -16,7 +16,7 @@ use crate::Context;
 
 /// What a recovery did.
 #[derive(Debug, Clone, PartialEq, Eq, serde::Serialize)]
-pub struct Recovered {
+pub struct RecoveryReport {
     /// The server whose copy the catalog now has, or none if the catalog lacked nothing.
     pub source: Option<ServerId>,
     /// The servers in service that did not answer, and were not given up.
@@ -63,7 +63,10 @@ impl StoreClient {
     /// # Errors
     /// If the catalog does not answer, or servers that do not answer may be the only ones with a
     /// reported commit. It is always safe to try again.
-    pub async fn recover(&self, given_up: &BTreeSet<ServerId>) -> Result<Recovered, SheafError> {
+    pub async fn recover(
+        &self,
+        given_up: &BTreeSet<ServerId>,
+    ) -> Result<RecoveryReport, SheafError> {
         let Context { cluster, ledger, .. } = &self.context;
         let incarnation = self.context.persistently(|| ledger.incarnation()).await?;
         let survey = self.survey(given_up, None).await?;
@@ -76,7 +79,7 @@ impl StoreClient {
             if !survey.absent.is_empty() || !given_up.is_empty() {
                 self.context.persistently(|| ledger.mark_verified(incarnation)).await?;
             }
-            return Ok(Recovered { source: None, missing: survey.absent });
+            return Ok(RecoveryReport { source: None, missing: survey.absent });
         }
         let recovery = self.context.persistently(|| ledger.begin_recovery()).await?;
         // No copy can move any more, so these are final.
@@ -92,7 +95,7 @@ impl StoreClient {
         self.context
             .snapshot()
             .await
-            .map(|_| Recovered { source: Some(source), missing: survey.absent })
+            .map(|_| RecoveryReport { source: Some(source), missing: survey.absent })
     }
 
     /// Waits until the cluster could lose a server and see its catalog restart, and still go on. Only

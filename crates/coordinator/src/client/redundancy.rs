@@ -70,7 +70,7 @@ impl StoreClient {
     ) -> BTreeMap<FileName, Degraded> {
         let files = names.iter().filter_map(|name| snapshot.files.get_key_value(name));
         let weighed = files.map(|(name, file)| {
-            ((name, file), file.kept.iter().map(|kept| kept.root.blob.length()).sum())
+            ((name, file), file.checkpoints.iter().map(|kept| kept.root.blob.length()).sum())
         });
         let (mut degraded, mut unconfirmed, mut parts) = (BTreeMap::new(), Vec::new(), 0);
         for batch in manifest_batches(weighed) {
@@ -91,7 +91,7 @@ impl StoreClient {
     /// All the parts of a file, none of them confirmed yet.
     async fn parts_of(&self, name: &FileName, file: &File) -> (FileName, Damage) {
         let mut damage = Damage::default();
-        for KeptCheckpoint { root, declared, .. } in &file.kept {
+        for KeptCheckpoint { root, declared, .. } in &file.checkpoints {
             damage.parts.extend(&root.parts);
             match self.context.parts_under(root).await {
                 Some(parts) => damage.parts.extend(parts),

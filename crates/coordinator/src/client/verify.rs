@@ -17,7 +17,7 @@ const AT_ONCE: usize = 16;
 
 /// What verifying one checkpoint found.
 #[derive(Debug, Clone, Default, PartialEq, Eq, serde::Serialize)]
-pub struct Verdict {
+pub struct VerifyReport {
     /// The checkpoint.
     pub checkpoint: Checkpoint,
     /// Bytes that it takes on the servers, parity included.
@@ -30,7 +30,7 @@ pub struct Verdict {
     pub unreadable: Option<SheafError>,
 }
 
-impl Verdict {
+impl VerifyReport {
     /// Whether everything, redundancy too, matched its checksums.
     pub fn is_intact(&self) -> bool {
         self.damaged_servers.is_empty() && self.unreadable.is_none()
@@ -52,8 +52,8 @@ async fn read_through(
     reader: &dyn SegmentReader,
     kept: &KeptCheckpoint,
     progress: &mut impl FnMut(u64, u64),
-) -> Verdict {
-    let mut verdict = Verdict { checkpoint: kept.number, ..Verdict::default() };
+) -> VerifyReport {
+    let mut verdict = VerifyReport { checkpoint: kept.number, ..VerifyReport::default() };
     let manifest = reader.manifest(&kept.root).await;
     let segments = manifest.as_ref().map(Manifest::segments).unwrap_or_default();
     verdict.unreadable = manifest.err();
@@ -84,7 +84,7 @@ impl StoreClient {
         &self,
         file: &FileName,
         mut progress: impl FnMut(u64, u64),
-    ) -> Result<Vec<Verdict>, SheafError> {
+    ) -> Result<Vec<VerifyReport>, SheafError> {
         let (attempt, holds) = self.begin(file, Purpose::Repair).await?;
         let verify_all = async {
             let mut verdicts = Vec::new();
@@ -93,8 +93,8 @@ impl StoreClient {
                     Some(folder) => read_through(&*folder.reader(), &kept, &mut progress).await,
                     None => self.verify_checkpoint(&kept, &mut progress).await,
                 };
-                if !verdict.is_intact() && self.context.ledger.refusal().is_some() {
-                    let now = self.context.ledger.hold_anew(attempt.id, file, &kept).await;
+                if !verdict.is_intact() && self.context.ledger.read_only_reason().is_some() {
+                    let now = self.context.ledger.refresh_hold(attempt.id, file, &kept).await;
                     now.ok_or_else(|| reclaimed_under_reader(file, &kept))?;
                 }
                 verdicts.push(verdict);
@@ -108,9 +108,9 @@ impl StoreClient {
         &self,
         kept: &KeptCheckpoint,
         progress: &mut impl FnMut(u64, u64),
-    ) -> Verdict {
+    ) -> VerifyReport {
         let (reader, root) = (self.context.server_reader(), &kept.root);
-        let mut verdict = Verdict { checkpoint: kept.number, ..Verdict::default() };
+        let mut verdict = VerifyReport { checkpoint: kept.number, ..VerifyReport::default() };
         let (bad, _) = self.check(&reader, &root.parts, &[&root.blob]).await;
         verdict.add(&root.parts, &bad);
         let manifest = reader.manifest(root).await.unwrap_or_else(|failure| {

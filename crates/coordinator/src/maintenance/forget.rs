@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use sheaf_catalog::Unknown;
+use sheaf_catalog::CatalogError;
 use sheaf_core::records::Run;
 use sheaf_core::{AttemptId, Call, RunId, timeouts};
 
@@ -44,7 +44,7 @@ impl Maintenance {
             host.sleep(self.tick() * EVERY).await;
             let Ok(resting) = self.resting_runs().await else { continue };
             for (id, run) in watch.overdue(resting, host.now()) {
-                if run.fate.lost.is_some() {
+                if run.outcomes.lost.is_some() {
                     ledger.forget_run(&run.job, id).await.ok();
                 } else {
                     let reason = "the job made no call for 90 days";
@@ -54,7 +54,7 @@ impl Maintenance {
         }
     }
 
-    async fn resting_runs(&self) -> Result<Vec<(RunId, Run)>, Unknown> {
+    async fn resting_runs(&self) -> Result<Vec<(RunId, Run)>, CatalogError> {
         let mut runs = self.context().ledger.runs().await?;
         let open = self.context().ledger.open_attempts().await?;
         runs.retain(|(id, _)| open.iter().all(|open| open.id.run != *id));
@@ -77,7 +77,7 @@ mod tests {
         assert!(!is_overdue(None, 5.5));
         assert!(!is_overdue(Some(&run), 6.1));
         assert!(is_overdue(Some(&run), 7.2));
-        run.fate.give_up("it made no call");
+        run.outcomes.give_up("it made no call");
         assert!(!is_overdue(Some(&run), 7.3));
         assert!(is_overdue(Some(&run), 8.4));
     }

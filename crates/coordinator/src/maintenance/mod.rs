@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use sheaf_catalog::Unknown;
+use sheaf_catalog::CatalogError;
 use sheaf_core::records::{MaintenanceOwner, OpenAttempt, Purpose};
 use sheaf_core::{ServerId, SheafError, timeouts};
 
@@ -85,7 +85,7 @@ impl Maintenance {
                 biased;
                 () = self.hold_duty(on) => false,
                 never = self.end_abandoned_attempts(&busy) => match never {},
-                never = self.tend_log() => match never {},
+                never = self.maintain_log() => match never {},
                 never = self.reclaim_rounds() => match never {},
                 () = self.repair_rounds(&busy, least_turn) => true,
                 never = self.forget_old_runs() => match never {},
@@ -108,11 +108,11 @@ impl Maintenance {
         loop {
             let lapsed =
                 seen.filter(|(_, since)| host.now() > *since + timeouts::owner_takeover(cluster));
-            let claim = ledger.claim_duty(on, lapsed.map(|(duty, _)| duty)).await;
-            if let (Err(why @ Unknown::Outdated(_)), false) = (&claim, has_warned) {
+            let claim = ledger.claim_maintenance(on, lapsed.map(|(duty, _)| duty)).await;
+            if let (Err(why @ CatalogError::Outdated(_)), false) = (&claim, has_warned) {
                 tracing::warn!("repair and reclaiming must wait: {why}");
             }
-            has_warned = matches!(claim, Err(Unknown::Outdated(_)));
+            has_warned = matches!(claim, Err(CatalogError::Outdated(_)));
             seen = match claim {
                 Ok(duty) if duty.server == on => return,
                 Ok(duty) => seen.filter(|(last, _)| *last == duty).or(Some((duty, host.now()))),
@@ -127,7 +127,7 @@ impl Maintenance {
         let Context { host, cluster, ledger, .. } = self.context();
         loop {
             host.sleep(timeouts::owner_renewal(cluster)).await;
-            if ledger.claim_duty(on, None).await.is_ok_and(|duty| duty.server != on) {
+            if ledger.claim_maintenance(on, None).await.is_ok_and(|duty| duty.server != on) {
                 return;
             }
         }
@@ -157,13 +157,13 @@ impl Maintenance {
         }
     }
 
-    async fn tend_log(&self) -> Infallible {
+    async fn maintain_log(&self) -> Infallible {
         let Context { host, cluster, ledger, servers, .. } = self.context();
         loop {
             host.sleep(self.tick()).await;
             // The servers do this too, but each may be cut off from some of the others.
             ledger.verify(cluster, || servers.copy_positions(self.tick())).await.ok();
-            ledger.tend_log().await.ok();
+            ledger.maintain_log().await.ok();
         }
     }
 

@@ -20,7 +20,7 @@ use crate::Context;
 
 /// Whether a save is bound to conflict, because its base is no longer the newest checkpoint.
 fn is_overtaken(open: &OpenAttempt, snapshot: &Snapshot) -> bool {
-    let newest = snapshot.files.get(&open.file).and_then(|file| file.kept.last());
+    let newest = snapshot.files.get(&open.file).and_then(|file| file.checkpoints.last());
     let is_save = matches!(open.purpose, Purpose::Save(_));
     // A draft that has gone says so itself.
     let is_rival = newest.is_some() || open.file.draft_owner().is_none();

@@ -19,7 +19,7 @@ use crate::Context;
 
 /// The reclaiming that a job does in the background, after its calls. Clones share it.
 #[derive(Clone, Default)]
-pub struct Backlog(Arc<Watched<BacklogState>>);
+pub struct ReclaimBacklog(Arc<Watched<BacklogState>>);
 
 #[derive(Default)]
 struct BacklogState {
@@ -31,7 +31,9 @@ struct BacklogState {
 impl Context {
     /// Frees, in the background, what `file` no longer needs and what dead jobs have left.
     pub(crate) fn reclaim_soon(&self, file: FileName) {
-        let (Some(folder), None) = (self.folder.clone(), self.ledger.refusal()) else { return };
+        let (Some(folder), None) = (self.folder.clone(), self.ledger.read_only_reason()) else {
+            return;
+        };
         let was_reclaiming = self.backlog.0.update(|state| {
             state.files.insert(file);
             std::mem::replace(&mut state.is_reclaiming, true)
@@ -92,12 +94,14 @@ impl Context {
         let snapshot = self.snapshot_without_dead_ends().await?;
         snapshot.open.iter().for_each(|open| _ = ended.remove(&open.id));
 
-        let kept = snapshot.files.values().flat_map(|file| &file.kept);
+        let kept = snapshot.files.values().flat_map(|file| &file.checkpoints);
         let held = snapshot.open.iter().flat_map(|open| &open.holds);
         let named: BTreeSet<_> = kept.chain(held).flat_map(|it| attempts_of(&it.root)).collect();
         let in_scope = files.iter().filter_map(|name| snapshot.files.get(name));
-        let in_scope: BTreeSet<_> =
-            in_scope.flat_map(|file| &file.kept).flat_map(|it| attempts_of(&it.root)).collect();
+        let in_scope: BTreeSet<_> = in_scope
+            .flat_map(|file| &file.checkpoints)
+            .flat_map(|it| attempts_of(&it.root))
+            .collect();
         let partly_needed: Vec<_> = in_scope.intersection(&ended).copied().collect();
 
         let mut garbage = BTreeSet::new();

@@ -24,7 +24,7 @@ use sheaf_core::records::File;
 use sheaf_core::{AttemptId, Boot, Epoch, FileName, ObjectId, ServerId, SheafError};
 use sheaf_net::Step;
 
-pub use self::folder::Backlog;
+pub use self::folder::ReclaimBacklog;
 use crate::Context;
 use crate::queries::manifest_batches;
 
@@ -66,10 +66,10 @@ impl Reclaimer {
         if update.is_whole {
             self.swept.clear();
         }
-        let was_kept = update.files.iter().map(|(name, file)| (name, &file.kept));
+        let was_kept = update.files.iter().map(|(name, file)| (name, &file.checkpoints));
         let was_held = update.open.iter().map(|open| (&open.file, &open.holds));
         for (name, before) in was_kept.chain(was_held) {
-            let kept = files.get(name).into_iter().flat_map(|file| &file.kept);
+            let kept = files.get(name).into_iter().flat_map(|file| &file.checkpoints);
             let held = open.iter().filter(|open| open.file == *name).flat_map(|open| &open.holds);
             let needed: BTreeSet<_> = kept.chain(held).map(|kept| &kept.root.parts).collect();
             let released = before.iter().filter(|kept| !needed.contains(&kept.root.parts));
@@ -110,7 +110,7 @@ impl Context {
 
     /// Deletes what nothing needs of the objects that a removed `file` named.
     pub(crate) async fn reclaim_under(&self, file: &File) -> Result<(), SheafError> {
-        let candidates = file.kept.iter().flat_map(|kept| attempts_of(&kept.root)).collect();
+        let candidates = file.checkpoints.iter().flat_map(|kept| attempts_of(&kept.root)).collect();
         let mut reclaimer = Reclaimer { candidates, ..Reclaimer::default() };
         self.catch_up(&mut reclaimer).await?;
         self.judge_all(&mut reclaimer, Duration::ZERO).await.map(drop)
@@ -209,7 +209,7 @@ impl Context {
         attempts: &[AttemptId],
         garbage: &mut BTreeSet<(ServerId, ObjectId)>,
     ) -> BTreeSet<AttemptId> {
-        let kept = snapshot.files.values().flat_map(|file| &file.kept);
+        let kept = snapshot.files.values().flat_map(|file| &file.checkpoints);
         let held = snapshot.open.iter().flat_map(|open| &open.holds);
         let is_concerned = |root: &&Root| {
             !garbage.is_empty() && attempts_of(root).any(|one| attempts.binary_search(&one).is_ok())

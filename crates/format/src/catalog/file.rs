@@ -2,9 +2,9 @@
 
 use prost::Message;
 use sheaf_core::codec::Malformed;
-use sheaf_core::draft::{DraftRecord, MAX_MEMBERS, Member};
+use sheaf_core::draft::{DraftMember, DraftRecord, MAX_MEMBERS};
 use sheaf_core::folder::{FilePolicy, Format};
-use sheaf_core::records::{File, KeptCheckpoint, MAX_KEPT, MAX_SERIES, Series};
+use sheaf_core::records::{ExpiredSeries, File, KeptCheckpoint, MAX_KEPT, MAX_SERIES};
 use sheaf_core::{Checkpoint, RunId};
 
 use crate::Stored;
@@ -56,7 +56,7 @@ struct MemberSchema {
 
 impl From<&DraftRecord> for DraftSchema {
     fn from(draft: &DraftRecord) -> Self {
-        let member = |it: &Member| MemberSchema { owner: it.owner.0, overlay: it.overlay };
+        let member = |it: &DraftMember| MemberSchema { owner: it.owner.0, overlay: it.overlay };
         Self {
             base: draft.base.map(Into::into),
             committed: draft.committed.0,
@@ -71,7 +71,8 @@ impl TryFrom<DraftSchema> for DraftRecord {
     type Error = Malformed;
 
     fn try_from(draft: DraftSchema) -> Result<Self, Malformed> {
-        let member = |MemberSchema { owner, overlay }| Ok(Member { owner: RunId(owner), overlay });
+        let member =
+            |MemberSchema { owner, overlay }| Ok(DraftMember { owner: RunId(owner), overlay });
         Ok(Self {
             base: optional(draft.base, "base")?,
             committed: Checkpoint(draft.committed),
@@ -133,9 +134,9 @@ impl Stored for File {
     type Schema = FileSchema;
 
     fn to_schema(&self) -> FileSchema {
-        let series = |&Series { first, last, step }| SeriesSchema { first, last, step };
+        let series = |&ExpiredSeries { first, last, step }| SeriesSchema { first, last, step };
         FileSchema {
-            kept: encode_checkpoints(&self.kept),
+            kept: encode_checkpoints(&self.checkpoints),
             expired: encode_list(self.expired.iter().map(series)),
             policy: self.policy.map(Into::into),
             draft: self.draft.as_ref().map(Into::into),
@@ -143,9 +144,9 @@ impl Stored for File {
     }
 
     fn from_schema(file: FileSchema) -> Result<Self, Malformed> {
-        let series = |SeriesSchema { first, last, step }| Ok(Series { first, last, step });
+        let series = |SeriesSchema { first, last, step }| Ok(ExpiredSeries { first, last, step });
         checked(Self {
-            kept: decode_checkpoints(&file.kept)?,
+            checkpoints: decode_checkpoints(&file.kept)?,
             expired: decode_list(&file.expired, MAX_SERIES, series)?,
             policy: optional(file.policy, "policy")?,
             draft: optional(file.draft, "draft")?,

@@ -56,16 +56,16 @@ impl Stored for Run {
     fn to_schema(&self) -> RunSchema {
         RunSchema {
             job: self.job.clone(),
-            decided: self.fate.decided.as_ref().map(Into::into),
-            lost_because: self.fate.lost.clone(),
+            decided: self.outcomes.decided.as_ref().map(Into::into),
+            lost_because: self.outcomes.lost.clone(),
             ended_by_coordinator: self.ended_by_coordinator,
         }
     }
 
     fn from_schema(run: RunSchema) -> Result<Self, Malformed> {
-        let fate =
+        let outcomes =
             RunOutcomes { decided: optional(run.decided, "outcome")?, lost: run.lost_because };
-        Ok(Self { job: run.job, fate, ended_by_coordinator: run.ended_by_coordinator })
+        Ok(Self { job: run.job, outcomes, ended_by_coordinator: run.ended_by_coordinator })
     }
 }
 

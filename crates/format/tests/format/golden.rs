@@ -107,7 +107,7 @@ impl Golden {
             },
         );
         let (keys, ended) =
-            (vec!["files/f".into(), "runs/7".into()], samples::file().kept[0].attempt);
+            (vec!["files/f".into(), "runs/7".into()], samples::file().checkpoints[0].attempt);
         self.check("log-entry", LogEntry { nonce: 1 << 60, keys, ended: Some(ended) });
 
         let history = History { generation: 2, index: 70_002, nonces: [3, 1 << 63].into() };

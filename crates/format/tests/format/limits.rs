@@ -41,9 +41,9 @@ fn a_value_that_breaks_its_rule_does_not_decode() {
     assert_refused(samples::index(), |entries| entries.clear());
     assert_refused(samples::index(), |entries| entries.reverse());
     assert_refused(samples::index(), |entries| first_group(&mut entries[0].data).length -= 1);
-    assert_refused(samples::file(), |file| file.kept.reverse());
+    assert_refused(samples::file(), |file| file.checkpoints.reverse());
     assert_refused(samples::file(), |file| {
-        let stripes = &mut first_group(&mut file.kept[0].root.blob).stripes;
+        let stripes = &mut first_group(&mut file.checkpoints[0].root.blob).stripes;
         stripes[1] = stripes[0];
     });
 }
@@ -51,13 +51,13 @@ fn a_value_that_breaks_its_rule_does_not_decode() {
 #[test]
 fn a_commit_is_refused_just_when_the_stored_record_would_be_too_long() {
     let name = FileName::new("f").unwrap();
-    let fitting =
-        MAX_RECORD / File { kept: vec![samples::kept(1000)], ..File::default() }.encode().len();
+    let fitting = MAX_RECORD
+        / File { checkpoints: vec![samples::kept(1000)], ..File::default() }.encode().len();
     let mut file =
-        File { kept: (1..fitting as u64).map(samples::kept).collect(), ..File::default() };
+        File { checkpoints: (1..fitting as u64).map(samples::kept).collect(), ..File::default() };
     let refusal = loop {
         assert!(file.encode().len() <= MAX_RECORD);
-        let newest = file.kept.last().unwrap();
+        let newest = file.checkpoints.last().unwrap();
         let (base, next) = (Some(newest.attempt), samples::kept(newest.number.0 + 1));
         if let Err(refusal) = file.commit(&name, base, next, u32::MAX, File::stored_size) {
             break refusal;

@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::arrays::{Array, Contents, Element, Metadata, Order, Value};
-use sheaf_core::draft::{DraftRecord, Member};
+use sheaf_core::draft::{DraftMember, DraftRecord};
 use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::folder::{FilePolicy, Format};
 use sheaf_core::image::{
     Blob, Entry, FileSpan, Group, Index, Manifest, Part, Root, Segment, Slice, Stripe,
 };
-use sheaf_core::records::{File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes, Series};
+use sheaf_core::records::{
+    ExpiredSeries, File, KeptCheckpoint, OpenAttempt, Purpose, Run, RunOutcomes,
+};
 use sheaf_core::{
     AttemptId, Boot, ByteRange, Call, Checkpoint, Epoch, FileName, MAX_FILE_SIZE, ObjectId,
     Outcome, Phases, Report, RunId, ServerId, Traffic,
@@ -105,7 +107,7 @@ pub fn described_arrays() -> Contents {
 
 pub fn described_file() -> File {
     File {
-        kept: vec![KeptCheckpoint { arrays: described_arrays(), ..kept(60) }],
+        checkpoints: vec![KeptCheckpoint { arrays: described_arrays(), ..kept(60) }],
         ..File::default()
     }
 }
@@ -150,10 +152,10 @@ pub fn kept(number: u64) -> KeptCheckpoint {
 pub fn file() -> File {
     File {
         draft: None,
-        kept: vec![kept(50), KeptCheckpoint { arrays: arrays(), ..kept(60) }],
+        checkpoints: vec![kept(50), KeptCheckpoint { arrays: arrays(), ..kept(60) }],
         expired: vec![
-            Series { first: 10, last: 30, step: 5 },
-            Series { first: 31, last: 33, step: 2 },
+            ExpiredSeries { first: 10, last: 30, step: 5 },
+            ExpiredSeries { first: 31, last: 33, step: 2 },
         ],
         policy: None,
     }
@@ -176,7 +178,7 @@ pub fn open_attempt(purpose: Purpose) -> OpenAttempt {
 
 pub fn run(outcome: Option<Outcome>, lost: Option<&str>) -> Run {
     let decided = outcome.map(|outcome| (Call(7), outcome));
-    Run { fate: RunOutcomes { decided, lost: lost.map(str::to_owned) }, ..Run::new("ocean") }
+    Run { outcomes: RunOutcomes { decided, lost: lost.map(str::to_owned) }, ..Run::new("ocean") }
 }
 
 pub fn stamp() -> Stamp {
@@ -215,7 +217,7 @@ pub fn folder_file(format: Format) -> File {
     let root = Root { blob, parts, attempts: [attempt(7)].into() };
     let policy = Some(FilePolicy { format, keep: 300.try_into().unwrap() });
     File {
-        kept: vec![KeptCheckpoint { root, ..kept(50) }],
+        checkpoints: vec![KeptCheckpoint { root, ..kept(50) }],
         expired: Vec::new(),
         policy,
         draft: None,
@@ -224,7 +226,8 @@ pub fn folder_file(format: Format) -> File {
 
 pub fn draft_file() -> File {
     let members = [(u64::MAX - 1, 0), (77, 300)];
-    let members = members.map(|(owner, overlay)| Member { owner: RunId(owner), overlay }).into();
+    let members =
+        members.map(|(owner, overlay)| DraftMember { owner: RunId(owner), overlay }).into();
     let (base, committed, began) = (Some(attempt(7)), Checkpoint(48), 1_800_000_000);
     let draft = Some(DraftRecord { base, committed, is_synced: true, began, members });
     File { draft, ..folder_file(Format::Segments) }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
-use sheaf_catalog::Unknown;
+use sheaf_catalog::CatalogError;
 use sheaf_core::message::server::{Delete, DescribeCopy, FetchCopy, Hello, ServerError};
 use sheaf_core::{RunId, ServerId};
 use tokio::time::{sleep, timeout};
@@ -72,7 +72,7 @@ async fn a_server_that_has_missed_many_changes_catches_up_and_drops_removed_reco
             ledger.start_run("job", RunId(run), None).await.unwrap();
             ledger.forget_run("job", RunId(run - 1)).await.unwrap();
         }
-        ledger.tend_log().await.unwrap();
+        ledger.maintain_log().await.unwrap();
         rig.ask(catalog.latest(host).await).await.unwrap();
         assert_eq!(keys(&rig).await.len(), 2);
     }
@@ -130,7 +130,7 @@ async fn another_history_is_marked_outdated_and_gets_nothing_deleted() {
         (life.inventory().await, life.health().await.position),
         (vec![object(0)], ours.position)
     );
-    assert!(matches!(other.ledger(&host).snapshot().await, Err(Unknown::Outdated(_))));
+    assert!(matches!(other.ledger(&host).snapshot().await, Err(CatalogError::Outdated(_))));
 }
 
 #[tokio::test(start_paused = true)]

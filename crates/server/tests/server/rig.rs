@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use sheaf_catalog::{Catalog, Item, Ledger, Memory, Selector, Swap, Unknown};
+use sheaf_catalog::{Catalog, CatalogError, Item, Ledger, MemoryCatalog, Selector, Swap};
 use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::codec::{checksum, scramble};
 use sheaf_core::image::Part;
@@ -53,7 +53,7 @@ pub fn seconds(seconds: f64) -> Duration {
 /// A catalog whose answers to the server can be late, or not come.
 #[derive(Default)]
 pub struct Faraway {
-    memory: Arc<Memory>,
+    memory: Arc<MemoryCatalog>,
     pub reads: AtomicU64,
     pub delay_ms: AtomicU64,
     pub down: AtomicBool,
@@ -61,15 +61,15 @@ pub struct Faraway {
 
 #[async_trait]
 impl Catalog for Faraway {
-    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         let is_for_fences = |one: &Selector| one.matches(&format!("open/{}", ATTEMPT.run));
         self.reads.fetch_add(selectors.iter().any(is_for_fences).into(), Relaxed);
         let answer = self.memory.read(selectors).await;
         tokio::time::sleep(Duration::from_millis(self.delay_ms.load(Relaxed))).await;
-        if self.down.load(Relaxed) { Err(Unknown::Unreachable("down".into())) } else { answer }
+        if self.down.load(Relaxed) { Err(CatalogError::Unreachable("down".into())) } else { answer }
     }
 
-    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         self.memory.swap(swap).await
     }
 }

@@ -22,9 +22,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-pub use sheaf_coordinator::{Change, Draft, DraftAccess, DraftTicket, Opening};
 pub use sheaf_coordinator::{CheckedImage, FlatAttempt};
 use sheaf_coordinator::{Context, StoreClient};
+pub use sheaf_coordinator::{Draft, DraftAccess, DraftChange, DraftTicket, OpenFlags};
 pub use sheaf_core::codec::{decode, encode};
 pub use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 pub use sheaf_core::image::Segment;

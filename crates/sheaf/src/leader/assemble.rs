@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_catalog::Unknown;
+use sheaf_catalog::CatalogError;
 use sheaf_coordinator::Context;
 use sheaf_core::codec::encode;
 use sheaf_core::message::aggregator::MAX_NODES;
@@ -141,7 +141,7 @@ impl Leader {
     }
 
     /// Records the run, with the root's address.
-    async fn publish(&self, run: RunId) -> Result<(), Unknown> {
+    async fn publish(&self, run: RunId) -> Result<(), CatalogError> {
         // Links to the servers of its own, which close again: the other nodes need descriptors first.
         let Context { host, cluster, ledger, .. } = &self.context;
         let Context { ledger, .. } = Context::new(host, cluster.clone(), ledger.clone());
@@ -151,7 +151,7 @@ impl Leader {
         Ok(())
     }
 
-    async fn publish_if_lost(&self, run: RunId) -> Result<(), Unknown> {
+    async fn publish_if_lost(&self, run: RunId) -> Result<(), CatalogError> {
         let generation = self.state.read(|state| state.roll.as_ref().map_or(0, |it| it.generation));
         if self.context.ledger.may_lack_rendezvous(run, generation).await? {
             self.publish(run).await?;
@@ -172,7 +172,7 @@ impl Leader {
             host.sleep(timeouts::RENDEZVOUS_CHECK).await;
             let Err(unknown) = self.publish_if_lost(run).await else { continue };
             // Nodes that have not given up may still complete the job.
-            ledger.insist(|| self.publish_if_lost(run)).await;
+            ledger.retry_forever(|| self.publish_if_lost(run)).await;
             // All of the outage counts, since the root may have been slower than others to see it.
             let failure = SheafError::from(unknown);
             if failure.status != Status::Unavailable || host.now() - last_answer >= patience {
@@ -209,11 +209,11 @@ impl Leader {
     }
 
     /// Until a rank is part of a run it has no outcome to wait for, and may give up on the catalog.
-    pub(super) async fn ask_catalog<T, F: Future<Output = Result<T, Unknown>>>(
+    pub(super) async fn ask_catalog<T, F: Future<Output = Result<T, CatalogError>>>(
         &self,
         ask: impl Fn() -> F,
     ) -> Result<T, SheafError> {
-        self.context.ledger.ask_through_recovery(self.settings.link_silence(), ask).await
+        self.context.ledger.retry_through_recovery(self.settings.link_silence(), ask).await
     }
 
     /// As the root, waits for every rank. Gives the run's nodes, or what is wrong with its ranks.
@@ -252,7 +252,8 @@ impl Leader {
             _ => link.close(),
         });
         let run = self.own_run().await?;
-        let refusal = self.context.ledger.refusal().filter(|why| !self.may_save_after(why));
+        let refusal =
+            self.context.ledger.read_only_reason().filter(|why| !self.may_save_after(why));
         Ok(Welcome { run, catalog_error: refusal })
     }
 

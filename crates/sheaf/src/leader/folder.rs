@@ -94,7 +94,7 @@ impl Leader {
     /// that it cannot save, and not after it has computed its first checkpoint.
     pub(super) async fn check_usable(&self) -> Result<(), SheafError> {
         let ledger = &self.context.ledger;
-        let Some(refusal) = ledger.refusal() else { return Ok(()) };
+        let Some(refusal) = ledger.read_only_reason() else { return Ok(()) };
         if self.settings.size > 1
             || !allows_reading(&refusal)
             || self.ask_catalog(|| ledger.snapshot()).await?.files.is_empty()

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_coordinator::{StoreClient, Verdict};
+use sheaf_coordinator::{StoreClient, VerifyReport};
 use sheaf_core::message::server::Scrub;
 use sheaf_core::{Checkpoint, timeouts};
 use sheaf_net::Host;
@@ -78,7 +78,7 @@ async fn examine(
         return Err(format!("{degraded} bytes are degraded").into());
     }
     let (reader, mut needed) = (Reader::new(&servers, BTreeSet::new()), BTreeSet::new());
-    for root in snapshot.files.values().flat_map(|file| &file.kept).map(|kept| &kept.root) {
+    for root in snapshot.files.values().flat_map(|file| &file.checkpoints).map(|kept| &kept.root) {
         let parts = reader.manifest(root).await?.parts();
         needed.extend(parts.iter().chain(&root.parts).map(|part| (part.server, part.object)));
     }
@@ -92,7 +92,7 @@ async fn examine(
     let has_rot = world.servers().into_iter().any(|site| world.harms.has_rotted(site));
     for name in snapshot.files.keys().filter(|_| has_rot) {
         let verdicts = client.verify(name, |_, _| {}).await?;
-        if !verdicts.iter().all(Verdict::is_intact) {
+        if !verdicts.iter().all(VerifyReport::is_intact) {
             return Err(format!("{name} is damaged: {verdicts:?}").into());
         }
     }

@@ -32,7 +32,7 @@ pub fn check_durability(
         return super::folder::check_durability(world, file, attempt);
     }
     let record = world.snapshot(host).files.remove(&file.key()).unwrap_or_default();
-    let kept = record.kept.into_iter().find(|kept| kept.attempt == attempt);
+    let kept = record.checkpoints.into_iter().find(|kept| kept.attempt == attempt);
     let image = world.history.kept(&file.name).into_iter().find(|image| image.attempt == attempt);
     if let Some((kept, image)) = kept.zip(image).filter(|_| !world.harms.is_ruinous()) {
         survive(world, kept.root, image, sealed);

@@ -49,7 +49,7 @@ async fn read_back(
     image: &Image,
     may_be_gone: bool,
 ) -> Result<(), Box<dyn Error>> {
-    let kept = world.ledger(host).file(&image.file.key()).await?.kept;
+    let kept = world.ledger(host).file(&image.file.key()).await?.checkpoints;
     let Some(kept) = kept.into_iter().find(|kept| kept.attempt == image.attempt) else {
         return if may_be_gone { Ok(()) } else { Err("the catalog lacks it".into()) };
     };
@@ -119,7 +119,7 @@ async fn examine_data(world: &World, host: &Host, files: &[File]) -> Result<(), 
             format!("{}/{PROBE}", parent_dir(name)),
         ]);
     }
-    for kept in snapshot.files.values().flat_map(|file| &file.kept) {
+    for kept in snapshot.files.values().flat_map(|file| &file.checkpoints) {
         let parts = reader.manifest(&kept.root).await?.parts();
         let objects = parts.iter().chain(&kept.root.parts).map(|part| part.object);
         for object in objects.chain([flat_image(kept.attempt)]) {

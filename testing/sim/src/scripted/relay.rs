@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::{FutureExt, StreamExt};
-use sheaf_coordinator::{Opening, StoreClient};
+use sheaf_coordinator::{OpenFlags, StoreClient};
 use sheaf_core::{ByteRange, ServerId};
 use sheaf_net::{Host, Step};
 
@@ -40,7 +40,7 @@ pub async fn tell(world: &Arc<World>, host: &Host, file: &File) {
     use Holder::*;
     let holder = world.dice.pick(&[Load, Save, Begin, Close, Listing]);
     world.count(format!("held by {holder:?}"));
-    let begin = Owner::begin(world, 0, file.clone(), Opening::default());
+    let begin = Owner::begin(world, 0, file.clone(), OpenFlags::default());
     save(world, file, 1).await;
     match holder {
         Load => interrupt(Step::Opened, world, host, load(world, file)).await,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use sheaf_catalog::{Catalog, Item, Ledger, Memory, Selector, Snapshot, Swap, Unknown};
+use sheaf_catalog::{Catalog, CatalogError, Item, Ledger, MemoryCatalog, Selector, Snapshot, Swap};
 use sheaf_net::Host;
 
 use super::{Condition, Site, World};
@@ -19,16 +19,16 @@ const LATEST: Duration = Duration::from_secs(40);
 #[derive(Default)]
 pub struct Records {
     applied: Mutex<Vec<Swap>>,
-    memory: Mutex<Arc<Memory>>,
+    memory: Mutex<Arc<MemoryCatalog>>,
     asked: Mutex<u64>,
 }
 
-fn at_once<T>(answer: impl Future<Output = Result<T, Unknown>>) -> T {
+fn at_once<T>(answer: impl Future<Output = Result<T, CatalogError>>) -> T {
     answer.now_or_never().and_then(Result::ok).expect("memory answers at once")
 }
 
 impl Records {
-    fn memory(&self) -> Arc<Memory> {
+    fn memory(&self) -> Arc<MemoryCatalog> {
         self.memory.lock().clone()
     }
 
@@ -63,7 +63,7 @@ impl World {
     /// the model ignores it, and then seems empty.
     pub fn snapshot(&self, host: &Host) -> Snapshot {
         match Ledger::new(host, self.records.memory()).snapshot().now_or_never() {
-            Some(Err(Unknown::Outdated(why))) => {
+            Some(Err(CatalogError::Outdated(why))) => {
                 if !self.history.is_blind() {
                     self.violate(Promise::Recoverable, format!("the catalog is refused: {why}"));
                 }
@@ -100,11 +100,11 @@ impl Served {
 
 #[async_trait]
 impl Catalog for Served {
-    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, Unknown> {
+    async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         self.world.records.memory().read(selectors).await
     }
 
-    async fn swap(&self, swap: &Swap) -> Result<bool, Unknown> {
+    async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         let World { dice, conditions, records, .. } = &*self.world;
         *records.asked.lock() += 1;
         let apply = |delay| self.clone().apply_after(delay, swap.clone());
@@ -119,6 +119,6 @@ impl Catalog for Served {
             _ => self.host.task(apply(dice.time(LATEST))).detach(),
         }
         self.world.count("swaps with unknown results");
-        Err(Unknown::Unreachable("it is dithering".into()))
+        Err(CatalogError::Unreachable("it is dithering".into()))
     }
 }

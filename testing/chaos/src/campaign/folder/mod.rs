@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use parking_lot::Mutex;
-use sheaf_coordinator::Verdict;
+use sheaf_coordinator::VerifyReport;
 use sheaf_core::folder::{FolderOptions, Format};
 use sheaf_local::NodeRanks;
 use sheaf_net::os::{Location, Site};
@@ -124,7 +124,7 @@ impl FolderStage {
             |slot, reads| self.start_run(slot, &Errand::once(reads), &mut random)?.finish();
         let writers = || (0..self.slots.len()).filter(|slot| !self.slots[*slot].reads);
         writers().try_for_each(|slot| once(slot, true))?;
-        let verified = self.auditor.verify(Verdict::is_intact)?;
+        let verified = self.auditor.verify(VerifyReport::is_intact)?;
         self.auditor.recorder.count("checkpoints verified at the end", verified)?;
         writers().try_for_each(|slot| once(slot, false))?;
         // A job that is leaving gives its reclaiming only a few seconds.

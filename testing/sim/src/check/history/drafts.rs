@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use sheaf_coordinator::Opening;
+use sheaf_coordinator::OpenFlags;
 use sheaf_core::records::{OpenAttempt, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, RunId, SheafError, Status};
 
@@ -37,7 +37,7 @@ impl History {
     pub fn draft_began(
         &self,
         world: &World,
-        (file, opening): (&File, Opening),
+        (file, opening): (&File, OpenFlags),
         (since, span): (usize, Span),
         result: Result<RunId, SheafError>,
     ) -> Verdict {
@@ -104,7 +104,7 @@ impl History {
 }
 
 impl Draft {
-    fn first_state(&self, file: &File, opening: Opening) -> State {
+    fn first_state(&self, file: &File, opening: OpenFlags) -> State {
         let (file, number) = (file.draft(self.attempt.run), Checkpoint(1));
         let image = match self.base.as_deref().filter(|_| !opening.truncate) {
             Some(base) => Image { file, number, ..base.clone() },

@@ -173,7 +173,8 @@ impl History {
     pub fn require_reported(&self, world: &World, snapshot: &Snapshot) {
         for (name, states) in &self.0.lock().files {
             let record = snapshot.files.iter().find(|(other, _)| other.as_str() == name);
-            let kept = record.iter().flat_map(|(_, file)| &file.kept).map(|kept| kept.attempt);
+            let kept =
+                record.iter().flat_map(|(_, file)| &file.checkpoints).map(|kept| kept.attempt);
             let (found, due): (Vec<_>, _) = (kept.collect(), states.last().map(State::attempts));
             if Some(&found) != due.as_ref() {
                 world.violate(Promise::Recoverable, format!("{name} has {found:?}, not {due:?}"));
@@ -187,7 +188,7 @@ impl History {
         let names: Vec<_> = model.files.keys().filter(|_| !model.is_blind).cloned().collect();
         for name in names {
             let record = snapshot.files.iter().find(|(other, _)| other.as_str() == name);
-            let kept = record.map_or(&[][..], |(_, file)| &file.kept);
+            let kept = record.map_or(&[][..], |(_, file)| &file.checkpoints);
             if let Err((promise, story)) = model.follow(world, &name, kept) {
                 world.violate(promise, story);
             }
