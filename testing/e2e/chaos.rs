@@ -95,7 +95,7 @@ fn keeps_every_promise_in(arguments: &str, findings: &[&str]) {
 fn the_drills_catch_each_flaw_that_a_process_can_show() {
     let drill = |flaw, finding| {
         let (mut command, _scratch) = chaos("--faults 0 --checkpoints 0 --no-partitions");
-        let output = command.env("SHEAF_FLAW", flaw).output().unwrap();
+        let output = command.env("SHEAF_INJECTED_BUG", flaw).output().unwrap();
         mentions(&String::from_utf8_lossy(&output.stdout), &[finding]);
         assert_eq!(output.status.success(), flaw == "none", "{flaw}: {output:?}");
     };
@@ -165,7 +165,7 @@ fn the_audit_does_without_a_server_only_if_that_is_gone() {
 fn an_audit_that_finds_a_promise_broken_fails_and_records_it() {
     let rig = Rig::new();
     succeeds(&mut rig.sheaf("down ."));
-    succeeds(rig.sheaf("up .").env("SHEAF_FLAW", "NoFence"));
+    succeeds(rig.sheaf("up .").env("SHEAF_INJECTED_BUG", "NoFence"));
     save_and_read(&rig);
     mentions(&fails(&mut rig.sheaf("chaos audit --records out")), &["promise 5"]);
     mentions(&fails(&mut rig.sheaf("chaos check out")), &["promises were broken"]);

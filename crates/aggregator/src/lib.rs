@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use sheaf_core::image::{Lost, Segment};
+use sheaf_core::image::{LostParts, Segment};
 use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
 use sheaf_core::message::watch::{Activity, ProbeAggregator};
 use sheaf_core::{AggregatorId, Cluster, NodeId, SheafError, Status, Traffic, timeouts};
@@ -210,12 +210,12 @@ impl Aggregator {
         &self,
         request: &RunTask,
         segment: &Arc<Segment>,
-        lost: &Lost,
+        lost: &LostParts,
         counter: ByteCounter,
     ) -> Result<Done, AggregatorError> {
         let (reader, writer) = (self.server_reader(request), self.server_writer(request, 0));
         let room = &self.memory.windows;
-        let mended = sheaf_store::mend(segment, lost, &reader, &writer, room).await?;
+        let mended = sheaf_store::rebuild_segment(segment, lost, &reader, &writer, room).await?;
         counter.count(segment.bytes);
         let traffic = Traffic { exchange: 0, storage: reader.traffic() + writer.traffic() };
         Ok(Done { segments: vec![mended], bytes: 0, traffic })

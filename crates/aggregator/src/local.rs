@@ -9,7 +9,7 @@ use sheaf_core::message::job::{
     CopyResult, Deliver, DeliverWindow, Direction, List, Listed, Node, PingRanks, Pull, PullWindow,
     Stale, WindowMap,
 };
-use sheaf_net::{Buffer, Lease};
+use sheaf_net::{Buffer, SlotGuard};
 
 /// The leader in whose process an aggregator runs. A method that is named after a request answers
 /// as that does over a link. Each may be dropped at any `await`. The caller has made room for the bytes.
@@ -25,14 +25,14 @@ pub trait LocalNode: Send + Sync {
     async fn deliver(&self, request: Deliver, bytes: Bytes) -> Result<(), Stale>;
 
     /// A buffer that the ranks can map, and a lease on it, if one is free now.
-    fn shared_buffer(&self, length: usize) -> Option<(Buffer, Lease)>;
+    fn shared_buffer(&self, length: usize) -> Option<(Buffer, SlotGuard)>;
 
-    /// Has the ranks copy their bytes to or from their places in the buffer of `lease`.
+    /// Has the ranks copy their bytes to or from their places in the buffer of `slot_guard`.
     async fn copy_shared(
         &self,
         map: WindowMap,
         direction: Direction,
-        lease: Lease,
+        slot_guard: SlotGuard,
     ) -> Result<CopyResult, Stale>;
 
     /// Ends once every rank of the node has answered.

@@ -73,7 +73,7 @@ async fn save_window(
 async fn assemble(walker: &Walker, window: &Window) -> Result<Bytes, AggregatorError> {
     let (mut buffer, local) = walker.buffer_for(window);
     let transit = &walker.aggregator.memory.transit;
-    walker.image.paint(&window.gaps, &window.extents, &mut buffer, transit).await?;
+    walker.image.read_over(&window.gaps, &window.extents, &mut buffer, transit).await?;
     let others = Sources::AllBut(local.as_ref().map(|part| part.source));
     let copied = walker.copy_local(local, Direction::ToWindow);
     let (left, ()) = try_join(copied, pull_parcels(walker, window, others, &mut buffer)).await?;

@@ -12,7 +12,7 @@ use sheaf_core::NodeId;
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::message::job::{CopyResult, DeliverWindow, Direction, PullWindow, WindowMap};
 use sheaf_core::window::Window;
-use sheaf_net::{Buffer, Lease};
+use sheaf_net::{Buffer, SlotGuard};
 
 use crate::LocalNode;
 use crate::walker::Walker;
@@ -23,7 +23,7 @@ pub struct LocalPart<'a> {
     pub source: usize,
     leader: &'a dyn LocalNode,
     map: WindowMap,
-    lease: Lease,
+    slot_guard: SlotGuard,
 }
 
 impl Walker {
@@ -38,8 +38,8 @@ impl Walker {
         let shared = self.holders.iter().enumerate().find_map(|(source, node)| {
             let leader = self.nodes.local(*node)?;
             let map = self.map(window, source)?;
-            let (buffer, lease) = leader.shared_buffer(length)?;
-            Some((buffer, Some(LocalPart { source, leader, map, lease })))
+            let (buffer, slot_guard) = leader.shared_buffer(length)?;
+            Some((buffer, Some(LocalPart { source, leader, map, slot_guard })))
         });
         shared.unwrap_or_else(|| (Buffer::new(length), None))
     }
@@ -50,11 +50,11 @@ impl Walker {
         part: Option<LocalPart<'_>>,
         direction: Direction,
     ) -> Result<Option<usize>, AggregatorError> {
-        let Some(LocalPart { source, leader, map, lease }) = part else { return Ok(None) };
+        let Some(LocalPart { source, leader, map, slot_guard }) = part else { return Ok(None) };
         let (node, bytes) = (self.holders[source], map.bytes());
         let trouble =
             |stale| AggregatorError::Node(format!("node {node} does not copy its pieces: {stale}"));
-        let copy = async { leader.copy_shared(map, direction, lease).await.map_err(trouble) };
+        let copy = async { leader.copy_shared(map, direction, slot_guard).await.map_err(trouble) };
         let sharing = self.nodes.watch(node, copy).await?;
         Ok((!self.note(node, sharing, bytes)).then_some(source))
     }

@@ -10,13 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use sheaf_catalog::CatalogError;
-use sheaf_core::image::{Lost, Manifest, Part, Root, Segment, any_lost, distinct_parts};
+use sheaf_core::image::{LostParts, Manifest, Part, Root, Segment, any_lost, distinct_parts};
 use sheaf_core::message::aggregator::{Done, Task};
 use sheaf_core::message::server::ServerError;
 use sheaf_core::plan::{CellStats, Domains};
 use sheaf_core::{AttemptId, ObjectId, ServerId, SheafError, Status, timeouts};
 use sheaf_net::{InjectedBug, Step};
-use sheaf_store::{Lacking, SegmentWriter, Writer};
+use sheaf_store::{SegmentWriter, UnconfirmedParts, Writer};
 
 use crate::Context;
 use crate::attempt::Attempt;
@@ -134,7 +134,7 @@ impl Attempt<'_> {
         let mut new = candidate.parts(roots);
         // The ranks of an open have had their own objects sealed, perhaps in an earlier boot.
         new.retain(|part| part.object.attempt == self.id && part.object.epoch < FIRST_RANK_EPOCH);
-        if host.flawed(InjectedBug::CommitBeforeSync) {
+        if host.has_bug(InjectedBug::CommitBeforeSync) {
             let new: Vec<_> = new.into_iter().copied().collect();
             let (servers, delay) =
                 (servers.clone(), host.sleep(timeouts::suspect_after(cluster) / 4));
@@ -143,7 +143,7 @@ impl Attempt<'_> {
                 servers.seal(new.into_iter()).await
             };
             host.task(seal_too_late).detach();
-            return Sealed::Answered(Lacking::new());
+            return Sealed::Answered(UnconfirmedParts::new());
         }
         match candidate.fallback {
             Fallback::Redo(_) => self.seal_or_rebuild(&candidate.manifests, &new).await,
@@ -156,10 +156,10 @@ impl Attempt<'_> {
         &self,
         candidate: &Candidate<'_>,
         roots: &[Root],
-        mut lacking: Lacking,
-    ) -> Lacking {
+        mut lacking: UnconfirmedParts,
+    ) -> UnconfirmedParts {
         let Context { host, servers, .. } = self.context;
-        if host.flawed(InjectedBug::CommitBeforeSync) {
+        if host.has_bug(InjectedBug::CommitBeforeSync) {
             return lacking;
         }
         host.step(Step::Sealed).await;
@@ -171,12 +171,12 @@ impl Attempt<'_> {
             lacking.extend(retired.map(|part| ((part.server, part.object), None)));
         }
         lacking.extend(servers.confirm(parts.into_iter().copied()).await);
-        if host.flawed(InjectedBug::NoRewrite) { Lacking::new() } else { lacking }
+        if host.has_bug(InjectedBug::NoRewrite) { UnconfirmedParts::new() } else { lacking }
     }
 
     /// A server that has restarted is as good as any. One whose disk fails twice is not, and nor
     /// is one that the aggregators have heard of before this process has.
-    fn shun_failing_disks(&mut self, lacking: &Lacking, warned: &mut BTreeSet<ServerId>) {
+    fn shun_failing_disks(&mut self, lacking: &UnconfirmedParts, warned: &mut BTreeSet<ServerId>) {
         let is_unknown = |server| self.context.cluster.server(server).is_none();
         let is_failing = |server, refusal: &Option<ServerError>| match refusal {
             Some(refusal) => *refusal != ServerError::Missing,
@@ -190,7 +190,11 @@ impl Attempt<'_> {
     }
 
     /// Replaces every segment that has a `lost` part, or says why one could not be.
-    async fn mend(&mut self, candidate: &mut Candidate<'_>, lost: Lost) -> Result<(), SheafError> {
+    async fn mend(
+        &mut self,
+        candidate: &mut Candidate<'_>,
+        lost: LostParts,
+    ) -> Result<(), SheafError> {
         let (rebuilt, unmended) = self.rebuild(&candidate.manifests, &lost).await?;
         self.adopt(candidate, rebuilt);
         self.fall_back(candidate, unmended).await
@@ -201,7 +205,7 @@ impl Attempt<'_> {
     pub async fn rebuild(
         &mut self,
         manifests: &[Manifest],
-        lost: &Lost,
+        lost: &LostParts,
     ) -> Result<(Vec<Rebuilt>, Vec<(Arc<Segment>, SheafError)>), SheafError> {
         let segments: BTreeMap<_, _> = manifests.iter().flat_map(Manifest::segments).collect();
         let harmed: Vec<_> =

@@ -51,7 +51,7 @@ impl Attempt<'_> {
         // The job that committed the newest may have died before it could publish it.
         if let (Format::Flat, Some(newest)) = (self.format(), holds.last()) {
             match is_writing {
-                true if self.context.host.flawed(InjectedBug::LateRename) => {}
+                true if self.context.host.has_bug(InjectedBug::LateRename) => {}
                 true => self.retrying(|| folder.publish(newest.attempt, file)).await?,
                 false => _ = folder.publish(newest.attempt, file).await,
             }

@@ -15,9 +15,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use sheaf_core::cluster::Server;
-use sheaf_core::image::{Lost, Manifest, Part};
+use sheaf_core::image::{LostParts, Manifest, Part};
 use sheaf_core::{ServerId, timeouts};
-use sheaf_store::Lacking;
+use sheaf_store::UnconfirmedParts;
 
 use crate::attempt::Attempt;
 use crate::durable::Rebuilt;
@@ -25,7 +25,7 @@ use crate::durable::Rebuilt;
 /// How the sealing of new parts has ended.
 pub enum Sealed {
     /// Every server has answered or been given up on, and these parts are not durable.
-    Answered(Lacking),
+    Answered(UnconfirmedParts),
     /// The segments with parts on late servers were rebuilt first.
     Rebuilt(Vec<Rebuilt>),
 }
@@ -41,7 +41,7 @@ impl Attempt<'_> {
     /// Seals the `new` parts of `manifests`, or else rebuilds those that are on late servers.
     pub async fn seal_or_rebuild(&mut self, manifests: &[Manifest], new: &[&Part]) -> Sealed {
         let (host, servers) = (&self.context.host, &self.context.servers);
-        let (mut awaited, mut lacking) = (Holdings::new(), Lacking::new());
+        let (mut awaited, mut lacking) = (Holdings::new(), UnconfirmedParts::new());
         for part in new {
             let bytes = awaited.entry(part.server).or_default();
             *bytes = bytes.saturating_add(part.bytes);
@@ -63,7 +63,7 @@ impl Attempt<'_> {
         }
 
         let late = new.iter().filter(|part| awaited.contains_key(&part.server));
-        let lost: Lost = late.map(|part| (part.server, part.object)).collect();
+        let lost: LostParts = late.map(|part| (part.server, part.object)).collect();
         let rest = answers.map(|(_, refused)| futures::stream::iter(refused)).flatten().collect();
         let earlier = self.late.clone();
         self.late.extend(awaited.keys());
@@ -77,9 +77,9 @@ impl Attempt<'_> {
     /// Rebuilds the `lost` parts, unless the `seal` of all of them succeeds first.
     async fn race(
         &mut self,
-        seal: impl Future<Output = Lacking>,
+        seal: impl Future<Output = UnconfirmedParts>,
         manifests: &[Manifest],
-        lost: &Lost,
+        lost: &LostParts,
     ) -> Sealed {
         let (attempt, parts, servers) = (self.id, lost.len(), &self.late);
         tracing::info!(event = "late_seal", %attempt, parts, ?servers, "rebuilding beside a late sync");

@@ -182,10 +182,10 @@ impl Part {
 }
 
 /// Parts that their servers could not vouch for.
-pub type Lost = BTreeSet<(ServerId, ObjectId)>;
+pub type LostParts = BTreeSet<(ServerId, ObjectId)>;
 
 /// Whether any of `parts` is `lost`.
-pub fn any_lost(parts: &[Part], lost: &Lost) -> bool {
+pub fn any_lost(parts: &[Part], lost: &LostParts) -> bool {
     parts.iter().any(|part| lost.contains(&(part.server, part.object)))
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use sheaf_core::cluster::CatalogMember;
-use sheaf_core::message::server::Hello;
+use sheaf_core::message::server::ExpectServer;
 use sheaf_core::message::{Identify, Identity};
 use sheaf_core::{AggregatorId, Cluster, ServerId};
 use sheaf_net::os::Site;
@@ -94,7 +94,7 @@ impl Process {
         let mut peer = Peer::new(host, self.address(&site.cluster).ok_or(None)?, PROBE_LIMIT);
         let server = site.cluster.server(ServerId(self.id)).filter(|_| self.role == Role::Server);
         if let Some(server) = server {
-            peer = peer.greeted_with(Hello::to(server, &site.cluster));
+            peer = peer.greeted_with(ExpectServer::to(server, &site.cluster));
         }
         Ok(host.timeout(PROBE_LIMIT, peer.call(&Identify)).await.ok_or(None)??)
     }

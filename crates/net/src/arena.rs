@@ -1,7 +1,7 @@
 //! Buffers in shared memory, which other processes of the machine can be asked to fill or to read.
 //!
 //! An arena has a few slots of one size, each made when it is first needed. A slot is reused only
-//! once its buffer and all its [`Lease`]s are gone. So whoever asks another process to touch a slot
+//! once its buffer and all its [`SlotGuard`]s are gone. So whoever asks another process to touch a slot
 //! keeps a lease until that process has answered, and closes the arena if it never will.
 
 use std::sync::{Arc, Weak};
@@ -35,9 +35,9 @@ struct Tenancy {
 
 /// Keeps a slot from being reused.
 #[derive(Clone)]
-pub struct Lease(Arc<Tenancy>);
+pub struct SlotGuard(Arc<Tenancy>);
 
-impl Lease {
+impl SlotGuard {
     /// What another process needs in order to map the slot.
     pub fn name(&self) -> SharedName {
         self.0.name
@@ -83,13 +83,13 @@ impl Arena {
         }
         let tenancy = Arc::new(Tenancy { name: slot.memory.name(), _permit: permit });
         slot.tenancy = Arc::downgrade(&tenancy);
-        Some(Buffer::shared(slot.memory.clone(), Lease(tenancy), length))
+        Some(Buffer::shared(slot.memory.clone(), SlotGuard(tenancy), length))
     }
 
     /// A lease on the slot that `bytes` are the start of, if there is one.
-    pub fn lease(&self, bytes: &[u8]) -> Option<Lease> {
+    pub fn slot_guard(&self, bytes: &[u8]) -> Option<SlotGuard> {
         let slots = self.slots.lock();
-        slots.iter().find(|slot| slot.memory.starts(bytes))?.tenancy.upgrade().map(Lease)
+        slots.iter().find(|slot| slot.memory.starts(bytes))?.tenancy.upgrade().map(SlotGuard)
     }
 
     /// Gives the pages of the slots that are free now back to the kernel.

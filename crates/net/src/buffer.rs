@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::pages::{HUGE_PAGE, Pages};
-use crate::{Lease, SharedMemory};
+use crate::{SharedMemory, SlotGuard};
 
 /// What a small buffer starts out with. Not zero in tests, so that nothing comes to rely on it.
 const FRESH: u8 = if cfg!(debug_assertions) { 0xa5 } else { 0 };
@@ -88,7 +88,7 @@ pub struct Buffer {
 enum Memory {
     Small(Vec<u8>),
     Large(Pages),
-    Shared { memory: SharedMemory, start: usize, lease: Lease },
+    Shared { memory: SharedMemory, start: usize, slot_guard: SlotGuard },
 }
 
 impl Buffer {
@@ -105,16 +105,16 @@ impl Buffer {
         Self { memory, length, permit: None }
     }
 
-    pub(crate) fn shared(memory: SharedMemory, lease: Lease, length: usize) -> Self {
-        Self { memory: Memory::Shared { memory, start: 0, lease }, length, permit: None }
+    pub(crate) fn shared(memory: SharedMemory, slot_guard: SlotGuard, length: usize) -> Self {
+        Self { memory: Memory::Shared { memory, start: 0, slot_guard }, length, permit: None }
     }
 
     /// If it is in shared memory, a buffer for the bytes in `range`, which keeps the slot as well.
-    /// As with a [`Lease`], the caller must leave those bytes to whoever it gives that to.
+    /// As with a [`SlotGuard`], the caller must leave those bytes to whoever it gives that to.
     pub fn part(&self, range: Range<usize>) -> Option<Self> {
-        let Memory::Shared { memory, start, lease } = &self.memory else { return None };
-        let (memory, start, lease) = (memory.clone(), start + range.start, lease.clone());
-        let memory = Memory::Shared { memory, start, lease };
+        let Memory::Shared { memory, start, slot_guard } = &self.memory else { return None };
+        let (memory, start, slot_guard) = (memory.clone(), start + range.start, slot_guard.clone());
+        let memory = Memory::Shared { memory, start, slot_guard };
         (range.end <= self.length).then(|| Self { memory, length: range.len(), permit: None })
     }
 

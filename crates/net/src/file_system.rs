@@ -119,7 +119,7 @@ pub fn is_full(error: &io::Error) -> bool {
 }
 
 /// What a caller is told when Sheaf could not `verb` the file that is shown as `path`.
-pub fn file_failure(verb: &str, path: &str, error: &io::Error) -> SheafError {
+pub fn file_error(verb: &str, path: &str, error: &io::Error) -> SheafError {
     use io::ErrorKind::*;
     let (status, advice) = match error.kind() {
         StorageFull | QuotaExceeded => (Status::NoSpace, ""),
@@ -136,23 +136,23 @@ pub fn file_failure(verb: &str, path: &str, error: &io::Error) -> SheafError {
 }
 
 /// What a caller is told when the folder itself, which is shown as `path`, cannot be looked at.
-pub fn folder_failure(path: &str, error: &io::Error) -> SheafError {
+pub fn folder_error(path: &str, error: &io::Error) -> SheafError {
     match error.kind() {
         io::ErrorKind::NotFound => Status::Invalid.because(format!(
             "SHEAF_STORE names {path}, which does not exist; make it first, where all nodes see it"
         )),
-        _ => file_failure("use the folder", path, error),
+        _ => file_error("use the folder", path, error),
     }
 }
 
 impl dyn FileSystem {
-    /// As [`file_failure`], for use with `map_err`.
-    pub fn failure<'a>(
+    /// As [`file_error`], for use with `map_err`.
+    pub fn error<'a>(
         &'a self,
         verb: &'a str,
         path: &'a str,
     ) -> impl Fn(io::Error) -> SheafError + 'a {
-        move |error| file_failure(verb, &self.show(path), &error)
+        move |error| file_error(verb, &self.show(path), &error)
     }
 
     /// Makes `dir` and its missing ancestors, and makes all their names durable.

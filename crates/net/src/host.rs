@@ -79,7 +79,7 @@ pub trait Machine: Send + Sync + 'static {
         std::future::ready(()).boxed()
     }
     /// Whether a test has asked for this bug.
-    fn has_flaw(&self, _flaw: InjectedBug) -> bool {
+    fn is_bug_injected(&self, _bug: InjectedBug) -> bool {
         false
     }
 }
@@ -164,8 +164,8 @@ impl Host {
     }
 
     /// Whether to misbehave. Never in a release build.
-    pub fn flawed(&self, flaw: InjectedBug) -> bool {
-        cfg!(debug_assertions) && self.has_flaw(flaw)
+    pub fn has_bug(&self, bug: InjectedBug) -> bool {
+        cfg!(debug_assertions) && self.is_bug_injected(bug)
     }
 }
 

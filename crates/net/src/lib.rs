@@ -22,11 +22,11 @@ mod shared;
 pub mod testing;
 mod watched;
 
-pub use arena::{Arena, Lease};
+pub use arena::{Arena, SlotGuard};
 pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
 pub use fault::{DiskAccess, InjectedBug, Step};
 pub use file_system::{
-    FileKind, FileSystem, OpenFile, OpenMode, file_failure, folder_failure, if_present, is_full,
+    FileKind, FileSystem, OpenFile, OpenMode, file_error, folder_error, if_present, is_full,
     parent_dir,
 };
 pub use host::{Backoff, Host, JoinHandle, Machine, Secret};

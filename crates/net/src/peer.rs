@@ -81,7 +81,7 @@ impl Peer {
     }
 
     /// Why it failed to answer last time, if it did.
-    pub fn complaint(&self) -> Option<LinkError> {
+    pub fn last_error(&self) -> Option<LinkError> {
         self.failed.lock().as_ref().map(|(_, why)| why.clone())
     }
 

@@ -21,34 +21,34 @@ use crate::{
 };
 
 /// The machine. All that runs on it shares one network.
-pub struct Bench {
+pub struct TestMachine {
     started: Instant,
     draws: AtomicU64,
     listeners: Mutex<BTreeMap<String, UnboundedSender<Pipe>>>,
     /// The deliberate bug that is switched on.
-    pub flaw: Mutex<Option<InjectedBug>>,
+    pub bug: Mutex<Option<InjectedBug>>,
     /// Whoever reaches this step waits there.
     pub held: Arc<Watched<Option<Step>>>,
     /// Disk jobs of this kind do not begin.
     pub hung: Arc<Watched<Option<DiskAccess>>>,
 }
 
-impl Bench {
+impl TestMachine {
     /// A machine whose random numbers follow from `seed`.
     pub fn new(seed: u64) -> Arc<Self> {
-        let (listeners, flaw, held, hung) = Default::default();
+        let (listeners, bug, held, hung) = Default::default();
         Arc::new(Self {
             started: Instant::now(),
             draws: scramble(seed).into(),
             listeners,
-            flaw,
+            bug,
             held,
             hung,
         })
     }
 }
 
-impl Machine for Bench {
+impl Machine for TestMachine {
     fn now(&self) -> Duration {
         self.started.elapsed()
     }
@@ -112,8 +112,8 @@ impl Machine for Bench {
         async move { held.wait_until(|held| *held != Some(step)).await }.boxed()
     }
 
-    fn has_flaw(&self, flaw: InjectedBug) -> bool {
-        *self.flaw.lock() == Some(flaw)
+    fn is_bug_injected(&self, bug: InjectedBug) -> bool {
+        *self.bug.lock() == Some(bug)
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sheaf_core::image::Part;
-use sheaf_core::message::server::{Refused, ServerError};
+use sheaf_core::message::server::{PartErrors, ServerError};
 
 use crate::damage::damage;
 use crate::disk::Stat;
@@ -17,12 +17,12 @@ use crate::objects::{Object, Seen, State};
 use crate::server::Server;
 
 impl Server {
-    pub(crate) async fn confirm(self: Arc<Self>, parts: Vec<Part>) -> Refused {
+    pub(crate) async fn confirm(self: Arc<Self>, parts: Vec<Part>) -> PartErrors {
         self.costs.pay(Charge::default()).await;
         let verdicts = self.each(parts, |server, part| async move {
             server.confirm_part(part).await.err().map(|why| (part.object, why))
         });
-        Refused(verdicts.await.into_iter().flatten().collect())
+        PartErrors(verdicts.await.into_iter().flatten().collect())
     }
 
     async fn confirm_part(self: &Arc<Self>, part: Part) -> Result<(), ServerError> {

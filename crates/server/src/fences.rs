@@ -69,7 +69,7 @@ impl Fences {
 
     /// Whether `object` may be written at this moment, if that is known without asking.
     pub fn verdict(&self, object: ObjectId) -> Option<Result<(), ServerError>> {
-        if self.host.flawed(InjectedBug::NoFence) {
+        if self.host.has_bug(InjectedBug::NoFence) {
             return Some(Ok(()));
         }
         let attempt = self.attempts.lock().get(object.attempt)?.clone();
@@ -78,7 +78,7 @@ impl Fences {
 
     /// Finds out whether `object` may be written.
     pub async fn admit(&self, object: ObjectId) -> Result<(), ServerError> {
-        if self.host.flawed(InjectedBug::NoFence) {
+        if self.host.has_bug(InjectedBug::NoFence) {
             return Ok(());
         }
         let attempt = self.attempt(object.attempt);

@@ -41,7 +41,7 @@ pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
         return Ok(stamp(disk, &encoded)?);
     };
     let file = disk.read(STAMP, 0, stat.length.min(MAX_STAMP))?;
-    let flaw = match Stamp::from_file(&file) {
+    let bug = match Stamp::from_file(&file) {
         Err(error @ Unreadable::Damaged) => format!("its stamp cannot be used: {error}"),
         Err(error) => return Err(Unusable::OtherVersion(error)),
         Ok(Stamp { cluster, .. }) if cluster != ours.cluster => {
@@ -57,7 +57,7 @@ pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
             return Ok(restamp_if_unused(disk, &encoded)?);
         }
     };
-    Err(Unusable::Foreign(flaw))
+    Err(Unusable::Foreign(bug))
 }
 
 /// The start that made the stamp may have failed to sync the folder, and syncing again would not

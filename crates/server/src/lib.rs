@@ -42,7 +42,7 @@ use sheaf_net::{Address, Host, Service};
 
 pub use sheaf_format::server as format;
 
-pub use disk::{Disk, MemoryDisk, OsDisk, Sharing, Snapshot, Space, Stat};
+pub use disk::{Disk, DiskSnapshot, MemoryDisk, OsDisk, Sharing, Space, Stat};
 pub use server::Server;
 
 /// Runs server `id` at its address in the cluster file.

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sheaf_core::message::server::{Refused, ServerError};
+use sheaf_core::message::server::{PartErrors, ServerError};
 use sheaf_core::{ObjectId, timeouts};
 
 use crate::folder::mend_stamp;
@@ -24,12 +24,12 @@ const LONGEST_REST: Duration = Duration::from_millis(250);
 const PATROL_PAGE: usize = 1 << 16;
 
 impl Server {
-    pub(crate) async fn scrub(self: Arc<Self>, objects: Vec<ObjectId>) -> Refused {
+    pub(crate) async fn scrub(self: Arc<Self>, objects: Vec<ObjectId>) -> PartErrors {
         self.scrub_stamp().await;
         let verdicts = self.each(objects, |server, id| async move {
             server.verify(id, Duration::ZERO).await.err().map(|why| (id, why))
         });
-        Refused(verdicts.await.into_iter().flatten().collect())
+        PartErrors(verdicts.await.into_iter().flatten().collect())
     }
 
     /// Checks every sealed object: first those that the server started with, and then all once in

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use sheaf_core::ObjectId;
 use sheaf_core::image::Part;
-use sheaf_core::message::server::{Refused, ServerError};
+use sheaf_core::message::server::{PartErrors, ServerError};
 use sheaf_net::{DiskAccess, InjectedBug, Step};
 use tokio::sync::oneshot;
 
@@ -24,14 +24,14 @@ use crate::objects::{Exclusive, Object, Seen, State};
 use crate::server::Server;
 
 impl Server {
-    pub(crate) async fn seal(self: Arc<Self>, parts: Vec<Part>) -> Refused {
+    pub(crate) async fn seal(self: Arc<Self>, parts: Vec<Part>) -> PartErrors {
         self.host.step(Step::ServerSealing).await;
         let (ours, earlier): (Vec<_>, Vec<_>) =
             parts.into_iter().partition(|part| part.boot == self.boot);
         self.seal_open_ones(ours.iter().map(|part| part.object).collect()).await;
-        let Refused(mut refused) = self.confirm(ours).await;
+        let PartErrors(mut refused) = self.confirm(ours).await;
         refused.extend(earlier.iter().map(|part| (part.object, ServerError::Missing)));
-        Refused(refused)
+        PartErrors(refused)
     }
 
     /// Waits until there is memory to keep track of more stripes. It is freed by sealing the
@@ -115,7 +115,7 @@ impl Server {
     }
 
     fn sync_file(&self, object: &Object) -> io::Result<()> {
-        if self.host.flawed(InjectedBug::NoDataSync) {
+        if self.host.has_bug(InjectedBug::NoDataSync) {
             return Ok(());
         }
         self.disk.sync(&Kind::Open.name(object.id))
@@ -124,7 +124,7 @@ impl Server {
     /// Renames the files, syncs the folder once, and only then calls the objects sealed.
     fn publish(&self, batch: Vec<Exclusive>) {
         let rename_all = || batch.iter().map(|object| self.rename(object.id)).collect::<Vec<_>>();
-        let (renamed, synced) = if self.host.flawed(InjectedBug::NoFolderSync) {
+        let (renamed, synced) = if self.host.has_bug(InjectedBug::NoFolderSync) {
             (rename_all(), Ok(()))
         } else {
             self.folder_syncs.after(&*self.disk, rename_all)

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
 use sheaf_core::message::Renew;
 use sheaf_core::message::server::{
-    Confirm, Counters, Delete, DescribeCopy, Fence, FetchCopy, Health, Hello, Inventory,
+    Confirm, Counters, Delete, DescribeCopy, ExpectServer, Fence, FetchCopy, Health, Inventory,
     LocateCopy, Probe, Read, Replicate, Scrub, Seal, ServerError, Write,
 };
 use sheaf_core::{Boot, Cluster, ObjectId, ServerId, SheafError, Status, timeouts};
@@ -170,7 +170,7 @@ impl Server {
             .on(|server, asked: Incoming<Scrub>| server.scrub(asked.request.0))
             .on(|server, asked: Incoming<Inventory>| server.inventory(asked.request))
             .on(|server, asked: Incoming<Delete>| server.delete(asked.request))
-            .on(|server, asked: Incoming<Hello>| server.hello(asked.request))
+            .on(|server, asked: Incoming<ExpectServer>| server.hello(asked.request))
             .on(|server, asked: Incoming<Replicate>| server.replicate(asked.request))
             .on(|server, _: Incoming<LocateCopy>| async move { server.locate_copy().await })
             .on(|server, _: Incoming<DescribeCopy>| server.describe_copy())
@@ -202,7 +202,7 @@ impl Server {
     }
 
     /// Refuses a caller whose cluster file has another server here, or another failure domain.
-    async fn hello(self: Arc<Self>, hello: Hello) -> Result<(), String> {
+    async fn hello(self: Arc<Self>, hello: ExpectServer) -> Result<(), String> {
         let domain = |cluster: &Cluster| cluster.server(self.id)?.failure_domain.clone();
         let truth = if (&hello.cluster, hello.server) != (&self.cluster.id, self.id) {
             format!("server {} of cluster {} is at its address", self.id, self.cluster.id)

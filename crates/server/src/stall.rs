@@ -106,14 +106,14 @@ impl Drop for Job {
 
 #[cfg(test)]
 mod tests {
-    use sheaf_net::testing::Bench;
+    use sheaf_net::testing::TestMachine;
 
     use super::*;
 
     /// At 5 MiB/s, the last of 32 stripes waits for longer than `suspect_after`.
     #[tokio::test(start_paused = true)]
     async fn a_long_queue_that_moves_is_no_stall() {
-        let (host, each) = (Host::new(Bench::new(0)), Duration::from_millis(200));
+        let (host, each) = (Host::new(TestMachine::new(0)), Duration::from_millis(200));
         let timer = StallTimer::new(&host, &Cluster::default());
         for job in Vec::from_iter((0..32).map(|_| timer.begin())) {
             host.sleep(each).await;

@@ -203,7 +203,7 @@ impl Member {
                 Err(error) => error,
             };
             let reason = format!("rank {} lost its node's leader: {error}", self.rank);
-            if host.flawed(InjectedBug::RankGuesses) {
+            if host.has_bug(InjectedBug::RankGuesses) {
                 return Err(Status::PeerLost.because(reason));
             }
             self.link.close();

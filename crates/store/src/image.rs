@@ -184,7 +184,7 @@ impl Image {
 
     /// Copies what the image has of the `wanted` bytes into `window`, in which the bytes of
     /// `layout`, a superset, lie back to back. Leaves the rest of the window as it is.
-    pub async fn paint(
+    pub async fn read_over(
         &self,
         wanted: &Extents,
         layout: &Extents,

@@ -10,9 +10,9 @@
 mod folder;
 mod group;
 mod image;
-mod mend;
 mod parity;
 mod reader;
+mod rebuild;
 mod remote;
 mod servers;
 mod stalls;
@@ -21,9 +21,9 @@ mod writer;
 
 pub use folder::Folder;
 pub use image::Image;
-pub use mend::mend;
 pub use reader::Reader;
+pub use rebuild::rebuild_segment;
 pub use remote::Remote;
-pub use servers::{Lacking, Servers};
+pub use servers::{Servers, UnconfirmedParts};
 pub use storage::{SegmentReader, SegmentWriter, used_by};
 pub use writer::Writer;

@@ -84,14 +84,14 @@ impl Remote {
 
     /// If it seems down only because a connection broke, gives a new one a moment to be made.
     pub(crate) async fn reconnect(&self) {
-        if matches!(self.complaint(), Some(LinkError::Broken(_))) {
+        if matches!(self.last_error(), Some(LinkError::Broken(_))) {
             self.host.timeout(timeouts::server_reconnect(&self.cluster), self.peer.link()).await;
         }
     }
 
     /// Why it is down, if it is.
-    pub fn complaint(&self) -> Option<LinkError> {
-        self.hung_disk().or_else(|| self.peer.complaint())
+    pub fn last_error(&self) -> Option<LinkError> {
+        self.hung_disk().or_else(|| self.peer.last_error())
     }
 
     fn is_hung(&self) -> bool {

@@ -13,8 +13,8 @@ use sheaf_core::cluster::Server;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
-    Confirm, CopyPosition, Fence, Health, Hello, LocateCopy, MAX_BATCH, Probe, Refused, Replicate,
-    Scrub, Seal, ServerError,
+    Confirm, CopyPosition, ExpectServer, Fence, Health, LocateCopy, MAX_BATCH, PartErrors, Probe,
+    Replicate, Scrub, Seal, ServerError,
 };
 use sheaf_core::placement::Placement;
 use sheaf_core::quorum::{Copies, Quorums};
@@ -28,7 +28,7 @@ use crate::stalls::Stalls;
 const REBUILDING_STRIPES: usize = 24;
 
 /// Parts that were not vouched for, with the server's reason if it answered at all.
-pub type Lacking = BTreeMap<(ServerId, ObjectId), Option<ServerError>>;
+pub type UnconfirmedParts = BTreeMap<(ServerId, ObjectId), Option<ServerError>>;
 
 /// The storage servers of a cluster, as one process sees them.
 pub struct Servers {
@@ -49,7 +49,7 @@ impl Servers {
         let remote = |server: &Server| {
             let peer = || {
                 Peer::new(host, &server.address, timeouts::link_silence(cluster))
-                    .greeted_with(Hello::to(server, cluster))
+                    .greeted_with(ExpectServer::to(server, cluster))
             };
             (server.id, Remote::new(host, cluster, server.id, &stalls, peer))
         };
@@ -86,7 +86,7 @@ impl Servers {
 
     /// Adds to a failure for want of servers what is wrong with the first that is down.
     pub fn explain(&self, failure: SheafError) -> SheafError {
-        match self.peers.iter().find_map(|(id, peer)| Some((id, peer.complaint()?))) {
+        match self.peers.iter().find_map(|(id, peer)| Some((id, peer.last_error()?))) {
             Some((id, why)) if failure.status == Status::Unavailable => {
                 failure.status.because(format!("{failure} (server {id} is down: {why})"))
             }
@@ -96,7 +96,7 @@ impl Servers {
 
     /// Whether some address has another server than the cluster file says.
     pub fn any_misidentified(&self) -> bool {
-        self.peers.values().any(|peer| matches!(peer.complaint(), Some(LinkError::WrongPeer(_))))
+        self.peers.values().any(|peer| matches!(peer.last_error(), Some(LinkError::WrongPeer(_))))
     }
 
     /// Asks every server, and gives each reply to `is_enough` until that says so, or all have
@@ -211,7 +211,7 @@ impl Servers {
     }
 
     /// Makes `parts` durable, but for those that it returns.
-    pub async fn seal(&self, parts: impl Iterator<Item = Part>) -> Lacking {
+    pub async fn seal(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
         self.vouch(parts, Seal).await
     }
 
@@ -219,54 +219,54 @@ impl Servers {
     pub fn seal_each(
         &self,
         parts: impl Iterator<Item = Part>,
-    ) -> impl Stream<Item = (ServerId, Lacking)> + Unpin {
+    ) -> impl Stream<Item = (ServerId, UnconfirmedParts)> + Unpin {
         let seal = |(server, parts)| self.vouch_on(server, parts, &Seal).map(move |l| (server, l));
         by_server(parts).into_iter().map(seal).collect::<FuturesUnordered<_>>()
     }
 
     /// Has each server confirm afresh that it holds its `parts`, but for those that it returns.
-    pub async fn confirm(&self, parts: impl Iterator<Item = Part>) -> Lacking {
+    pub async fn confirm(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
         self.vouch(parts, Confirm).await
     }
 
     /// Has each server read its `parts` against their checksums, and returns those that fail.
-    pub async fn scrub(&self, parts: impl Iterator<Item = Part>) -> Lacking {
+    pub async fn scrub(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
         let scrub = |parts: Vec<Part>| Scrub(parts.iter().map(|part| part.object).collect());
         self.vouch(parts, scrub).await
     }
 
-    async fn vouch<R: Request<Reply = Refused>>(
+    async fn vouch<R: Request<Reply = PartErrors>>(
         &self,
         parts: impl Iterator<Item = Part>,
         request: impl Fn(Vec<Part>) -> R,
-    ) -> Lacking {
+    ) -> UnconfirmedParts {
         let ask = |(server, parts)| self.vouch_on(server, parts, &request);
         let asked: Vec<_> = by_server(parts).into_iter().map(ask).collect();
         join_all(asked).await.into_iter().flatten().collect()
     }
 
     /// One batch at a time, so that neither a server's memory nor a deadline limits the parts.
-    async fn vouch_on<R: Request<Reply = Refused>>(
+    async fn vouch_on<R: Request<Reply = PartErrors>>(
         &self,
         server: ServerId,
         parts: Vec<Part>,
         request: &impl Fn(Vec<Part>) -> R,
-    ) -> Lacking {
-        let mut lacking = Lacking::new();
+    ) -> UnconfirmedParts {
+        let mut lacking = UnconfirmedParts::new();
         for batch in parts.chunks(MAX_BATCH) {
             lacking.extend(self.vouch_for_batch(server, batch, request(batch.to_vec())).await);
         }
         lacking
     }
 
-    async fn vouch_for_batch<R: Request<Reply = Refused>>(
+    async fn vouch_for_batch<R: Request<Reply = PartErrors>>(
         &self,
         server: ServerId,
         batch: &[Part],
         request: R,
-    ) -> Lacking {
+    ) -> UnconfirmedParts {
         match self.ask(server, request).await {
-            Some(Refused(refused)) => {
+            Some(PartErrors(refused)) => {
                 refused.into_iter().map(|(object, why)| ((server, object), Some(why))).collect()
             }
             None => batch.iter().map(|part| ((server, part.object), None)).collect(),

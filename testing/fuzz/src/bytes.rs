@@ -88,7 +88,7 @@ const DECODERS: &[fn(&[u8])] = decoders! {
         job::TakeCensus, job::RunLost, job::Leave, job::List, job::Pull, job::Deliver, job::PingRanks,
         job::PullWindow, job::DeliverWindow, job::CopyShared, job::Reattach, job::PingLeader,
         server::Write, server::Read, server::Seal, server::Confirm, server::Scrub, server::Fence,
-        server::Replicate, server::Hello, server::DescribeCopy, server::FetchCopy,
+        server::Replicate, server::ExpectServer, server::DescribeCopy, server::FetchCopy,
         server::LocateCopy, server::Inventory, server::Delete, server::Probe, Swap,
         watch::ProbeAggregator, watch::ProbeCatalog;
     values: Extents, Manifest, Vec<Entry>, Items, Selector,

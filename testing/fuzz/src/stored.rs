@@ -7,7 +7,7 @@ use sheaf_catalog::{Catalog, Ledger, MemoryCatalog, Selector, Swap};
 use sheaf_coordinator::Context;
 use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
-use sheaf_core::image::{Entry, Index, Lost, Manifest, Root, Segment, Slice};
+use sheaf_core::image::{Entry, Index, LostParts, Manifest, Root, Segment, Slice};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
     AttemptId, ByteRange, Call, Checkpoint, FileName, Report, RunId, ServerId, SheafError,
@@ -16,7 +16,7 @@ use sheaf_format::Stored;
 use sheaf_net::{Budget, Host, JoinHandle};
 use sheaf_server::format::record::{self, FOOTER, FORMAT_VERSION};
 use sheaf_server::{Disk, MemoryDisk};
-use sheaf_store::{Image, Reader, SegmentReader, SegmentWriter, Writer, mend};
+use sheaf_store::{Image, Reader, SegmentReader, SegmentWriter, Writer, rebuild_segment};
 
 use crate::dice::Dice;
 use crate::live::{settle, start_servers};
@@ -68,7 +68,7 @@ impl Store {
     }
 
     /// Does all that an aggregator or the keeper does with an image. Any of it may fail.
-    async fn consume(&self, manifest: Manifest, lost: &Lost) {
+    async fn consume(&self, manifest: Manifest, lost: &LostParts) {
         let (memory, reader) = (Budget::new(1 << 14), Arc::new(self.reader()));
         let image = Image::new(reader.clone(), manifest.clone());
         for layer in 0..image.depth() {
@@ -76,12 +76,15 @@ impl Store {
         }
         let wanted: Extents =
             [ByteRange::new(3, 333), ByteRange::new(340, 3000)].into_iter().collect();
-        image.paint(&wanted, &wanted, &mut vec![0; wanted.bytes() as usize], &memory).await.ok();
+        image
+            .read_over(&wanted, &wanted, &mut vec![0; wanted.bytes() as usize], &memory)
+            .await
+            .ok();
         for (serial, segment) in (100..).zip(manifest.segments().values()) {
             for entry in reader.entries(segment).await.unwrap_or_default() {
                 reader.mismatches(&entry.data).await;
             }
-            mend(segment, lost, &reader, &self.writer(serial), &memory).await.ok();
+            rebuild_segment(segment, lost, &reader, &self.writer(serial), &memory).await.ok();
         }
     }
 }
@@ -95,7 +98,7 @@ fn tell(story: impl AsyncFnOnce(&Host) -> Result<(), SheafError>) {
 pub fn images(dice: &mut Dice) {
     tell(async |host| {
         let mut store = Store::start(host, dice).await?;
-        let (mut layers, mut lost) = (Vec::new(), Lost::new());
+        let (mut layers, mut lost) = (Vec::new(), LostParts::new());
         for serial in 0..2 {
             let (segment, entries) = store.write(serial, dice).await?;
             let mut segment = Arc::unwrap_or_clone(segment);
@@ -133,7 +136,9 @@ pub fn folders(dice: &mut Dice) {
         servers.confirm(parts.iter().copied()).await;
         let (ledger, name) = (&store.context.ledger, FileName::new("f")?);
         _ = (ledger.start_run("other", RunId(99), None).await, ledger.file(&name).await);
-        store.consume(Manifest { layers: vec![vec![Slice::whole(segment)]] }, &Lost::new()).await;
+        store
+            .consume(Manifest { layers: vec![vec![Slice::whole(segment)]] }, &LostParts::new())
+            .await;
         servers.scrub(parts.into_iter()).await;
         Ok(())
     });

@@ -17,7 +17,7 @@ use sheaf_core::{AttemptId, ByteRange, Checkpoint, Cluster, Epoch, ObjectId, Pie
 use sheaf_local::NodeRanks;
 use sheaf_net::os::{Runtime, Site};
 use sheaf_net::retain_buffers;
-use sheaf_store::{Lacking, Servers};
+use sheaf_store::{Servers, UnconfirmedParts};
 
 pub use self::attempts::Attempts;
 use self::own_file::OwnFile;
@@ -59,7 +59,7 @@ fn object(run: RunId, checkpoint: Checkpoint, serial: u32) -> ObjectId {
     ObjectId { attempt, epoch: Epoch(1), serial }
 }
 
-fn require_synced(mut lacking: Lacking) -> Result<()> {
+fn require_synced(mut lacking: UnconfirmedParts) -> Result<()> {
     match lacking.pop_first() {
         Some(((server, _), Some(refusal))) => bail!("server {server} did not sync: {refusal}"),
         Some(((server, _), None)) => bail!("server {server} did not answer"),

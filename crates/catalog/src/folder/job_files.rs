@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{decode, encode};
 use sheaf_core::folder::{JOBS_DIR, OWN_DIR};
 use sheaf_core::{RunId, SheafError, Status};
-use sheaf_net::{FileSystem, Host, Secret, file_failure, if_present, is_full};
+use sheaf_net::{FileSystem, Host, Secret, file_error, if_present, is_full};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::reserve::Reserve;
@@ -65,7 +65,7 @@ impl JobFiles {
     /// Fails if the folder is missing, or is no directory. Other errors may pass, and are ignored.
     pub async fn check_folder(&self) -> Result<(), SheafError> {
         let Err(error) = self.files.kind("").await else { return Ok(()) };
-        let failure = sheaf_net::folder_failure(&self.folder(), &error);
+        let failure = sheaf_net::folder_error(&self.folder(), &error);
         if failure.status == Status::Unavailable { Ok(()) } else { Err(failure) }
     }
 
@@ -140,7 +140,7 @@ impl JobFiles {
 
     /// It names no file, so that it is the same on every node.
     fn failure(&self, error: &io::Error) -> SheafError {
-        let failure = file_failure("write to", &self.files.show(OWN_DIR), error);
+        let failure = file_error("write to", &self.files.show(OWN_DIR), error);
         match failure.status {
             // Somebody has removed a directory meanwhile.
             Status::Corrupt => Status::Unavailable.because(failure.message),

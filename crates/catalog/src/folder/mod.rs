@@ -28,7 +28,7 @@ use futures::future::{join, join_all};
 use sheaf_core::folder::{CATALOG_DIR, DATA_DIR};
 use sheaf_core::{Status, timeouts};
 use sheaf_format::folder::{FolderLogEntry, KeyWrite};
-use sheaf_net::{Backoff, FileSystem, Host, InjectedBug, Step, file_failure, if_present, is_full};
+use sheaf_net::{Backoff, FileSystem, Host, InjectedBug, Step, file_error, if_present, is_full};
 use tokio::sync::Mutex;
 
 pub use self::job_files::{JobFile, JobFiles};
@@ -129,7 +129,7 @@ impl FolderCatalog {
     }
 
     fn unknown(&self, verb: &str, error: &io::Error) -> CatalogError {
-        match file_failure(verb, &self.files.show(CATALOG_DIR), error) {
+        match file_error(verb, &self.files.show(CATALOG_DIR), error) {
             // Another client has removed something that this one was using.
             failure if matches!(failure.status, Status::Unavailable | Status::Corrupt) => {
                 CatalogError::Unreachable(failure.message)
@@ -219,7 +219,7 @@ impl FolderCatalog {
             replica.prepared = Some((number, fresh));
         }
         let staged_in = match replica.staging.first() {
-            Some(_) if self.host.flawed(InjectedBug::ReusedLogNumber) => CATALOG_DIR.to_owned(),
+            Some(_) if self.host.has_bug(InjectedBug::ReusedLogNumber) => CATALOG_DIR.to_owned(),
             Some(&nonce) => staging_dir(number - 1, nonce),
             None => staging_dir(0, entry.staging[0]),
         };
@@ -261,7 +261,7 @@ impl FolderCatalog {
                 return Ok(false);
             }
             self.host.step(Step::EntryLinked).await;
-            if !self.host.flawed(InjectedBug::UnsyncedEntry) {
+            if !self.host.has_bug(InjectedBug::UnsyncedEntry) {
                 self.sync_entries().await?;
             }
             Ok(true)

@@ -57,7 +57,7 @@ impl Ledger {
         needed: Copies,
     ) -> Result<Copies, CatalogError> {
         let replicas =
-            self.replicas.as_ref().filter(|_| !self.host.flawed(InjectedBug::NoReplication));
+            self.replicas.as_ref().filter(|_| !self.host.has_bug(InjectedBug::NoReplication));
         let Some((replicas, limit)) = replicas else { return Ok(Copies::Durable) };
         head.require_cluster(replicas.cluster()).map_err(CatalogError::Foreign)?;
         let (position, parity) = (head.position, head.policy.as_ref().map(|policy| policy.parity));

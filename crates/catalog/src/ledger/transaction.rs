@@ -364,7 +364,7 @@ impl Ledger {
         is_told: bool,
     ) -> Result<bool, CatalogError> {
         transaction.date_runs(self.host.date());
-        let is_final = transaction.is_final || self.host.flawed(InjectedBug::StaleOutcome);
+        let is_final = transaction.is_final || self.host.has_bug(InjectedBug::StaleOutcome);
         match (transaction.changed.is_empty(), is_told, is_final) {
             (true, false, _) => Ok(true),
             // Thousands of ranks may ask for the same final outcome at once.

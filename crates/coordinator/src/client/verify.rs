@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt};
-use sheaf_core::image::{Blob, Index, Lost, Manifest, Part, Segment};
+use sheaf_core::image::{Blob, Index, LostParts, Manifest, Part, Segment};
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, FileName, ServerId, SheafError};
 use sheaf_store::{Reader, SegmentReader};
@@ -36,7 +36,7 @@ impl VerifyReport {
         self.damaged_servers.is_empty() && self.unreadable.is_none()
     }
 
-    fn add(&mut self, parts: &[Part], bad: &Lost) {
+    fn add(&mut self, parts: &[Part], bad: &LostParts) {
         for part in parts {
             self.stored_bytes += part.bytes;
             if bad.contains(&(part.server, part.object)) {
@@ -137,7 +137,7 @@ impl StoreClient {
         &self,
         reader: &Reader,
         segment: &Segment,
-    ) -> (Lost, Option<SheafError>) {
+    ) -> (LostParts, Option<SheafError>) {
         let entries = reader.entries(segment).await;
         let mut blobs: Vec<_> = entries.iter().flatten().map(|entry| &entry.data).collect();
         if let Index::Stored(index) = &segment.index {
@@ -154,8 +154,8 @@ impl StoreClient {
         reader: &Reader,
         parts: &[Part],
         blobs: &[&Blob],
-    ) -> (Lost, Option<SheafError>) {
-        let mut bad: Lost =
+    ) -> (LostParts, Option<SheafError>) {
+        let mut bad: LostParts =
             self.context.servers.scrub(parts.iter().copied()).await.into_keys().collect();
         let mut unreadable = None;
         for blob in blobs {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::job::Node;
 use crate::codec::{at_most, checked};
 use crate::folder::Format;
-use crate::image::{Lost, Manifest, Segment};
+use crate::image::{LostParts, Manifest, Segment};
 use crate::plan::NodeSet;
 use crate::table::MAX_BUFFER;
 use crate::{
@@ -70,7 +70,7 @@ pub enum Task {
     /// Only look for pieces in a cell that overlap.
     Check(Cell),
     /// Make a segment with the same bytes and full redundancy, that uses no lost part.
-    Rebuild(Arc<Segment>, Lost),
+    Rebuild(Arc<Segment>, LostParts),
 }
 
 impl Task {

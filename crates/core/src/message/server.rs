@@ -73,7 +73,7 @@ pub struct Fence {
 ///
 /// An address may have been given to another server since that file was written.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Hello {
+pub struct ExpectServer {
     /// The cluster's id.
     pub cluster: String,
     /// The server's number.
@@ -82,7 +82,7 @@ pub struct Hello {
     pub failure_domain: Option<String>,
 }
 
-impl Hello {
+impl ExpectServer {
     /// The greeting for one of the servers of `cluster`.
     pub fn to(server: &Server, cluster: &Cluster) -> Self {
         let failure_domain = server.failure_domain.clone();
@@ -247,22 +247,22 @@ pub enum ServerError {
 
 /// Those of a batch of objects that a server does not vouch for, and why.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Refused(
+pub struct PartErrors(
     #[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<(ObjectId, ServerError)>,
 );
 
 requests! {
     16: Write => Result<Boot, ServerError>;
     17: Read => Result<(), ServerError>;
-    18: Seal => Refused;
-    19: Confirm => Refused;
-    20: Scrub => Refused;
+    18: Seal => PartErrors;
+    19: Confirm => PartErrors;
+    20: Scrub => PartErrors;
     21: Fence => ();
     22: Replicate => Result<LogPosition, ServerError>;
     23: Inventory => Result<Vec<ObjectId>, ServerError>;
     24: Delete => Result<(), ServerError>;
     25: Probe => Health;
-    26: Hello => Result<(), String>;
+    26: ExpectServer => Result<(), String>;
     27: DescribeCopy => Result<CopyDescription, ServerError>;
     28: FetchCopy => Result<CopyPage, ServerError>;
     29: LocateCopy => CopyPosition;

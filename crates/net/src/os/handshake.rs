@@ -22,11 +22,11 @@ const MAX_HANDSHAKE: usize = 8 << 10;
 const REDIALS: usize = 3;
 
 /// The first frame on every connection: a hello, or why the listener cannot keep the connection.
-type Greeting = Result<Hello, String>;
+type Greeting = Result<Terms, String>;
 
 /// The terms on which a listener keeps a connection.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Hello {
+pub struct Terms {
     /// For both directions.
     protection: Protection,
     /// Anyone can take a free local name, and relay from it to a real listener to get at the bare
@@ -34,7 +34,7 @@ pub struct Hello {
     local_name: Option<String>,
 }
 
-impl Hello {
+impl Terms {
     /// What the listener at `address` says.
     pub fn new(site: &Site, address: &Address) -> Self {
         let protection = match address {
@@ -72,17 +72,17 @@ async fn dial_once(keys: &Credentials, address: &Address, priority: Priority) ->
         ClientConnection::new(keys.keys_for(&stream)?.dialing, name).map_err(invalid)?;
     let mut halves = Halves::authenticate(stream, connection.into()).await?;
     let greeting: Greeting = decode(&halves.reader.head().await?.0).map_err(invalid)?;
-    let hello = greeting.map_err(|why| io::Error::other(format!("the other end is {why}")))?;
-    if hello.local_name.as_ref() != local_name(address) {
+    let terms = greeting.map_err(|why| io::Error::other(format!("the other end is {why}")))?;
+    if terms.local_name.as_ref() != local_name(address) {
         return Err(invalid(format!("{address} is a relay to some other listener")));
     }
-    Ok(halves.into_pipe(hello.protection))
+    Ok(halves.into_pipe(terms.protection))
 }
 
 /// The listening end's part.
-pub async fn greet(stream: Stream, keys: Credentials, hello: Hello) -> io::Result<Pipe> {
-    let protection = hello.protection;
-    Ok(answer(stream, keys, Ok(hello)).await?.into_pipe(protection))
+pub async fn greet(stream: Stream, keys: Credentials, terms: Terms) -> io::Result<Pipe> {
+    let protection = terms.protection;
+    Ok(answer(stream, keys, Ok(terms)).await?.into_pipe(protection))
 }
 
 /// The listening end's part, if it cannot keep the connection. `why` completes "it is".

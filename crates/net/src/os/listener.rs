@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::credentials::Credentials;
-use super::handshake::{Hello, greet, turn_away};
+use super::handshake::{Terms, greet, turn_away};
 use super::socket::{self, Priority, Stream, explain};
 use super::{Site, address, descriptors, sys};
 use crate::{Address, Interface, Listener, Pipe, Watched};
@@ -69,7 +69,7 @@ impl OsListener {
             refusal: refusal.clone(),
             listening: listening.clone(),
             keys: keys.clone(),
-            hello: Hello::new(site, &address),
+            terms: Terms::new(site, &address),
             ticks: 0,
             handshakes: VecDeque::new(),
             admitted,
@@ -135,7 +135,7 @@ impl Drop for OsListener {
 struct Acceptor {
     listening: Listening,
     keys: Credentials,
-    hello: Hello,
+    terms: Terms,
     refusal: Refusal,
     ticks: u64,
     /// With the tick at which each one's grace ends, oldest first.
@@ -220,7 +220,7 @@ impl Acceptor {
     }
 
     fn start_greeting(&mut self, socket: Socket, peer: SockAddr) -> io::Result<()> {
-        let greeting = greet(Stream::adopt(socket, &peer)?, self.keys.clone(), self.hello.clone());
+        let greeting = greet(Stream::adopt(socket, &peer)?, self.keys.clone(), self.terms.clone());
         self.refusal.update(Option::take);
         let (admitted, peer) = (self.admitted.clone(), peer.as_socket());
         let handshake = tokio::spawn(async move {

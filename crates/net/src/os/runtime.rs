@@ -251,7 +251,7 @@ impl Machine for Os {
     }
 
     #[cfg(debug_assertions)]
-    fn has_flaw(&self, flaw: crate::InjectedBug) -> bool {
-        super::traps::has_flaw(flaw)
+    fn is_bug_injected(&self, bug: crate::InjectedBug) -> bool {
+        super::traps::is_bug_injected(bug)
     }
 }

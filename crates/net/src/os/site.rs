@@ -10,7 +10,7 @@ use sheaf_core::folder::FolderOptions;
 use sheaf_core::{Cluster, SheafError, Status};
 
 use super::{Keys, Location};
-use crate::{Secret, folder_failure};
+use crate::{Secret, folder_error};
 
 const SECRET_DIR: &str = "secret";
 
@@ -32,7 +32,7 @@ impl Site {
         if site.cluster.folder.is_some() {
             // With the final slash, anything but a directory is an error.
             let dir = site.path.join("");
-            fs::metadata(&dir).map_err(|why| folder_failure(&dir.display().to_string(), &why))?;
+            fs::metadata(&dir).map_err(|why| folder_error(&dir.display().to_string(), &why))?;
         }
         Ok(site)
     }
@@ -62,7 +62,7 @@ impl Site {
     }
 
     fn in_folder(path: &Path, options: FolderOptions) -> Result<Self, SheafError> {
-        let unusable = |error| folder_failure(&path.display().to_string(), &error);
+        let unusable = |error| folder_error(&path.display().to_string(), &error);
         let path = std::path::absolute(path).map_err(unusable)?.components().collect();
         let keys = Keys::from_secret(&Secret([0; 4]));
         let cluster = Arc::new(Cluster { folder: Some(options), ..Cluster::default() });

@@ -1,6 +1,6 @@
 //! How a fault test reaches into a real process. Release builds leave this file out.
 //!
-//! `SHEAF_FLAW` lists flaws, separated by commas. `SHEAF_TRAPS` names a folder, in which a file
+//! `SHEAF_INJECTED_BUG` lists flaws, separated by commas. `SHEAF_TRAPS` names a folder, in which a file
 //! `<pid>.<Step>` that says `kill` or `stop` is a trap. A trap springs once.
 
 use std::path::Path;
@@ -11,15 +11,15 @@ use nix::sys::signal::{Signal, raise};
 
 use crate::{InjectedBug, Step};
 
-static FLAWS: LazyLock<Vec<InjectedBug>> = LazyLock::new(|| {
-    let names = env::var("SHEAF_FLAW").unwrap_or_default();
+static BUGS: LazyLock<Vec<InjectedBug>> = LazyLock::new(|| {
+    let names = env::var("SHEAF_INJECTED_BUG").unwrap_or_default();
     let is_named =
-        |flaw: &InjectedBug| names.split(',').any(|name| name.trim() == format!("{flaw:?}"));
+        |bug: &InjectedBug| names.split(',').any(|name| name.trim() == format!("{bug:?}"));
     InjectedBug::ALL.into_iter().chain(InjectedBug::IN_FOLDER).filter(is_named).collect()
 });
 
-pub fn has_flaw(flaw: InjectedBug) -> bool {
-    FLAWS.contains(&flaw)
+pub fn is_bug_injected(bug: InjectedBug) -> bool {
+    BUGS.contains(&bug)
 }
 
 /// Springs this step's trap, if there is one, and leaves it renamed to `<pid>.<Step>.sprung`.

@@ -203,11 +203,14 @@ fn a_trap_springs_at_its_step() {
     use sheaf_net::{InjectedBug, Step};
 
     let folder = tempfile::TempDir::new().unwrap();
-    let variables = [("SHEAF_TRAPS", folder.path().to_str().unwrap()), ("SHEAF_FLAW", "NoFence")];
+    let variables =
+        [("SHEAF_TRAPS", folder.path().to_str().unwrap()), ("SHEAF_INJECTED_BUG", "NoFence")];
     let status = run_child(&variables, || {
         let traps = std::path::PathBuf::from(env::var("SHEAF_TRAPS").unwrap());
         let rig = Rig::new("");
-        assert!(rig.host.flawed(InjectedBug::NoFence) && !rig.host.flawed(InjectedBug::NoRewrite));
+        assert!(
+            rig.host.has_bug(InjectedBug::NoFence) && !rig.host.has_bug(InjectedBug::NoRewrite)
+        );
         fs::write(traps.join(format!("{}.Sealed", rig.host.identity().pid)), "kill\n").unwrap();
         rig.run(rig.host.step(Step::Written));
         // Killed, this process will not clean up after itself.

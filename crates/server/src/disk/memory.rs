@@ -19,7 +19,7 @@ pub struct MemoryDisk(Arc<Mutex<Device>>);
 
 /// All that a [`MemoryDisk`] held at one moment.
 #[derive(Clone, Default)]
-pub struct Snapshot(Folder);
+pub struct DiskSnapshot(Folder);
 
 #[derive(Default)]
 struct Device {
@@ -112,12 +112,12 @@ impl MemoryDisk {
     }
 
     /// What it holds now.
-    pub fn snapshot(&self) -> Snapshot {
-        Snapshot(self.0.lock().folder.clone())
+    pub fn snapshot(&self) -> DiskSnapshot {
+        DiskSnapshot(self.0.lock().folder.clone())
     }
 
     /// Becomes an old disk. The mount stops working.
-    pub fn restore(&self, snapshot: &Snapshot) {
+    pub fn restore(&self, snapshot: &DiskSnapshot) {
         let mut device = self.0.lock();
         device.mount += 1;
         device.folder = snapshot.0.clone();
@@ -125,7 +125,7 @@ impl MemoryDisk {
 
     /// Becomes an empty disk. The mount stops working.
     pub fn wipe(&self) {
-        self.restore(&Snapshot::default());
+        self.restore(&DiskSnapshot::default());
     }
 
     /// The bytes in its files, without their holes.

@@ -8,7 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 
-pub use memory::{MemoryDisk, Snapshot};
+pub use memory::{DiskSnapshot, MemoryDisk};
 pub use os::OsDisk;
 pub use sharing::Sharing;
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use sheaf_catalog::CatalogError;
-use sheaf_core::message::server::{Delete, DescribeCopy, FetchCopy, Hello, ServerError};
+use sheaf_core::message::server::{Delete, DescribeCopy, ExpectServer, FetchCopy, ServerError};
 use sheaf_core::{RunId, ServerId};
 use tokio::time::{sleep, timeout};
 
@@ -136,12 +136,12 @@ async fn another_history_is_marked_outdated_and_gets_nothing_deleted() {
 #[tokio::test(start_paused = true)]
 async fn a_caller_that_expects_another_server_is_told_so() {
     let rig = Rig::new().await;
-    let right = Hello { cluster: "test".into(), server: ServerId(0), failure_domain: None };
+    let right = ExpectServer { cluster: "test".into(), server: ServerId(0), failure_domain: None };
     assert_eq!(rig.ask(right.clone()).await, Ok(()));
     for wrong in [
-        Hello { cluster: "other".into(), ..right.clone() },
-        Hello { server: ServerId(1), ..right.clone() },
-        Hello { failure_domain: Some("rack".into()), ..right },
+        ExpectServer { cluster: "other".into(), ..right.clone() },
+        ExpectServer { server: ServerId(1), ..right.clone() },
+        ExpectServer { failure_domain: Some("rack".into()), ..right },
     ] {
         assert!(rig.ask(wrong).await.unwrap_err().contains("out of date"));
     }

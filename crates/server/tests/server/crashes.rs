@@ -113,9 +113,9 @@ async fn no_crash_breaks_a_promise() {
 #[cfg(debug_assertions)]
 #[tokio::test(start_paused = true)]
 async fn a_missing_sync_is_caught() {
-    for flaw in [sheaf_net::InjectedBug::NoDataSync, sheaf_net::InjectedBug::NoFolderSync] {
-        let (tried, broken) = crash_everywhere(|site| *site.bench.flaw.lock() = Some(flaw)).await;
-        println!("{flaw:?}: {broken} of {tried} crashes broke a promise");
+    for bug in [sheaf_net::InjectedBug::NoDataSync, sheaf_net::InjectedBug::NoFolderSync] {
+        let (tried, broken) = crash_everywhere(|site| *site.machine.bug.lock() = Some(bug)).await;
+        println!("{bug:?}: {broken} of {tried} crashes broke a promise");
         assert!(broken > 0);
     }
 }

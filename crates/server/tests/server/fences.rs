@@ -66,7 +66,7 @@ async fn a_slow_answer_does_not_undo_a_fence() {
 async fn a_write_that_queued_is_checked_again() {
     for (told, fenced, wait) in [(true, true, 0.0), (false, true, 3.0), (false, false, 3.0)] {
         let rig = Rig::new().await;
-        rig.site.bench.held.update(|held| *held = Some(sheaf_net::Step::ServerWriting));
+        rig.site.machine.held.update(|held| *held = Some(sheaf_net::Step::ServerWriting));
         let meanwhile = async {
             rig.site.host.sleep(seconds(0.1)).await;
             match (told, fenced) {
@@ -75,7 +75,7 @@ async fn a_write_that_queued_is_checked_again() {
                 _ => {}
             }
             rig.site.host.sleep(seconds(wait)).await;
-            rig.site.bench.held.update(Option::take);
+            rig.site.machine.held.update(Option::take);
         };
         let (written, ()) = tokio::join!(rig.put(0, 0, 1), meanwhile);
         assert_eq!(written.err(), fenced.then_some(ServerError::Fenced));
@@ -142,7 +142,7 @@ async fn a_fence_that_was_forgotten_is_learnt_again() {
 #[tokio::test(start_paused = true)]
 async fn the_flaw_lets_a_fenced_write_through() {
     let rig = Rig::new().await;
-    *rig.site.bench.flaw.lock() = Some(sheaf_net::InjectedBug::NoFence);
+    *rig.site.machine.bug.lock() = Some(sheaf_net::InjectedBug::NoFence);
     fence(&rig).await;
     assert_eq!(rig.put(0, 0, 1).await, Ok(rig.boot));
 }

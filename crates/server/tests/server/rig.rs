@@ -21,7 +21,7 @@ use sheaf_core::{
     AttemptId, Boot, Call, Checkpoint, Cluster, Epoch, FileName, ObjectId, RunId, ServerId,
     SheafError,
 };
-use sheaf_net::testing::Bench;
+use sheaf_net::testing::TestMachine;
 use sheaf_net::{Host, JoinHandle, Link, Service};
 use sheaf_server::{Disk, MemoryDisk, Server};
 
@@ -204,7 +204,7 @@ impl Life {
 
 /// What outlives a server.
 pub struct Site {
-    pub bench: Arc<Bench>,
+    pub machine: Arc<TestMachine>,
     pub host: Host,
     pub cluster: Cluster,
     pub catalog: Arc<Faraway>,
@@ -213,12 +213,12 @@ pub struct Site {
 
 impl Site {
     pub async fn new(seed: u64) -> Self {
-        let bench = Bench::new(seed);
-        let host = Host::new(bench.clone());
+        let machine = TestMachine::new(seed);
+        let host = Host::new(machine.clone());
         let cluster = Cluster { stripe: STRIPE, ..cluster_of_one() };
         Self {
             catalog: Faraway::open(&host).await,
-            bench,
+            machine,
             host,
             cluster,
             disk: MemoryDisk::default(),

@@ -50,14 +50,14 @@ async fn a_life_vouches_only_for_the_writes_that_it_took() {
 #[tokio::test(start_paused = true)]
 async fn a_seal_waits_for_a_write_in_progress() {
     let rig = Rig::new().await;
-    rig.site.bench.held.update(|held| *held = Some(sheaf_net::Step::ServerWriting));
+    rig.site.machine.held.update(|held| *held = Some(sheaf_net::Step::ServerWriting));
     let seal = async {
         rig.site.host.sleep(seconds(0.1)).await;
         rig.ask(Seal(vec![rig.part(0, 9)])).await.0
     };
     let release = async {
         rig.site.host.sleep(seconds(0.2)).await;
-        rig.site.bench.held.update(Option::take);
+        rig.site.machine.held.update(Option::take);
     };
     assert_eq!(tokio::join!(rig.put(0, 0, 9), seal, release), (Ok(rig.boot), vec![], ()));
     assert_eq!(rig.get(0, 0, 9).await, Ok(()));

@@ -8,7 +8,7 @@ use tokio::time::{advance, sleep};
 use crate::rig::{Rig, STRIPE, seconds};
 
 fn hang(rig: &Rig, access: Option<DiskAccess>) {
-    rig.site.bench.hung.update(|hung| *hung = access);
+    rig.site.machine.hung.update(|hung| *hung = access);
 }
 
 #[tokio::test(start_paused = true)]

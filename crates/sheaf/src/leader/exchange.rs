@@ -15,7 +15,7 @@ use sheaf_core::message::job::{
     RankRanges, Stale, WindowMap,
 };
 use sheaf_core::{AttemptId, timeouts};
-use sheaf_net::{Answer, Buffer, Incoming, Lease, Link, Permit, Router, Service};
+use sheaf_net::{Answer, Buffer, Incoming, Link, Permit, Router, Service, SlotGuard};
 
 use super::windows::ReleaseSlots;
 use super::{Leader, State, ping_all};
@@ -145,23 +145,23 @@ impl LocalNode for Leader {
         try_join_all(deliveries).await.map(drop)
     }
 
-    fn shared_buffer(&self, length: usize) -> Option<(Buffer, Lease)> {
+    fn shared_buffer(&self, length: usize) -> Option<(Buffer, SlotGuard)> {
         // A small task has not waited for memory, and a slot takes much more than it needs.
         let is_small = length as u64 <= self.context.cluster.stripe / 2;
         if is_small && self.settings.memory_group.is_some() {
             return None;
         }
         let buffer = self.arenas.own.try_buffer(length)?;
-        self.arenas.own.lease(&buffer).map(|lease| (buffer, lease))
+        self.arenas.own.slot_guard(&buffer).map(|slot_guard| (buffer, slot_guard))
     }
 
     async fn copy_shared(
         &self,
         map: WindowMap,
         direction: Direction,
-        lease: Lease,
+        slot_guard: SlotGuard,
     ) -> Result<CopyResult, Stale> {
-        self.have_ranks_copy(map, direction, Some(lease)).await
+        self.have_ranks_copy(map, direction, Some(slot_guard)).await
     }
 
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync> {

@@ -13,7 +13,7 @@ use sheaf_core::Cluster;
 use sheaf_core::message::job::{
     CopyResult, CopyShared, DeliverWindow, Direction, PullWindow, RankPlaces, Stale, WindowMap,
 };
-use sheaf_net::{Answer, Arena, Host, Incoming, InjectedBug, Lease, Link};
+use sheaf_net::{Answer, Arena, Host, Incoming, InjectedBug, Link, SlotGuard};
 
 use super::Leader;
 use crate::Settings;
@@ -78,8 +78,8 @@ impl Leader {
         let Some(window) = self.arenas.guests.buffer(map.length as usize).await else {
             return Ok(CopyResult::Unavailable).into();
         };
-        let lease = self.arenas.guests.lease(&window);
-        match self.have_ranks_copy(map, Direction::ToWindow, lease).await {
+        let slot_guard = self.arenas.guests.slot_guard(&window);
+        match self.have_ranks_copy(map, Direction::ToWindow, slot_guard).await {
             Ok(CopyResult::Copied) => Answer::with_bulk(Ok(CopyResult::Copied), window.freeze()),
             other => other.into(),
         }
@@ -93,25 +93,25 @@ impl Leader {
         if map.length as usize != bulk.len() {
             return Err(Stale);
         }
-        let lease = self.arenas.guests.lease(&bulk);
-        self.have_ranks_copy(map, Direction::FromWindow, lease).await
+        let slot_guard = self.arenas.guests.slot_guard(&bulk);
+        self.have_ranks_copy(map, Direction::FromWindow, slot_guard).await
     }
 
-    /// Has each rank in `map` copy its bytes to or from the window in the slot of `lease`.
+    /// Has each rank in `map` copy its bytes to or from the window in the slot of `slot_guard`.
     pub(super) async fn have_ranks_copy(
         &self,
         map: WindowMap,
         direction: Direction,
-        lease: Option<Lease>,
+        slot_guard: Option<SlotGuard>,
     ) -> Result<CopyResult, Stale> {
-        let Some(lease) = lease else { return Ok(CopyResult::Unavailable) };
-        let requests = self.address(map, direction, &lease)?;
+        let Some(slot_guard) = slot_guard else { return Ok(CopyResult::Unavailable) };
+        let requests = self.address(map, direction, &slot_guard)?;
         let (host, arenas) = (&self.context.host, self.arenas.clone());
-        let lease = (!host.flawed(InjectedBug::EarlySlotReuse)).then_some(lease);
+        let slot_guard = (!host.has_bug(InjectedBug::EarlySlotReuse)).then_some(slot_guard);
         let (sender, outcome) = oneshot::channel();
         let copy = async move {
             let outcome = ask_ranks(&requests, &arenas).await;
-            drop(lease);
+            drop(slot_guard);
             sender.send(outcome).ok();
         };
         host.spawn(copy.boxed());
@@ -123,12 +123,15 @@ impl Leader {
         &self,
         WindowMap { attempt, ranks, .. }: WindowMap,
         direction: Direction,
-        lease: &Lease,
+        slot_guard: &SlotGuard,
     ) -> Result<Vec<(Link, CopyShared)>, Stale> {
         self.state.read(|state| {
             let for_one = |rank_places: RankPlaces| {
                 let link = state.ranks.get(&rank_places.ranges.rank).ok_or(Stale)?.clone();
-                Ok((link, CopyShared { attempt, direction, memory: lease.name(), rank_places }))
+                Ok((
+                    link,
+                    CopyShared { attempt, direction, memory: slot_guard.name(), rank_places },
+                ))
             };
             state.is_in(attempt).then(|| ranks.into_iter().map(for_one).collect()).ok_or(Stale)?
         })

@@ -51,7 +51,7 @@ impl Folder {
         for (staged, arrays) in before.into_iter().chain(after) {
             let file = self.unstaged(attempt, staged);
             let write = self.files.write_new(&file.private, description(arrays));
-            write.await.map_err(self.files.failure("write", &file.staged))?;
+            write.await.map_err(self.files.error("write", &file.staged))?;
             written.push(file);
         }
         Ok(written)

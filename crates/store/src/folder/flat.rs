@@ -44,7 +44,7 @@ impl Folder {
             }
             Ok(())
         };
-        stage.await.map_err(self.files.failure("create", staged))
+        stage.await.map_err(self.files.error("create", staged))
     }
 
     /// Creates the image that `attempt` writes, as one hole of `size` bytes, ready to be staged.
@@ -69,8 +69,8 @@ impl Folder {
             opened.sync().await?;
             self.link_once(&image, &link.private).await
         };
-        create.await.map_err(files.failure("create", &image))?;
-        self.check_target(&image, target).await.map_err(files.failure("replace", target))?;
+        create.await.map_err(files.error("create", &image))?;
+        self.check_target(&image, target).await.map_err(files.error("replace", target))?;
         Ok(link)
     }
 
@@ -127,12 +127,12 @@ impl Folder {
             }
             self.rename_once(&after, &description).await?;
             self.host.step(Step::Published).await;
-            if self.host.flawed(InjectedBug::UnsyncedRename) {
+            if self.host.has_bug(InjectedBug::UnsyncedRename) {
                 return Ok(());
             }
             sync().await
         };
-        publish.await.map_err(files.failure("replace", target))
+        publish.await.map_err(files.error("replace", target))
     }
 
     /// Renames `staged` to `target`, unless that has been done, or was never to be.
@@ -165,6 +165,6 @@ impl Folder {
             })?;
         }
         let synced = if_present(self.files.sync_dir(parent_dir(target)).await);
-        synced.map(drop).map_err(self.files.failure("remove", target))
+        synced.map(drop).map_err(self.files.error("remove", target))
     }
 }

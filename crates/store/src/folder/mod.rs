@@ -52,17 +52,16 @@ impl Folder {
     /// Makes the directory of an attempt, which the catalog must already have as open.
     pub async fn begin(&self, attempt: AttemptId) -> Result<(), SheafError> {
         let dir = attempt_dir(attempt);
-        self.files.ensure_dir(&dir).await.map_err(self.files.failure("make", &dir))
+        self.files.ensure_dir(&dir).await.map_err(self.files.error("make", &dir))
     }
 
     /// Makes the names of all that `attempt` has written durable.
     pub async fn sync_names(&self, attempt: AttemptId) -> Result<(), SheafError> {
-        if self.host.flawed(InjectedBug::UnsyncedNames) {
+        if self.host.has_bug(InjectedBug::UnsyncedNames) {
             return Ok(());
         }
-        let sync = async |dir: &str| {
-            self.files.sync_dir(dir).await.map_err(self.files.failure("sync", dir))
-        };
+        let sync =
+            async |dir: &str| self.files.sync_dir(dir).await.map_err(self.files.error("sync", dir));
         futures::future::try_join(sync(&attempt_dir(attempt)), sync(DATA_DIR)).await.map(drop)
     }
 
@@ -74,7 +73,7 @@ impl Folder {
             let listed = self.objects(attempt).await?;
             // The listing may be stale, so it can show only that a file is there.
             for path in wanted.into_iter().filter(|it| !listed.contains(it)).map(object_path) {
-                self.files.kind(&path).await.map_err(self.files.failure("find", &path))?;
+                self.files.kind(&path).await.map_err(self.files.error("find", &path))?;
             }
         }
         Ok(())
@@ -82,7 +81,7 @@ impl Folder {
 
     async fn list(&self, dir: &str) -> Result<Vec<String>, SheafError> {
         let names = if_present(self.files.list(dir).await);
-        Ok(names.map_err(self.files.failure("list", dir))?.unwrap_or_default())
+        Ok(names.map_err(self.files.error("list", dir))?.unwrap_or_default())
     }
 
     /// The attempts that have a directory. Recent changes may not show.
@@ -107,12 +106,12 @@ impl Folder {
         match self.files.remove_with_files(&dir).await {
             // The listing was stale, or a writer has just created a file. A later round gets that.
             Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
-            removed => removed.map_err(self.files.failure("remove", &dir)),
+            removed => removed.map_err(self.files.error("remove", &dir)),
         }
     }
 
     async fn remove(&self, path: &str) -> Result<(), SheafError> {
         let removed = if_present(self.files.remove(path).await);
-        removed.map(drop).map_err(self.files.failure("remove", path))
+        removed.map(drop).map_err(self.files.error("remove", path))
     }
 }

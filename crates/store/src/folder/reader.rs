@@ -89,7 +89,7 @@ impl FolderReader {
             let file = opening.get_or_try_init(|| files.open(&path, OpenMode::Read)).await?;
             file.read(places, buffer).await
         };
-        let buffer = read.await.map_err(files.failure("read", &path))?;
+        let buffer = read.await.map_err(files.error("read", &path))?;
         self.traffic.fetch_add(buffer.len() as u64, Relaxed);
         Ok(buffer.freeze())
     }

@@ -86,7 +86,7 @@ impl FolderWriter {
             let file = target.file.get_or_try_init(|| files.open(&path, target.mode)).await?;
             file.write(places, bytes).await
         };
-        write.await.map_err(files.failure("write", &path)).map_err(as_write_failure)?;
+        write.await.map_err(files.error("write", &path)).map_err(as_write_failure)?;
         target.written.fetch_add(blob.length(), Relaxed);
         Ok(blob)
     }
@@ -96,8 +96,8 @@ impl FolderWriter {
             return Ok(None);
         };
         let path = object_path(target.object);
-        if !self.folder.host.flawed(InjectedBug::UnsyncedFiles) {
-            let synced = file.sync().await.map_err(self.folder.files.failure("sync", &path));
+        if !self.folder.host.has_bug(InjectedBug::UnsyncedFiles) {
+            let synced = file.sync().await.map_err(self.folder.files.error("sync", &path));
             synced.map_err(as_write_failure)?;
         }
         Ok(Some(Part::in_folder(target.object, target.written.load(Relaxed))))

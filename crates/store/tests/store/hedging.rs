@@ -42,8 +42,9 @@ async fn a_mend_waits_neither_for_the_old_server_nor_for_the_new_one() {
         let segment = first.finish(&[Entry { extents, data }], &[]).await.unwrap();
         let (lost, memory) = ([(stripe.server, stripe.object)].into(), Budget::new(1 << 20));
         let (reader, writer) = (rig.reader(), rig.writer(1));
-        let mend = sheaf_store::mend(&segment, &lost, &reader, &writer, &memory);
-        let mended = rig.within(SUSPICION, mend).await.unwrap();
+        let rebuild_segment =
+            sheaf_store::rebuild_segment(&segment, &lost, &reader, &writer, &memory);
+        let mended = rig.within(SUSPICION, rebuild_segment).await.unwrap();
         rig.check(&reader.entries(&mended).await.unwrap()[0].data, 8 * STRIPE).await;
     }
 }

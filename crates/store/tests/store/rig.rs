@@ -9,9 +9,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sheaf_core::cluster::Server;
 use sheaf_core::image::{Blob, Part};
-use sheaf_core::message::server::{Health, Hello, Probe, Read, Refused, Seal, Write};
+use sheaf_core::message::server::{ExpectServer, Health, PartErrors, Probe, Read, Seal, Write};
 use sheaf_core::{AttemptId, Boot, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
-use sheaf_net::testing::Bench;
+use sheaf_net::testing::TestMachine;
 use sheaf_net::{Address, Answer, Budget, Host, Incoming, JoinHandle, Router, Service, Watched};
 use sheaf_store::{Reader, SegmentWriter, Servers, Writer};
 
@@ -56,13 +56,13 @@ impl Disk {
         self.state.wait_until(|state| *state == State::Working).await;
     }
 
-    async fn sync(self: Arc<Self>) -> Refused {
+    async fn sync(self: Arc<Self>) -> PartErrors {
         self.until_working().await;
         self.hang();
         let (disk, done) = (self.clone(), self.host.sleep(*self.sync_takes.lock()));
         self.host.task(futures::FutureExt::map(done, move |()| disk.recover())).detach();
         self.until_working().await;
-        Refused(Vec::new())
+        PartErrors(Vec::new())
     }
 
     fn health(&self) -> Health {
@@ -90,7 +90,7 @@ impl Disk {
                 let range = ByteRange::at(start, request.length.into());
                 Answer::with_bulk(Ok(()), stripe.slice(range.indices()))
             })
-            .on(|_, _: Incoming<Hello>| std::future::ready(Ok(())))
+            .on(|_, _: Incoming<ExpectServer>| std::future::ready(Ok(())))
             .on(|disk, _: Incoming<Seal>| disk.sync())
             .on(|disk, _: Incoming<Probe>| std::future::ready(disk.health()))
             .build()
@@ -106,7 +106,7 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(count: u16, parity: u8) -> Self {
-        let host = Host::new(Bench::new(0));
+        let host = Host::new(TestMachine::new(0));
         let (mut cluster, mut disks, mut serving) = (Cluster::default(), vec![], BTreeMap::new());
         (cluster.parity, cluster.stripe) = (parity, STRIPE as u64);
         for id in (0..count).map(ServerId) {

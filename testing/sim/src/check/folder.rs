@@ -57,7 +57,7 @@ async fn read_back(
     let manifest = reader.manifest(&kept.root).await?;
     let all = image.file.extents(image.size());
     let (mut bytes, memory) = (vec![0; image.bytes.len()], Budget::new(usize::MAX));
-    sheaf_store::Image::new(reader, manifest).paint(&all, &all, &mut bytes, &memory).await?;
+    sheaf_store::Image::new(reader, manifest).read_over(&all, &all, &mut bytes, &memory).await?;
     if let Some(offset) = bytes.iter().zip(&image.bytes).position(|(found, due)| found != due) {
         let (promise, story) = image.wrong_byte(offset, Promise::Durable);
         world.violate(promise, story);

@@ -119,7 +119,7 @@ impl Machine for Simulated {
         }
     }
 
-    fn has_flaw(&self, flaw: InjectedBug) -> bool {
+    fn is_bug_injected(&self, flaw: InjectedBug) -> bool {
         self.world.flaw == Some(flaw)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{TryStreamExt, stream};
-use sheaf_core::image::{Blob, Group, Lost, Segment, Stripe};
+use sheaf_core::image::{Blob, Group, LostParts, Segment, Stripe};
 use sheaf_core::{ByteRange, SheafError};
 use sheaf_net::{Budget, Buffer};
 
@@ -12,9 +12,9 @@ use crate::parity::Summed;
 use crate::{Reader, SegmentReader, SegmentWriter, Writer};
 
 /// A segment with the same bytes as `segment`, that uses none of the `lost` parts.
-pub async fn mend(
+pub async fn rebuild_segment(
     segment: &Segment,
-    lost: &Lost,
+    lost: &LostParts,
     reader: &Reader,
     writer: &Writer,
     memory: &Budget,
@@ -31,13 +31,13 @@ pub async fn mend(
     writer.finish(&entries, &segment.parts).await
 }
 
-fn is_lost(stripe: &Stripe, lost: &Lost) -> bool {
+fn is_lost(stripe: &Stripe, lost: &LostParts) -> bool {
     lost.contains(&(stripe.server, stripe.object))
 }
 
 async fn mend_blob(
     blob: &mut Blob,
-    lost: &Lost,
+    lost: &LostParts,
     reader: &Reader,
     writer: &Writer,
     memory: &Budget,
@@ -65,7 +65,7 @@ async fn mend_blob(
 /// Writes the lost stripes to other servers, unless too few are left for that.
 async fn replace_lost_stripes(
     group: &Group,
-    lost: &Lost,
+    lost: &LostParts,
     reader: &Reader,
     writer: &Writer,
 ) -> Result<Option<Group>, SheafError> {
