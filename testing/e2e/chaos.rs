@@ -108,6 +108,22 @@ fn the_drills_catch_each_flaw_that_a_process_can_show() {
     });
 }
 
+/// On a cluster it breaks in the maintenance server, and in a folder in a job's first rank.
+#[test]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has injected bugs")]
+fn a_broken_invariant_fails_the_run_although_no_rank_sees_the_error() {
+    let run = |backend| {
+        let (mut command, _scratch) = chaos(&format!("--faults 0 --megabytes 1 {backend}"));
+        let output = command.env("SHEAF_INJECTED_BUG", "IgnoredInvariant").output().unwrap();
+        mentions(&String::from_utf8_lossy(&output.stdout), &["an invariant does not hold"]);
+        assert!(!output.status.success(), "{output:?}");
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| run("--checkpoints 0 --no-partitions"));
+        scope.spawn(|| run("--checkpoints 8 --folder segments"));
+    });
+}
+
 #[test]
 fn an_interrupted_run_leaves_nothing() {
     let (mut command, scratch) = chaos("--faults 1000000");

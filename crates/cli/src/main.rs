@@ -83,6 +83,7 @@ impl Command {
     fn run(self) -> Result<()> {
         let is_role = matches!(self, Self::Server(_) | Self::Aggregator(_) | Self::Catalog(_));
         logging::start(if is_role { "info" } else { "warn" });
+        sheaf_chaos::record_broken_invariants();
         match self {
             Self::Demo(args) => args.run(),
             Self::Up(args) => args.run(),

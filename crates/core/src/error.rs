@@ -1,5 +1,7 @@
 //! Why a call fails: a status for the program, and a message for whoever has to fix it.
 
+use std::sync::OnceLock;
+
 use serde::{Deserialize, Serialize};
 
 /// The ways in which a call can fail. The values are those of the C interface.
@@ -66,11 +68,27 @@ macro_rules! invariant {
 
 const BROKEN_INVARIANT: &str = "internal error: an invariant does not hold";
 
+type Observer = Box<dyn Fn(&SheafError) + Send + Sync>;
+
+static OBSERVER: OnceLock<Observer> = OnceLock::new();
+
+/// Has `observer` called for every invariant that breaks in this process, on the thread where it
+/// breaks. The fault tests need this, because an error that is retried or ignored reaches no rank.
+/// A process has one observer, so only the first call has an effect.
+pub fn observe_broken_invariants(observer: impl Fn(&SheafError) + Send + Sync + 'static) {
+    OBSERVER.get_or_init(|| Box::new(observer));
+}
+
 impl SheafError {
-    /// The error that [`invariant!`] returns.
+    /// The error that [`invariant!`] returns. It is logged here, since the caller may only retry.
     pub fn broken_invariant(rule: &str, file: &str, line: u32) -> Self {
-        Status::Unavailable
-            .because(format!("{BROKEN_INVARIANT}: {rule} ({file}:{line}). Please report this"))
+        let error = Status::Unavailable
+            .because(format!("{BROKEN_INVARIANT}: {rule} ({file}:{line}). Please report this"));
+        tracing::error!(event = "broken_invariant", "{error}");
+        if let Some(observer) = OBSERVER.get() {
+            observer(&error);
+        }
+        error
     }
 
     /// Whether this error came from [`invariant!`]. No fault excuses such an error in a test.

@@ -31,7 +31,7 @@ pub mod timeouts;
 pub mod window;
 
 pub use cluster::Cluster;
-pub use error::{SheafError, Status};
+pub use error::{SheafError, Status, observe_broken_invariants};
 pub use ids::{
     AggregatorId, AttemptId, Boot, Call, Checkpoint, Epoch, FileName, NodeId, ObjectId, Rank,
     RunId, ServerId,

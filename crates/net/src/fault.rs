@@ -122,6 +122,8 @@ pub enum InjectedBug {
     LateRename,
     /// Entries are staged in a directory that stays, so a paused writer can win a removed number.
     ReusedLogNumber,
+    /// Maintenance breaks an invariant before it reclaims, and ignores the error.
+    IgnoredInvariant,
 }
 
 impl InjectedBug {
@@ -147,4 +149,9 @@ impl InjectedBug {
         Self::NoReplication,
         Self::EarlySlotReuse,
     ];
+
+    /// Every bug, whichever backend shows it.
+    pub fn every() -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().chain(Self::IN_FOLDER).chain([Self::IgnoredInvariant])
+    }
 }

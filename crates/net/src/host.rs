@@ -158,6 +158,9 @@ impl Host {
 
     /// Marks a moment at which a test may strike.
     pub async fn step(&self, step: Step) {
+        if step == Step::Reclaiming && self.has_bug(InjectedBug::IgnoredInvariant) {
+            sheaf_core::SheafError::broken_invariant("no bug is injected", file!(), line!());
+        }
         if cfg!(debug_assertions) {
             self.reach(step).await;
         }

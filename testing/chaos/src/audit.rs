@@ -46,6 +46,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
+        crate::invariants::record_in(self.records.clone());
         let recorder = Recorder::create(&self.records, &format!("audit-{:.0}", now()))?;
         let mut auditor = Auditor::new(self.cluster.load()?, recorder)?;
         self.gone.iter().try_for_each(|id| auditor.write_off(ServerId(*id)))?;

@@ -12,12 +12,15 @@
 mod audit;
 mod campaign;
 mod check;
+mod invariants;
 mod layout;
 mod proc;
 mod record;
 mod work;
 
 use anyhow::Result;
+
+pub use self::invariants::record_broken_invariants;
 
 /// Save and read checkpoints while faults hit, and check the record against every promise
 #[derive(clap::Args)]
@@ -34,6 +37,7 @@ On a cluster of your own, with faults of your own:
   sheaf run -n 5 -- sheaf chaos work --records out --run 2 --file a --read
   sheaf chaos audit --records out    (with --gone, if a server was destroyed for good)
   sheaf chaos check out
+Start its servers and aggregators with SHEAF_CHAOS_RECORDS=out, to record broken invariants.
 
 Faults at named steps and in a server's disk need a debug build."
 )]

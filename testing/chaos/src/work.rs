@@ -56,6 +56,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
+        crate::invariants::record_in(self.records.clone());
         let settings = Settings::from_env()?;
         let (rank, size, node) = (settings.rank, settings.size, settings.node.clone());
         let cluster = match settings.location {

@@ -106,6 +106,8 @@ pub enum Promise {
     Healing,
     /// Nothing panics, not even where the panic is caught.
     NoPanic,
+    /// No invariant of a state machine breaks, not even where the error is retried or ignored.
+    Invariants,
 }
 
 /// A broken promise.
@@ -151,6 +153,7 @@ pub fn simulate(
     log: Option<Level>,
 ) -> Record {
     notice_panics();
+    notice_broken_invariants();
     let dice = Dice::new(seed);
     let mut cluster = world::draw_cluster(&dice);
     match scenario {
@@ -191,6 +194,14 @@ fn notice_panics() {
             Some(world) => world.violate(Promise::NoPanic, panic.to_string()),
             None => usual(panic),
         }));
+    });
+}
+
+fn notice_broken_invariants() {
+    sheaf_core::observe_broken_invariants(|error| {
+        if let Some(world) = WORLD.with_borrow(Clone::clone) {
+            world.violate(Promise::Invariants, error.to_string());
+        }
     });
 }
 

@@ -36,7 +36,7 @@ struct Options {
 }
 
 fn parse_flaw(name: &str) -> Result<InjectedBug, String> {
-    let all = [&InjectedBug::ALL[..], &InjectedBug::IN_FOLDER].concat();
+    let all = Vec::from_iter(InjectedBug::every());
     let found = all.iter().copied().find(|flaw| format!("{flaw:?}") == name);
     found.ok_or_else(|| format!("expected one of {all:?}"))
 }

@@ -167,6 +167,15 @@ fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
 }
 
 #[test]
+fn a_broken_invariant_fails_a_seed_although_no_rank_sees_the_error() {
+    for scenario in [Jobs, Scenario::Segments, Scenario::Flat] {
+        let caught = sweep(scenario, 0..200, Some(InjectedBug::IgnoredInvariant), 1).violations;
+        assert!(!caught.is_empty(), "{scenario:?} did not notice");
+        assert!(caught.values().all(|violation| violation.promise == Promise::Invariants));
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_on_another_thread() {
     let run = |seeds: &mut dyn Iterator<Item = u64>| {
         seeds

@@ -51,6 +51,7 @@ impl Subject {
         page.gauge("process_peak_memory_bytes", "Peak resident size", identity.peak_memory);
         let events: &[&str] = match self.role {
             Role::Server => &[
+                "broken_invariant",
                 "catalog_outdated",
                 "damage",
                 "degraded",
@@ -61,7 +62,7 @@ impl Subject {
                 "repair",
                 "unmendable",
             ],
-            Role::Aggregator => &["stripe_refusal", "task_failure"],
+            Role::Aggregator => &["broken_invariant", "stripe_refusal", "task_failure"],
             Role::Catalog => return page.text(),
         };
         let series = events.iter().map(|&name| (vec![("event", name.into())], events::count(name)));

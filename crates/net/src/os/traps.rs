@@ -15,7 +15,7 @@ static BUGS: LazyLock<Vec<InjectedBug>> = LazyLock::new(|| {
     let names = env::var("SHEAF_INJECTED_BUG").unwrap_or_default();
     let is_named =
         |bug: &InjectedBug| names.split(',').any(|name| name.trim() == format!("{bug:?}"));
-    InjectedBug::ALL.into_iter().chain(InjectedBug::IN_FOLDER).filter(is_named).collect()
+    InjectedBug::every().filter(is_named).collect()
 });
 
 pub fn is_bug_injected(bug: InjectedBug) -> bool {

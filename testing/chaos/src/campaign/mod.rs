@@ -170,6 +170,8 @@ impl Args {
         let mut command =
             if plan.no_partitions { Command::new(program) } else { unshared(&program) };
         command.args(["chaos", "stage", &serde_json::to_string(&plan)?]).arg(dir);
+        // Every process that the child starts inherits this.
+        command.env(crate::invariants::VARIABLE, dir.join(RECORDS));
         Ok(command.stdin(Stdio::piped()).spawn()?)
     }
 }

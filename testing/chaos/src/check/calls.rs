@@ -75,7 +75,8 @@ impl Case<'_> {
     }
 
     /// Statuses that depend on the state of the file are judged with the file.
-    fn unfounded(&self, SheafError { status, message }: &SheafError) -> Option<Violation> {
+    fn unfounded(&self, error: &SheafError) -> Option<Violation> {
+        let SheafError { status, message } = error;
         let (call, allowances) = (self.call, self.allowances);
         let any_of = |harms: &[Harm]| harms.iter().any(|harm| self.suffered(*harm));
         let is_silence = any_of(&[Harm::Silence, Harm::Disconnection]) || allowances.silent_ranks;
@@ -85,6 +86,7 @@ impl Case<'_> {
         let is_death = self.suffered(Harm::Death)
             || (self.history.faults.is_empty() && self.history.lacks_a_rank(call));
         let has_cause = match (status, &call.ask) {
+            _ if error.is_broken_invariant() => false,
             (Status::Invalid | Status::PeerLost | Status::Unavailable, Ask::Join)
                 if self.suffered(Harm::FileSystemClient) =>
             {

@@ -277,3 +277,12 @@ fn a_flat_file_is_held_to_what_a_load_is() {
     shows(&[SECOND]).breaks(&[Promise::NoCollateralDamage]);
     shows(&[]).breaks(&[Promise::Durable]);
 }
+
+#[test]
+fn no_fault_excuses_a_broken_invariant() {
+    let error = SheafError::broken_invariant("a rule", "a.rs", 1);
+    Story::honest().fail(save(6, STRAY), error.status).fault(Harm::Outage).breaks(&[]);
+    let mut story = Story::honest();
+    story.call(save(6, STRAY), |_| Some(Err(error.clone()))).fault(Harm::Outage);
+    story.breaks(&[Promise::Progress]);
+}
