@@ -59,7 +59,7 @@ fn a_job_rebuilds_what_it_inherits_from_a_lost_server() {
     let image = rig.save_whole("f", 1, SIZE);
     rig.destroy(Role::Server.number(2));
     let update = whole(1000, 3);
-    assert!(rig.save("f", 2, SIZE, &update).unwrap().mended > 0);
+    assert!(rig.save("f", 2, SIZE, &update).unwrap().rebuilt > 0);
     rig.destroy(Role::Server.number(5));
     rig.expect("f", &image.updated(2, SIZE, &update));
 }

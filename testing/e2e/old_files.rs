@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use sheaf::{Job, Rank, Settings};
-use sheaf_core::cluster::Server;
+use sheaf_core::cluster::ServerConfig;
 use sheaf_core::{Cluster, ServerId, Status};
 use sheaf_local::{Client, LocalCluster, NodeRanks, Process, Role, Shape};
 use sheaf_net::os::Site;
@@ -48,7 +48,7 @@ fn renumber(rig: &Rig) -> PathBuf {
     for server in &mut cluster.servers[8..] {
         let id = ServerId(server.id.0 + 2);
         let dir = format!("data/server-{id}").into();
-        *server = Server { id, dir, retired: false, ..server.clone() };
+        *server = ServerConfig { id, dir, retired: false, ..server.clone() };
     }
     publish(rig.dir(), &cluster);
     succeeds(&mut rig.sheaf("up ."));

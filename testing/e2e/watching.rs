@@ -82,7 +82,7 @@ fn total(rig: &Rig, series: &str) -> Option<u64> {
 #[test]
 fn metrics_count_what_the_roles_did() {
     let rig = watched();
-    let (saved, loaded) = ("{work=\"save\"}", "{work=\"load\"}");
+    let (saved, loaded) = ("{kind=\"save\"}", "{kind=\"load\"}");
     let moved = |work| total(&rig, &format!("sheaf_aggregator_moved_bytes_total{work}")).unwrap();
     assert_eq!(total(&rig, "sheaf_up"), Some(rig.processes().len() as u64));
     assert_eq!((moved(saved), total(&rig, "sheaf_server_written_bytes_total")), (0, Some(0)));
@@ -93,13 +93,13 @@ fn metrics_count_what_the_roles_did() {
     assert!(total(&rig, "sheaf_server_written_bytes_total") > Some(SIZE));
     rig.load("f", None, &whole(SIZE, 2), &image).unwrap();
     assert!(moved(loaded) >= SIZE && total(&rig, "sheaf_server_read_bytes_total") >= Some(SIZE));
-    assert!(total(&rig, "sheaf_aggregator_tasks_total{work=\"save\",result=\"done\"}") > Some(0));
+    assert!(total(&rig, "sheaf_aggregator_tasks_total{kind=\"save\",result=\"done\"}") > Some(0));
     assert!(total(&rig, "sheaf_catalog_swaps_total{result=\"applied\"}") > Some(0));
 
     eventually("one keeper tells of the checkpoint", || {
         total(&rig, "sheaf_checkpoint_number{file=\"f\"}") == Some(7)
             && total(&rig, "sheaf_checkpoint_declared_bytes{file=\"f\"}") == Some(SIZE)
-            && total(&rig, "sheaf_aggregator_running_tasks{work=\"load\"}") == Some(0)
+            && total(&rig, "sheaf_aggregator_running_tasks{kind=\"load\"}") == Some(0)
     });
 }
 
@@ -152,9 +152,9 @@ fn a_lost_disk_shows_until_it_is_repaired() {
     up(&rig);
     eventually("it is whole", || degraded() == Some(0));
     let repairs = of_servers(&rig, "repair");
-    assert!(repairs.iter().any(|it| it["file"] == "f" && it["mended"].as_u64() > Some(0)));
+    assert!(repairs.iter().any(|it| it["file"] == "f" && it["rebuilt"].as_u64() > Some(0)));
     assert_eq!(total(&rig, "sheaf_events_total{event=\"repair\"}"), Some(repairs.len() as u64));
-    assert!(total(&rig, "sheaf_aggregator_moved_bytes_total{work=\"mend\"}") > Some(0));
+    assert!(total(&rig, "sheaf_aggregator_moved_bytes_total{kind=\"rebuild\"}") > Some(0));
     eventually("the old manifest was reclaimed", || {
         of_servers(&rig, "reclaim").iter().any(|it| it["objects"].as_u64() > Some(0))
     });
@@ -243,18 +243,18 @@ mod in_mid_call {
         let log = rig.dir().join("job.log");
         let [commit] = &events(&log, "commit")[..] else { panic!("not one commit") };
         let report = &rig.json("ls f")["files"][0]["checkpoints"][0]["report"];
-        for field in ["checkpoint", "bytes", "pieces", "revoked", "mended"] {
+        for field in ["checkpoint", "bytes", "pieces", "revoked", "rebuilt"] {
             assert_eq!(commit[field], report[field], "{field}");
         }
         let revocations = events(&log, "revocation");
         assert_eq!(commit["revoked"], revocations.len());
         assert!(revocations.iter().any(|it| it["aggregator"] == 1 && it["reason"] != "overtaken"));
-        assert_eq!(events(&log, "mend")[0]["attempt"], commit["attempt"]);
+        assert_eq!(events(&log, "rebuild")[0]["attempt"], commit["attempt"]);
 
         let mut again = rig.sheaf("import input f --checkpoint 1");
         fs::write(&log, fails(talkative(&mut again, &rig))).unwrap();
         let statuses: Vec<_> =
-            events(&log, "refusal").iter().map(|it| it["status"].clone()).collect();
+            events(&log, "call_error").iter().map(|it| it["status"].clone()).collect();
         assert_eq!(statuses, ["Conflict"]);
     }
 }

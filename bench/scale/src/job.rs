@@ -6,7 +6,7 @@ use std::thread;
 
 use bytesize::ByteSize;
 use sheaf_bench::{Pattern, Placement, Tile, shuffle};
-use sheaf_core::cluster::{Aggregator, Server};
+use sheaf_core::cluster::{AggregatorConfig, ServerConfig};
 use sheaf_core::codec::encode;
 use sheaf_core::extents::Extents;
 use sheaf_core::listing::NodeLists;
@@ -59,7 +59,7 @@ impl Job {
     }
 
     pub fn cluster(&self) -> Cluster {
-        let server = |id| Server {
+        let server = |id| ServerConfig {
             id: ServerId(id),
             address: format!("server{id}:7400"),
             dir: "data".into(),
@@ -68,8 +68,8 @@ impl Job {
         };
         let aggregator = |id| {
             let Node { name, address } = self.node(self.home(usize::from(id)));
-            let memory_mb = Aggregator::default_memory_mb();
-            Aggregator { id: AggregatorId(id), address, node: name, memory_mb }
+            let memory_mb = AggregatorConfig::default_memory_mb();
+            AggregatorConfig { id: AggregatorId(id), address, node: name, memory_mb }
         };
         Cluster {
             servers: (0..self.servers).map(server).collect(),

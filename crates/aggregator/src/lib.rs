@@ -144,7 +144,7 @@ impl Aggregator {
         metered.end(done.is_ok());
         let (attempt, epoch) = (request.attempt, request.epoch.0);
         done.inspect_err(|reason| {
-            tracing::warn!(event = "task_failure", %attempt, epoch, %reason, "a task failed")
+            tracing::warn!(event = "task_error", %attempt, epoch, %reason, "a task failed")
         })
     }
 

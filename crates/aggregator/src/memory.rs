@@ -3,7 +3,7 @@
 //! Room is always taken in the order of the fields, so no two tasks can wait for each other.
 
 use sheaf_core::Cluster;
-use sheaf_core::cluster::Aggregator;
+use sheaf_core::cluster::AggregatorConfig;
 use sheaf_net::Budget;
 
 /// How much an aggregator may add to the process that hosts it.
@@ -31,7 +31,7 @@ impl Memory {
     pub fn of(size: Size, cluster: &Cluster) -> Self {
         let stripe = cluster.stripe;
         match size {
-            Size::Full => Self::within(Aggregator::default_memory_mb(), cluster),
+            Size::Full => Self::within(AggregatorConfig::default_memory_mb(), cluster),
             // Three windows with their parity, or two groups that are being rebuilt.
             Size::Small => Self::with(2, [32, 8, 0].map(|stripes| stripes * stripe as usize)),
         }

@@ -1,7 +1,7 @@
 //! Counting tasks and bytes, for those who watch.
 //!
 //! The bytes of a task that fails or is withdrawn stay in the totals, but leave its attempt's
-//! effort, since another task will move them again.
+//! entry, since another task will move them again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sheaf_core::AttemptId;
 use sheaf_core::message::aggregator::{RunTask, Task};
-use sheaf_core::message::watch::{Activity, AttemptActivity, MAX_EFFORTS, TaskKind, Totals};
+use sheaf_core::message::watch::{Activity, AttemptActivity, MAX_ATTEMPTS, TaskKind, Totals};
 use sheaf_net::Host;
 
 type Key = (AttemptId, TaskKind);
@@ -25,8 +25,8 @@ pub struct Meter {
 #[derive(Default)]
 struct Counts {
     totals: [Totals; 3],
-    /// Each effort, and the moment up to which its busy time has been counted.
-    efforts: BTreeMap<Key, (AttemptActivity, Duration)>,
+    /// Each attempt's entry, and the moment up to which its busy time has been counted.
+    attempts: BTreeMap<Key, (AttemptActivity, Duration)>,
 }
 
 /// One task's counts. Its windows may outlive it by a moment, so they only hold a [`ByteCounter`].
@@ -50,17 +50,17 @@ impl Meter {
     }
 
     pub fn begin(&self, request: &RunTask) -> MeteredTask {
-        let labour = match *request.task {
+        let kind = match *request.task {
             Task::Save(_) | Task::Check(_) => TaskKind::Save,
             Task::Load(_) => TaskKind::Load,
             Task::Rebuild(..) => TaskKind::Rebuild,
         };
-        let key = (request.attempt, labour);
+        let key = (request.attempt, kind);
         self.counts.lock().admit(key, self.host.now());
-        self.update(key, |totals, effort| {
+        self.update(key, |totals, entry| {
             totals.running += 1;
-            effort.running += 1;
-            effort.goal = request.goal;
+            entry.running += 1;
+            entry.goal = request.goal;
         });
         let counter =
             ByteCounter { meter: self.clone(), key, bytes: Arc::new(Mutex::new(Some(0))) };
@@ -69,49 +69,49 @@ impl Meter {
 
     pub fn activity(&self) -> Activity {
         let (now, counts) = (self.host.now(), self.counts.lock());
-        let efforts = counts.efforts.values().map(|(effort, since)| aged(*effort, *since, now));
-        Activity { totals: counts.totals, efforts: efforts.collect() }
+        let attempts = counts.attempts.values().map(|(entry, since)| aged(*entry, *since, now));
+        Activity { totals: counts.totals, attempts: attempts.collect() }
     }
 
-    /// An effort that there was no room for is changed and forgotten.
+    /// An entry that there was no room for is changed and forgotten.
     fn update(&self, key: Key, change: impl FnOnce(&mut Totals, &mut AttemptActivity)) {
-        let Counts { totals, efforts } = &mut *self.counts.lock();
+        let Counts { totals, attempts } = &mut *self.counts.lock();
         let now = self.host.now();
         let mut spare = (fresh(key), now);
-        let (effort, since) = efforts.get_mut(&key).unwrap_or(&mut spare);
-        (*effort, *since) = (aged(*effort, *since, now), now);
-        change(&mut totals[key.1 as usize], effort);
+        let (entry, since) = attempts.get_mut(&key).unwrap_or(&mut spare);
+        (*entry, *since) = (aged(*entry, *since, now), now);
+        change(&mut totals[key.1 as usize], entry);
     }
 }
 
 impl Counts {
-    /// Makes room for an effort, at the cost of the one that has been idle for longest.
+    /// Makes room for an entry, at the cost of the one that has been idle for longest.
     fn admit(&mut self, key: Key, now: Duration) {
-        if self.efforts.len() == MAX_EFFORTS && !self.efforts.contains_key(&key) {
-            let idle = self.efforts.iter().filter(|(_, (effort, _))| effort.running == 0);
+        if self.attempts.len() == MAX_ATTEMPTS && !self.attempts.contains_key(&key) {
+            let idle = self.attempts.iter().filter(|(_, (entry, _))| entry.running == 0);
             let Some((&oldest, _)) = idle.min_by_key(|(_, (_, since))| *since) else { return };
-            self.efforts.remove(&oldest);
+            self.attempts.remove(&oldest);
         }
-        self.efforts.entry(key).or_insert((fresh(key), now));
+        self.attempts.entry(key).or_insert((fresh(key), now));
     }
 }
 
-fn fresh((attempt, labour): Key) -> AttemptActivity {
-    AttemptActivity { attempt, labour, goal: 0, bytes: 0, running: 0, busy: Duration::ZERO }
+fn fresh((attempt, kind): Key) -> AttemptActivity {
+    AttemptActivity { attempt, kind, goal: 0, bytes: 0, running: 0, busy: Duration::ZERO }
 }
 
-fn aged(effort: AttemptActivity, since: Duration, now: Duration) -> AttemptActivity {
-    let more = if effort.running > 0 { now.saturating_sub(since) } else { Duration::ZERO };
-    AttemptActivity { busy: effort.busy + more, ..effort }
+fn aged(entry: AttemptActivity, since: Duration, now: Duration) -> AttemptActivity {
+    let more = if entry.running > 0 { now.saturating_sub(since) } else { Duration::ZERO };
+    AttemptActivity { busy: entry.busy + more, ..entry }
 }
 
 impl ByteCounter {
     pub fn count(&self, bytes: u64) {
         let Some(own) = &mut *self.bytes.lock() else { return };
         *own = own.saturating_add(bytes);
-        self.meter.update(self.key, |totals, effort| {
+        self.meter.update(self.key, |totals, entry| {
             totals.bytes = totals.bytes.saturating_add(bytes);
-            effort.bytes = effort.bytes.saturating_add(bytes);
+            entry.bytes = entry.bytes.saturating_add(bytes);
         });
     }
 }
@@ -130,15 +130,15 @@ impl MeteredTask {
 impl Drop for MeteredTask {
     fn drop(&mut self) {
         let bytes = self.counter.bytes.lock().take().unwrap_or_default();
-        self.counter.meter.update(self.counter.key, |totals, effort| {
+        self.counter.meter.update(self.counter.key, |totals, entry| {
             totals.running -= 1;
-            effort.running = effort.running.saturating_sub(1);
+            entry.running = entry.running.saturating_sub(1);
             match self.succeeded {
                 Some(true) => return totals.done += 1,
                 Some(false) => totals.failed += 1,
                 None => totals.withdrawn += 1,
             }
-            effort.bytes = effort.bytes.saturating_sub(bytes);
+            entry.bytes = entry.bytes.saturating_sub(bytes);
         });
     }
 }

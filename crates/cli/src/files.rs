@@ -128,11 +128,11 @@ impl ListedFile {
                 seconds(report.phases.transfer),
                 seconds(report.phases.sync),
                 report.revoked.to_string(),
-                report.mended.to_string(),
+                report.rebuilt.to_string(),
                 show::cell(report.slowest.as_ref().map(slowest)),
             ]
         };
-        let heading = ["CHECKPOINT", "PLAN", "TRANSFER", "SYNC", "REVOKED", "MENDED", "SLOWEST"];
+        let heading = ["CHECKPOINT", "PLAN", "TRANSFER", "SYNC", "REVOKED", "REBUILT", "SLOWEST"];
         show::table(heading, self.checkpoints.iter().map(row))
     }
 }

@@ -111,7 +111,7 @@ impl Attempt<'_> {
         let failure =
             status.because(format!("server {server} cannot vouch for what it was given: {why}"));
         let (attempt, parts) = (self.id, lacking.len());
-        tracing::warn!(event = "mend", %attempt, parts, reason = %failure, "mending");
+        tracing::warn!(event = "rebuild", %attempt, parts, reason = %failure, "mending");
         self.shun_failing_disks(&lacking, &mut candidate.warned);
         self.mend(candidate, lacking.into_keys().collect()).await?;
         Err(failure)
@@ -237,7 +237,7 @@ impl Attempt<'_> {
 
     /// Puts the `rebuilt` segments in the place of those that they were made from.
     fn adopt(&mut self, candidate: &mut Candidate<'_>, rebuilt: Vec<Rebuilt>) {
-        self.report.mended += rebuilt.len() as u32;
+        self.report.rebuilt += rebuilt.len() as u32;
         rebuilt.iter().for_each(|Rebuilt { old, new }| candidate.note_origin(self.id, new, old));
         candidate.replace(&rebuilt.into_iter().map(|Rebuilt { old, new }| (old.id, new)).collect());
     }
@@ -257,7 +257,7 @@ impl Attempt<'_> {
             {
                 undone.insert(segment.id, origin);
             } else if is_old && matches!(candidate.fallback, Fallback::Leave) {
-                let (event, id, reason) = ("unmendable", segment.id, failure);
+                let (event, id, reason) = ("rebuild_error", segment.id, failure);
                 tracing::error!(event, segment = %id, %reason, "cannot mend for now");
                 candidate.forgiven.extend(&segment.parts);
             } else {

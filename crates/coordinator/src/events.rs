@@ -34,7 +34,7 @@ fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) 
         exchange_bytes = traffic.exchange,
         storage_bytes = traffic.storage,
         revoked = report.revoked,
-        mended = report.mended,
+        rebuilt = report.rebuilt,
         slowest_node = slowest.as_ref().map(|(node, _)| node.as_str()),
         slowest_rate = slowest.as_ref().map(|(_, rate)| rate),
         "the call succeeded"
@@ -64,7 +64,7 @@ pub fn task_done(
 /// Every rank is about to be told the same, so this is no warning.
 pub fn refused(attempt: AttemptId, failure: &SheafError) {
     let (status, reason) = (failure.status, display(failure));
-    tracing::info!(event = "refusal", %attempt, ?status, reason, "the call failed");
+    tracing::info!(event = "call_error", %attempt, ?status, reason, "the call failed");
 }
 
 pub fn lost(run: RunId, reason: &str) {

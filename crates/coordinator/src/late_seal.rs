@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::OptionFuture;
-use sheaf_core::cluster::Server;
+use sheaf_core::cluster::ServerConfig;
 use sheaf_core::image::{LostParts, Manifest, Part};
 use sheaf_core::{ServerId, timeouts};
 use sheaf_store::UnconfirmedParts;
@@ -102,15 +102,15 @@ impl Attempt<'_> {
     /// Whether parity covers the `late` servers, and the others have room for full groups.
     fn can_do_without(&self, late: &Holdings) -> bool {
         let (cluster, parity) = (&self.context.cluster, usize::from(self.policy.parity));
-        let is_late = |server: &&Server| late.contains_key(&server.id);
+        let is_late = |server: &&ServerConfig| late.contains_key(&server.id);
         let domains: BTreeSet<_> =
-            cluster.servers.iter().filter(is_late).map(Server::domain).collect();
+            cluster.servers.iter().filter(is_late).map(ServerConfig::domain).collect();
         if !(1..=parity).contains(&domains.len()) {
             return false;
         }
         let avoid = self.avoid();
         let usable = cluster.in_service().filter(|s| !(is_late(s) || avoid.contains(&s.id)));
-        let others: BTreeSet<_> = usable.map(Server::domain).collect();
+        let others: BTreeSet<_> = usable.map(ServerConfig::domain).collect();
         others.len() >= cluster.width_with(self.policy.parity) + parity
     }
 

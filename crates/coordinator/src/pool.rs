@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use sheaf_core::cluster::Aggregator;
+use sheaf_core::cluster::AggregatorConfig;
 use sheaf_core::codec::encode;
 use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask};
 use sheaf_core::message::job::Node;
@@ -44,7 +44,7 @@ impl AggregatorPool {
     pub fn new(context: &Context, nodes: Vec<Node>) -> Self {
         let numbered = nodes.iter().enumerate().rev();
         let places: BTreeMap<_, _> = numbered.map(|(place, node)| (&node.name, place)).collect();
-        let worker = |aggregator: &Aggregator| Worker {
+        let worker = |aggregator: &AggregatorConfig| Worker {
             peer: Peer::new(
                 &context.host,
                 &aggregator.address,

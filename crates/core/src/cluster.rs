@@ -37,12 +37,12 @@ pub struct Cluster {
     /// Seconds in which each server checks all that it holds against its checksums.
     pub scrub_every: f64,
     /// The catalog and its members.
-    pub catalog: Catalog,
+    pub catalog: CatalogConfig,
     /// The storage servers.
-    pub servers: Vec<Server>,
+    pub servers: Vec<ServerConfig>,
     /// The aggregators. If there are none, each job runs one on each of its nodes.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub aggregators: Vec<Aggregator>,
+    pub aggregators: Vec<AggregatorConfig>,
     /// Whether those are the nodes of a run, in order. See [`Self::with_aggregators_on`].
     #[serde(skip)]
     pub aggregators_in_job: bool,
@@ -68,7 +68,7 @@ pub enum Model {
 /// Where outcomes are decided.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Catalog {
+pub struct CatalogConfig {
     /// Which program the members run.
     pub kind: CatalogKind,
     /// One if embedded, three for etcd.
@@ -104,7 +104,7 @@ pub struct CatalogMember {
 /// One storage server.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Server {
+pub struct ServerConfig {
     /// Its number, which checkpoints record and which must therefore never change.
     pub id: ServerId,
     /// Where it listens.
@@ -122,7 +122,7 @@ pub struct Server {
 /// One aggregator.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Aggregator {
+pub struct AggregatorConfig {
     /// Its number.
     pub id: AggregatorId,
     /// Where it listens.
@@ -130,11 +130,11 @@ pub struct Aggregator {
     /// The name of the node that it runs on.
     pub node: String,
     /// The limit on its resident size, in MB.
-    #[serde(default = "Aggregator::default_memory_mb")]
+    #[serde(default = "AggregatorConfig::default_memory_mb")]
     pub memory_mb: u64,
 }
 
-impl Catalog {
+impl CatalogConfig {
     fn is_complete(&self) -> bool {
         let have_peers = self.members.iter().all(|member| member.peer_address.is_some());
         match self.kind {
@@ -144,14 +144,14 @@ impl Catalog {
     }
 }
 
-impl Server {
+impl ServerConfig {
     /// Its failure domain: a name, or else its own number.
     pub fn domain(&self) -> Result<&str, ServerId> {
         self.failure_domain.as_deref().ok_or(self.id)
     }
 }
 
-impl Aggregator {
+impl AggregatorConfig {
     /// The limit unless the file gives another.
     pub const fn default_memory_mb() -> u64 {
         256
@@ -175,7 +175,7 @@ impl Default for Cluster {
             suspect_after: 4.0,
             repair_after: 30.0,
             scrub_every: 86_400.0,
-            catalog: Catalog::default(),
+            catalog: CatalogConfig::default(),
             servers: Vec::new(),
             aggregators: Vec::new(),
             aggregators_in_job: false,
@@ -236,17 +236,17 @@ impl Cluster {
     }
 
     /// The server with this number.
-    pub fn server(&self, id: ServerId) -> Option<&Server> {
+    pub fn server(&self, id: ServerId) -> Option<&ServerConfig> {
         self.servers.iter().find(|server| server.id == id)
     }
 
     /// The servers that are not retired.
-    pub fn in_service(&self) -> impl Iterator<Item = &Server> {
+    pub fn in_service(&self) -> impl Iterator<Item = &ServerConfig> {
         self.servers.iter().filter(|server| !server.retired)
     }
 
     /// The aggregator with this number.
-    pub fn aggregator(&self, id: AggregatorId) -> Option<&Aggregator> {
+    pub fn aggregator(&self, id: AggregatorId) -> Option<&AggregatorConfig> {
         self.aggregators.iter().find(|aggregator| aggregator.id == id)
     }
 
@@ -254,7 +254,7 @@ impl Cluster {
     /// aggregator: with one in each node's leader. Their numbers are only ever shown.
     pub fn with_aggregators_on(&self, nodes: &[Node]) -> Self {
         let in_leader = |(number, Node { name, address }): (usize, &Node)| {
-            Aggregator::hosted(number as u16, address, name)
+            AggregatorConfig::hosted(number as u16, address, name)
         };
         let aggregators = nodes.iter().enumerate().map(in_leader).collect();
         Self { aggregators, aggregators_in_job: true, ..self.clone() }
@@ -262,8 +262,8 @@ impl Cluster {
 
     /// The cluster as repair sees it, if the file lists no aggregator: with one in each server.
     pub fn with_aggregators_in_servers(&self) -> Self {
-        let in_server = |server: &Server| {
-            Aggregator::hosted(server.id.0, &server.address, &format!("server {}", server.id))
+        let in_server = |server: &ServerConfig| {
+            AggregatorConfig::hosted(server.id.0, &server.address, &format!("server {}", server.id))
         };
         Self { aggregators: self.in_service().map(in_server).collect(), ..self.clone() }
     }
@@ -279,7 +279,7 @@ impl Cluster {
         if self.folder.is_some() {
             return Self::NARROW_WIDTH;
         }
-        let domains: BTreeSet<_> = self.in_service().map(Server::domain).collect();
+        let domains: BTreeSet<_> = self.in_service().map(ServerConfig::domain).collect();
         Self::width_among(domains.len(), parity)
     }
 

@@ -31,8 +31,8 @@ pub struct Report {
     pub traffic: Traffic,
     /// Grants of work that were revoked, because an aggregator failed or was overtaken.
     pub revoked: u32,
-    /// Segments that were mended, because a server had lost a part of them.
-    pub mended: u32,
+    /// Segments that were rebuilt, because a server had lost a part of them.
+    pub rebuilt: u32,
     /// The node of the aggregator that worked at the lowest rate, and that rate in bytes a second.
     pub slowest: Option<(String, u64)>,
 }

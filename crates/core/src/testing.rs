@@ -2,19 +2,19 @@
 
 use std::sync::Arc;
 
-use crate::cluster::{Aggregator, Server};
+use crate::cluster::{AggregatorConfig, ServerConfig};
 use crate::image::{Index, Segment};
 use crate::{AggregatorId, AttemptId, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
 
 pub fn cluster(servers: u16, aggregators: u16) -> Cluster {
-    let server = |id| Server {
+    let server = |id| ServerConfig {
         id: ServerId(id),
         address: format!("s{id}:1"),
         dir: "data".into(),
         failure_domain: None,
         retired: false,
     };
-    let aggregator = |id| Aggregator {
+    let aggregator = |id| AggregatorConfig {
         id: AggregatorId(id),
         address: format!("n{id}:1"),
         node: format!("n{id}"),

@@ -76,7 +76,7 @@ impl From<&Report> for ReportSchema {
                 exchange_bytes: report.traffic.exchange,
                 storage_bytes: report.traffic.storage,
                 revoked_grants: report.revoked,
-                rebuilt_segments: report.mended,
+                rebuilt_segments: report.rebuilt,
                 slowest_node,
                 slowest_bytes_per_second: slowest_rate.unwrap_or(0),
             }),
@@ -103,7 +103,7 @@ impl TryFrom<ReportSchema> for Report {
             },
             traffic: Traffic { exchange: metrics.exchange_bytes, storage: metrics.storage_bytes },
             revoked: metrics.revoked_grants,
-            mended: metrics.rebuilt_segments,
+            rebuilt: metrics.rebuilt_segments,
             slowest: metrics.slowest_node.map(|node| (node, metrics.slowest_bytes_per_second)),
         })
     }

@@ -1,6 +1,6 @@
 //! The promised limits on memory, in bytes, to which the benchmark and the fault runs hold Sheaf.
 
-use sheaf_core::cluster::Aggregator;
+use sheaf_core::cluster::AggregatorConfig;
 use sheaf_core::{AggregatorId, Cluster};
 
 use crate::{Process, Role};
@@ -10,7 +10,7 @@ const SERVER: u64 = 512_000_000;
 /// What the library may take on a node, given how many pieces each of its ranks has. An
 /// aggregator inside the job adds its own limit.
 pub fn of_node(pieces: impl Iterator<Item = u64>, has_aggregator: bool) -> u64 {
-    let aggregator = if has_aggregator { Aggregator::default_memory_mb() } else { 0 };
+    let aggregator = if has_aggregator { AggregatorConfig::default_memory_mb() } else { 0 };
     (128 + aggregator) * 1_000_000 + pieces.map(|pieces| 4_000_000 + 32 * pieces).sum::<u64>()
 }
 

@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use sheaf_core::cluster::{Aggregator, Catalog, CatalogKind, CatalogMember, Model, Server};
+use sheaf_core::cluster::{
+    AggregatorConfig, CatalogConfig, CatalogKind, CatalogMember, Model, ServerConfig,
+};
 use sheaf_core::{AggregatorId, Cluster, ServerId};
 
 use crate::{Process, Role, ports};
@@ -88,7 +90,7 @@ pub fn describe(shape: Shape, data: &Path, mut address: impl FnMut(Process) -> S
         dir: dir(process),
     };
     let members = all(Role::Catalog, shape.members()).map(member).collect();
-    let server = |process: Process| Server {
+    let server = |process: Process| ServerConfig {
         id: ServerId(process.id),
         address: address(process),
         dir: dir(process),
@@ -96,18 +98,18 @@ pub fn describe(shape: Shape, data: &Path, mut address: impl FnMut(Process) -> S
         retired: false,
     };
     let servers = all(Role::Server, shape.servers).map(server).collect();
-    let aggregator = |process: Process| Aggregator {
+    let aggregator = |process: Process| AggregatorConfig {
         id: AggregatorId(process.id),
         address: address(process),
         node: format!("n{}", process.id),
-        memory_mb: Aggregator::default_memory_mb(),
+        memory_mb: AggregatorConfig::default_memory_mb(),
     };
     Cluster {
         id: format!("{:016x}", fastrand::u64(..)),
         keep: shape.keep,
         parity: shape.parity,
         model: shape.model,
-        catalog: Catalog { kind: shape.catalog, members },
+        catalog: CatalogConfig { kind: shape.catalog, members },
         servers,
         aggregators: all(Role::Aggregator, shape.aggregators).map(aggregator).collect(),
         ..Cluster::default()

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
 use sheaf_core::catalog_log::LogPosition;
-use sheaf_core::cluster::Server;
+use sheaf_core::cluster::ServerConfig;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
@@ -46,7 +46,7 @@ impl Servers {
     /// The servers as seen by writer number `writer` of `writers`. Nothing is dialled yet.
     pub fn new(host: &Host, cluster: &Arc<Cluster>, writer: usize, writers: usize) -> Arc<Self> {
         let stalls = Arc::new(Mutex::new(Stalls::new(cluster)));
-        let remote = |server: &Server| {
+        let remote = |server: &ServerConfig| {
             let peer = || {
                 Peer::new(host, &server.address, timeouts::link_silence(cluster))
                     .greeted_with(ExpectServer::to(server, cluster))

@@ -227,7 +227,7 @@ impl Writer {
                     }
                 }
                 Ok((Err(refusal), _)) => {
-                    let (event, reason) = ("stripe_refusal", &refusal);
+                    let (event, reason) = ("stripe_error", &refusal);
                     tracing::warn!(event, server = server.0, %reason, "a stripe was refused");
                     self.note(server, |sent| sent.refusal = Some(refusal));
                 }

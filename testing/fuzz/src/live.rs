@@ -55,7 +55,7 @@ fn live(dice: &mut Dice, kinds: RangeInclusive<u8>) {
 
 /// Runs a storage server on each of `disks`, for as long as its task is kept.
 pub fn start_servers(context: &Context, disks: &[MemoryDisk]) -> Vec<JoinHandle<()>> {
-    let start = |(server, disk): (&sheaf_core::cluster::Server, &MemoryDisk)| {
+    let start = |(server, disk): (&sheaf_core::cluster::ServerConfig, &MemoryDisk)| {
         let (Context { host, cluster, ledger, .. }, id, disk) =
             (context.clone(), server.id, disk.mount());
         context

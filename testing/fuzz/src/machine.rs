@@ -11,7 +11,9 @@ use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sheaf_core::cluster::{Aggregator, Catalog, CatalogKind, CatalogMember, Server};
+use sheaf_core::cluster::{
+    AggregatorConfig, CatalogConfig, CatalogKind, CatalogMember, ServerConfig,
+};
 use sheaf_core::codec::scramble;
 use sheaf_core::message::Identity;
 use sheaf_core::{AggregatorId, AttemptId, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
@@ -28,11 +30,11 @@ const FRAME_LIMIT: u64 = 20_000;
 pub fn small_cluster(parity: u8) -> Cluster {
     let server = |id| {
         let (address, dir) = (format!("server:{id}"), "data".into());
-        Server { id: ServerId(id), address, dir, failure_domain: None, retired: false }
+        ServerConfig { id: ServerId(id), address, dir, failure_domain: None, retired: false }
     };
     let aggregator = |id| {
         let (address, node) = (format!("aggregator:{id}"), format!("n{id}"));
-        Aggregator { id: AggregatorId(id), address, node, memory_mb: 256 }
+        AggregatorConfig { id: AggregatorId(id), address, node, memory_mb: 256 }
     };
     let member = CatalogMember {
         id: 0,
@@ -44,7 +46,7 @@ pub fn small_cluster(parity: u8) -> Cluster {
         id: "small".into(),
         parity,
         stripe: 256,
-        catalog: Catalog { kind: CatalogKind::Embedded, members: vec![member] },
+        catalog: CatalogConfig { kind: CatalogKind::Embedded, members: vec![member] },
         servers: (0..5).map(server).collect(),
         aggregators: (0..2).map(aggregator).collect(),
         ..Cluster::default()

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::{at_most, decode, encode};
-use sheaf_core::message::watch::{ProbeCatalog, Usage};
+use sheaf_core::message::watch::{CatalogUsage, ProbeCatalog};
 use sheaf_core::requests;
 use sheaf_core::timeouts;
 use sheaf_net::{Address, Answer, Host, Incoming, LinkError, Peer, Router};
@@ -96,7 +96,7 @@ struct Server {
     incarnation: u64,
     /// The rest of each answer that is being fetched.
     unsent: Mutex<BTreeMap<Ticket, Bytes>>,
-    usage: Mutex<Usage>,
+    usage: Mutex<CatalogUsage>,
 }
 
 impl Server {
@@ -144,7 +144,7 @@ impl Server {
         self.incarnation
     }
 
-    async fn probe(self: Arc<Self>, _: Incoming<ProbeCatalog>) -> Usage {
+    async fn probe(self: Arc<Self>, _: Incoming<ProbeCatalog>) -> CatalogUsage {
         *self.usage.lock()
     }
 

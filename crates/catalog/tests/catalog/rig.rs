@@ -61,7 +61,7 @@ impl Rig {
             }
         };
         let members = (0..if kind == CatalogKind::Etcd { 3 } else { 1 }).map(member).collect();
-        let catalog = cluster::Catalog { kind, members };
+        let catalog = cluster::CatalogConfig { kind, members };
         let cluster = Cluster { id: format!("test-{port}"), catalog, ..Cluster::default() };
         let site = found_site(root.path(), &cluster);
         let runtime = Runtime::new(&site, 4).unwrap();

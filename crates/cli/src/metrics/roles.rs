@@ -6,7 +6,7 @@ use sheaf_catalog::Ledger;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{Health, Probe};
 use sheaf_core::message::watch::{
-    Activity, ProbeAggregator, ProbeCatalog, TaskKind, Totals, Usage,
+    Activity, CatalogUsage, ProbeAggregator, ProbeCatalog, TaskKind, Totals,
 };
 use sheaf_core::records::KeptCheckpoint;
 use sheaf_local::{Process, Role};
@@ -56,13 +56,13 @@ impl Subject {
                 "damage",
                 "degraded",
                 "disk_hung",
-                "duty",
+                "maintenance_owner",
                 "loss",
                 "reclaim",
                 "repair",
-                "unmendable",
+                "rebuild_error",
             ],
-            Role::Aggregator => &["broken_invariant", "stripe_refusal", "task_failure"],
+            Role::Aggregator => &["broken_invariant", "stripe_error", "task_error"],
             Role::Catalog => return page.text(),
         };
         let series = events.iter().map(|&name| (vec![("event", name.into())], events::count(name)));
@@ -136,12 +136,12 @@ fn server(page: &mut Page, health: &Health) {
 }
 
 fn aggregator(page: &mut Page, activity: &Activity) {
-    let label = |labour| vec![("work", name_of(labour).to_owned())];
+    let label = |kind| vec![("kind", name_of(kind).to_owned())];
     let each = || TaskKind::ALL.into_iter().map(label).zip(activity.totals);
     let bytes = each().map(|(labels, totals)| (labels, totals.bytes));
-    page.counters("aggregator_moved_bytes", "Bytes saved, loaded and mended", bytes);
+    page.counters("aggregator_moved_bytes", "Bytes saved, loaded and rebuilt", bytes);
     let running = each().map(|(labels, totals)| (labels, totals.running as f64));
-    page.gauges("aggregator_running_tasks", "Tasks in hand", running);
+    page.gauges("aggregator_running_tasks", "Tasks that are running", running);
     let ended = each().flat_map(|(labels, Totals { done, failed, withdrawn, .. })| {
         [("done", done), ("failed", failed), ("withdrawn", withdrawn)]
             .map(|(result, count)| ([&labels[..], &[("result", result.into())]].concat(), count))
@@ -149,7 +149,10 @@ fn aggregator(page: &mut Page, activity: &Activity) {
     page.counters("aggregator_tasks", "Tasks that have ended", ended);
 }
 
-fn catalog(page: &mut Page, Usage { reads, applied, conflicts, failed, swapping }: Usage) {
+fn catalog(
+    page: &mut Page,
+    CatalogUsage { reads, applied, conflicts, failed, swapping }: CatalogUsage,
+) {
     page.counter("catalog_reads", "Reads", reads);
     let results = [("applied", applied), ("conflict", conflicts), ("failed", failed)];
     let swaps = results.into_iter().map(|(result, count)| (vec![("result", result.into())], count));

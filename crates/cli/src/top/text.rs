@@ -42,9 +42,9 @@ impl Display for View {
 
 impl View {
     fn heading(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let Throughput { save, load, mend, server_write, server_read } = self.throughput;
-        let [save, load, mend, write, read] =
-            [save, load, mend, server_write, server_read].map(rate);
+        let Throughput { save, load, rebuild, server_write, server_read } = self.throughput;
+        let [save, load, rebuild, write, read] =
+            [save, load, rebuild, server_write, server_read].map(rate);
         let aggregators = roll(self.aggregators.iter().map(|one| (one.id.0, one.up)));
         let servers = roll(self.servers.iter().map(|one| (one.id.0, one.up)));
         match self.aggregators.is_empty() {
@@ -57,10 +57,12 @@ impl View {
         }
         match self.degraded_bytes {
             Some(0) => {
-                writeln!(out, "Repair       nothing was degraded at the keeper's last count")
+                writeln!(out, "Repair       nothing was degraded when maintenance last counted")
             }
-            Some(bytes) => writeln!(out, "Repair       {} degraded, mending {mend}", Size(bytes)),
-            None => writeln!(out, "Repair       unknown: no keeper has counted"),
+            Some(bytes) => {
+                writeln!(out, "Repair       {} degraded, rebuilding {rebuild}", Size(bytes))
+            }
+            None => writeln!(out, "Repair       unknown: maintenance has not counted"),
         }
     }
 }

@@ -54,7 +54,7 @@ pub struct Domain {
 pub struct Throughput {
     pub save: u64,
     pub load: u64,
-    pub mend: u64,
+    pub rebuild: u64,
     pub server_write: u64,
     pub server_read: u64,
 }
@@ -85,11 +85,11 @@ pub struct Saved {
     pub committed: u64,
 }
 
-pub fn name_of(labour: TaskKind) -> &'static str {
-    match labour {
+pub fn name_of(kind: TaskKind) -> &'static str {
+    match kind {
         TaskKind::Save => "save",
         TaskKind::Load => "load",
-        TaskKind::Rebuild => "mend",
+        TaskKind::Rebuild => "rebuild",
     }
 }
 
@@ -102,8 +102,8 @@ pub fn seconds_of(kept: &KeptCheckpoint) -> f64 {
 impl View {
     pub fn between(cluster: &Cluster, before: &Sample, now: &Sample) -> Self {
         let servers = Server::all(cluster, before, now);
-        let moved = |labour| total_rate(before, now, |it| it.totals[labour as usize].bytes);
-        let [save, load, mend] = TaskKind::ALL.map(moved);
+        let moved = |kind| total_rate(before, now, |it| it.totals[kind as usize].bytes);
+        let [save, load, rebuild] = TaskKind::ALL.map(moved);
         let server_write = servers.iter().map(|server| server.write_rate).sum();
         let server_read = servers.iter().map(|server| server.read_rate).sum();
         let aggregators = cluster.aggregators.iter().zip(&now.aggregators);
@@ -111,7 +111,7 @@ impl View {
         let open = now.catalog.iter().flat_map(|records| &records.open);
         Self {
             calls: open.map(|open| Call::of(open, cluster, before, now)).collect(),
-            throughput: Throughput { save, load, mend, server_write, server_read },
+            throughput: Throughput { save, load, rebuild, server_write, server_read },
             servers,
             aggregators: aggregators
                 .map(|(one, said)| Aggregator { id: one.id, up: said.is_some() })
@@ -135,7 +135,7 @@ impl View {
 
 impl Call {
     fn of(open: &OpenAttempt, cluster: &Cluster, before: &Sample, now: &Sample) -> Self {
-        let (purpose, labour, checkpoint) = match open.purpose {
+        let (purpose, kind, checkpoint) = match open.purpose {
             Purpose::Save(number) => ("save", TaskKind::Save, Some(number)),
             Purpose::Load(_) => {
                 ("load", TaskKind::Load, open.holds.first().map(|kept| kept.number))
@@ -143,36 +143,36 @@ impl Call {
             Purpose::Repair => ("repair", TaskKind::Rebuild, None),
             Purpose::Draft => ("draft", TaskKind::Rebuild, None),
         };
-        let effort = |activity: &Activity, labour| {
-            activity.efforts.iter().copied().find(|it| (it.attempt, it.labour) == (open.id, labour))
+        let entry = |activity: &Activity, kind| {
+            activity.attempts.iter().copied().find(|it| (it.attempt, it.kind) == (open.id, kind))
         };
-        let efforts = |labour| {
+        let attempts = |kind| {
             let each = cluster.aggregators.iter().zip(&now.aggregators);
-            each.filter_map(move |(who, said)| Some((who, effort(&said.as_ref()?.0, labour)?)))
+            each.filter_map(move |(who, said)| Some((who, entry(&said.as_ref()?.0, kind)?)))
         };
-        let is_at = |labour| efforts(labour).any(|(_, effort)| effort.running > 0);
-        let mut domains: Vec<_> = efforts(labour).map(Domain::of).collect();
+        let is_at = |kind| attempts(kind).any(|(_, entry)| entry.running > 0);
+        let mut domains: Vec<_> = attempts(kind).map(Domain::of).collect();
         domains.sort_by_key(|domain| domain.mean_rate);
-        let total_bytes = efforts(labour).map(|(_, effort)| effort.goal).max().unwrap_or(0);
+        let total_bytes = attempts(kind).map(|(_, entry)| entry.goal).max().unwrap_or(0);
         let bytes = domains.iter().map(|domain| domain.bytes).sum::<u64>().min(total_bytes);
-        let phase = match labour {
-            _ if is_at(TaskKind::Rebuild) => "mend",
-            _ if is_at(labour) => "transfer",
+        let phase = match kind {
+            _ if is_at(TaskKind::Rebuild) => "rebuild",
+            _ if is_at(kind) => "transfer",
             _ if open.purpose == Purpose::Draft => "open",
             TaskKind::Rebuild => "check",
             _ if domains.is_empty() => "plan",
             TaskKind::Save => "sync",
             TaskKind::Load => "transfer",
         };
-        let rate = total_rate(before, now, |it| effort(it, labour).map_or(0, |it| it.bytes));
+        let rate = total_rate(before, now, |it| entry(it, kind).map_or(0, |it| it.bytes));
         let (attempt, file) = (open.id.to_string(), open.file.clone());
         Self { attempt, purpose, file, checkpoint, phase, bytes, total_bytes, rate, domains }
     }
 }
 
 impl Domain {
-    fn of((who, effort): (&sheaf_core::cluster::Aggregator, AttemptActivity)) -> Self {
-        let AttemptActivity { bytes, running: tasks, busy, .. } = effort;
+    fn of((who, entry): (&sheaf_core::cluster::AggregatorConfig, AttemptActivity)) -> Self {
+        let AttemptActivity { bytes, running: tasks, busy, .. } = entry;
         let mean_rate = per_second(bytes, busy);
         Self { aggregator: who.id, node: who.node.clone(), bytes, mean_rate, tasks }
     }

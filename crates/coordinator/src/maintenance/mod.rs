@@ -80,7 +80,11 @@ impl Maintenance {
         let (busy, mut least_turn) = (AtomicBool::new(false), 0);
         loop {
             self.stand_by(on).await;
-            tracing::info!(event = "duty", server = on.0, "this server is now the keeper");
+            tracing::info!(
+                event = "maintenance_owner",
+                server = on.0,
+                "this server is now the keeper"
+            );
             let has_old_file = tokio::select! {
                 biased;
                 () = self.hold_duty(on) => false,

@@ -1,7 +1,7 @@
 //! Giving kept checkpoints their full redundancy back.
 //!
 //! A repair is an attempt like any other, that declares nothing: it secures the manifests of a
-//! file's checkpoints, and commits by pointing each checkpoint at its mended manifest.
+//! file's checkpoints, and commits by pointing each checkpoint at its rebuilt manifest.
 //!
 //! A file is checked when it changes. All files are checked when a server does.
 
@@ -149,7 +149,7 @@ async fn secure_and_repoint(
                     manifests.push(manifest);
                 }
                 Err(why) => {
-                    let (event, checkpoint) = ("unmendable", kept.number.0);
+                    let (event, checkpoint) = ("rebuild_error", kept.number.0);
                     tracing::error!(event, file = %name, checkpoint, reason = %why, "cannot repair")
                 }
             }
@@ -161,8 +161,8 @@ async fn secure_and_repoint(
         readable.iter().zip(&roots).for_each(|(kept, root)| file.repair(kept, root));
         Ok(())
     };
-    let mended = attempt.commit(name, repoint).await?.mended;
+    let rebuilt = attempt.commit(name, repoint).await?.rebuilt;
     let (id, seconds) = (attempt.id, (attempt.context.host.now() - began).as_secs_f64());
-    tracing::info!(event = "repair", attempt = %id, file = %name, mended, seconds, "repaired");
+    tracing::info!(event = "repair", attempt = %id, file = %name, rebuilt, seconds, "repaired");
     Ok(())
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog_log::{History, LogPosition, Policy};
-use crate::cluster::{Cluster, Server};
+use crate::cluster::{Cluster, ServerConfig};
 use crate::codec::at_most;
 use crate::image::Part;
 use crate::{AttemptId, Boot, Epoch, ObjectId, ServerId, requests, timeouts};
@@ -84,7 +84,7 @@ pub struct ExpectServer {
 
 impl ExpectServer {
     /// The greeting for one of the servers of `cluster`.
-    pub fn to(server: &Server, cluster: &Cluster) -> Self {
+    pub fn to(server: &ServerConfig, cluster: &Cluster) -> Self {
         let failure_domain = server.failure_domain.clone();
         Self { cluster: cluster.id.clone(), server: server.id, failure_domain }
     }

@@ -10,7 +10,7 @@ use crate::codec::at_most;
 use crate::{AttemptId, requests};
 
 /// The most efforts that an aggregator remembers.
-pub const MAX_EFFORTS: usize = 64;
+pub const MAX_ATTEMPTS: usize = 64;
 
 /// Asks an aggregator what it is doing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -22,8 +22,8 @@ pub struct Activity {
     /// The totals of each [`TaskKind`], in the order of [`TaskKind::ALL`].
     pub totals: [Totals; 3],
     /// Some may be for attempts that are over.
-    #[serde(deserialize_with = "at_most::<MAX_EFFORTS, _, _>")]
-    pub efforts: Vec<AttemptActivity>,
+    #[serde(deserialize_with = "at_most::<MAX_ATTEMPTS, _, _>")]
+    pub attempts: Vec<AttemptActivity>,
 }
 
 /// The kinds of work.
@@ -63,7 +63,7 @@ pub struct AttemptActivity {
     /// The attempt.
     pub attempt: AttemptId,
     /// The kind of work.
-    pub labour: TaskKind,
+    pub kind: TaskKind,
     /// The bytes that all the aggregators together are to move.
     pub goal: u64,
     /// The bytes of this one's tasks that are done or in hand.
@@ -80,7 +80,7 @@ pub struct ProbeCatalog;
 
 /// What the embedded catalog has done since it started.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage {
+pub struct CatalogUsage {
     /// Reads.
     pub reads: u64,
     /// Swaps that were applied.
@@ -95,5 +95,5 @@ pub struct Usage {
 
 requests! {
     2: ProbeAggregator => Activity;
-    3: ProbeCatalog => Usage;
+    3: ProbeCatalog => CatalogUsage;
 }

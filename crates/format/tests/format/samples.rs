@@ -127,7 +127,7 @@ pub fn report() -> Report {
         },
         traffic: Traffic { exchange: 2_900_000_000, storage: 3_400_000_000 },
         revoked: 11,
-        mended: 12,
+        rebuilt: 12,
         slowest: Some(("n17".into(), 250_000_000)),
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::future::join_all;
-use sheaf_core::cluster::{Catalog, CatalogMember};
+use sheaf_core::cluster::{CatalogConfig, CatalogMember};
 use sheaf_core::message::Identify;
 use sheaf_core::message::server::{Confirm, Scrub, Seal, ServerError, Write};
 use sheaf_core::{Cluster, ServerId};
@@ -34,7 +34,7 @@ impl Machine {
         let address = "127.0.0.1:1".into();
         let members =
             vec![CatalogMember { id: 0, address, peer_address: None, dir: "catalog".into() }];
-        let catalog = Catalog { members, ..Catalog::default() };
+        let catalog = CatalogConfig { members, ..CatalogConfig::default() };
         let cluster = Cluster { catalog, suspect_after: 20.0, ..cluster_of_one() };
         let (path, keys) = (root.path().join("cluster.toml"), Keys::load(&secret).unwrap());
         let site = Site { path, cluster: Arc::new(cluster), keys };

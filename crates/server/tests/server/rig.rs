@@ -41,8 +41,13 @@ pub fn content(serial: u32, slot: u64, length: u64) -> Bytes {
 /// A cluster of one server, which is a quorum by itself. Nobody listens at the listed address.
 pub fn cluster_of_one() -> Cluster {
     let (id, address, dir) = (ServerId(0), "127.0.0.1:1".into(), Default::default());
-    let only =
-        sheaf_core::cluster::Server { id, address, dir, failure_domain: None, retired: false };
+    let only = sheaf_core::cluster::ServerConfig {
+        id,
+        address,
+        dir,
+        failure_domain: None,
+        retired: false,
+    };
     Cluster { id: "test".into(), servers: vec![only], ..Cluster::default() }
 }
 

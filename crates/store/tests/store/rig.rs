@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use sheaf_core::cluster::Server;
+use sheaf_core::cluster::ServerConfig;
 use sheaf_core::image::{Blob, Part};
 use sheaf_core::message::server::{ExpectServer, Health, PartErrors, Probe, Read, Seal, Write};
 use sheaf_core::{AttemptId, Boot, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
@@ -118,7 +118,7 @@ impl Rig {
             serving.insert(id, host.task(serve));
             disks.push(disk);
             let (dir, failure_domain, retired) = Default::default();
-            cluster.servers.push(Server { id, address, dir, failure_domain, retired });
+            cluster.servers.push(ServerConfig { id, address, dir, failure_domain, retired });
         }
         Self { servers: Servers::new(&host, &Arc::new(cluster), 0, 1), host, disks, serving }
     }

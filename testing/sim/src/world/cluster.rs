@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use sheaf_catalog::{FolderCatalog, Ledger, embedded};
 use sheaf_coordinator::{Maintenance, StoreClient};
-use sheaf_core::cluster::{Aggregator, Model, Server};
+use sheaf_core::cluster::{AggregatorConfig, Model, ServerConfig};
 use sheaf_core::{AggregatorId, Cluster, ServerId, SheafError, Status};
 use sheaf_net::Host;
 
@@ -56,22 +56,22 @@ pub fn widen(cluster: &mut Cluster, dice: &Dice) {
 /// Adds a server in a failure domain of its own, that is out of service for now.
 pub fn add_retired_server(cluster: &mut Cluster) {
     let id = cluster.servers.len() as u16;
-    cluster.servers.push(Server { retired: true, ..server(id, id.into()) });
+    cluster.servers.push(ServerConfig { retired: true, ..server(id, id.into()) });
 }
 
 /// Brings the number of aggregators up to `count`.
 pub fn add_aggregators(cluster: &mut Cluster, count: u16) {
     let new = cluster.aggregators.len() as u16..count;
-    cluster.aggregators.extend(new.map(|id| aggregator(id, Aggregator::default_memory_mb())));
+    cluster.aggregators.extend(new.map(|id| aggregator(id, AggregatorConfig::default_memory_mb())));
 }
 
-fn aggregator(id: u16, memory_mb: u64) -> Aggregator {
+fn aggregator(id: u16, memory_mb: u64) -> AggregatorConfig {
     let (node, id) = (format!("n{id}"), AggregatorId(id));
-    Aggregator { id, address: Site::Aggregator(id).address(0), node, memory_mb }
+    AggregatorConfig { id, address: Site::Aggregator(id).address(0), node, memory_mb }
 }
 
-fn server(id: u16, rack: u64) -> Server {
-    Server {
+fn server(id: u16, rack: u64) -> ServerConfig {
+    ServerConfig {
         id: ServerId(id),
         address: Site::Server(ServerId(id)).address(0),
         dir: Default::default(),

@@ -253,7 +253,7 @@ fn excuse(world: &World, failure: &SheafError, span: Span) -> Verdict {
 }
 
 fn count_recoveries(world: &World, report: &Report) {
-    let recoveries = [(1, "status Ok"), (report.revoked, "revoked"), (report.mended, "mended")];
+    let recoveries = [(1, "status Ok"), (report.revoked, "revoked"), (report.rebuilt, "mended")];
     recoveries.iter().filter(|(count, _)| *count > 0).for_each(|(_, name)| world.count(*name));
 }
 
