@@ -1,7 +1,35 @@
 # Speed on one machine
 
-This is about 0.2.0. The design has changed since, and [plain-write.md](plain-write.md#on-one-machine) has newer figures for some
-of these rows. The comparison with ROMIO and OMPIO has not been repeated.
+## With gathering and shared windows
+
+Commit `454cbd6`, on the machine and with the settings that are described below. All systems ran in turn for three rounds
+([every time](results/compare-454cbd6.txt)), and every byte was checked. Each ratio is Sheaf's rate over the other's in the same round:
+the median, and the range. The host was busy during the first round, which gives most of the extremes.
+
+| pattern | ranks | in the job, ms | over `plain` | over the better peer | over 0.2.0 | separate aggregators, over `plain` | over 0.2.0 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| cirrus | 32 | 1,058 | 0.94 (0.81-0.99) | 1.47 (1.42-1.49) | 1.23 (1.17-1.33) | 0.81 (0.70-0.88) | 1.07 (1.03-1.16) |
+| records | 32 | 1,210 | 0.86 (0.62-0.90) | 1.22 (1.01-1.32) | 1.12 (1.05-1.34) | 0.79 (0.67-0.80) | 1.00 (0.97-1.44) |
+| skewed | 32 | 1,114 | 0.93 (0.63-0.97) | 1.38 (1.19-1.45) | 1.15 (1.02-1.40) | 0.88 (0.85-0.94) | 1.27 (1.05-1.53) |
+| holes | 32 | 1,175 | 0.94 (0.94-1.07) | 2.69 (2.48-3.35) | 1.21 (1.07-1.47) | 0.87 (0.81-0.87) | 1.03 (0.99-1.20) |
+| mixed | 32 | 1,477 | 0.73 (0.59-0.75) | 2.49 (2.49-2.71) | 0.92 (0.90-0.98) | 0.70 (0.70-0.82) | 0.94 (0.85-1.24) |
+| tiny, first | 32 | 398 | | 0.86 (0.82-1.39) | 0.90 (0.89-1.04) | | 1.00 (0.95-1.02) |
+| tiny, again | 32 | 282 | | 1.41 (1.14-1.57) | 0.87 (0.61-1.32) | | 0.99 (0.98-1.32) |
+| tiny8, first | 32 | 377 | | 0.84 (0.67-0.87) | 0.90 (0.89-1.03) | | 0.97 (0.95-1.32) |
+| tiny8, again | 32 | 212 | | 1.51 (1.22-1.71) | 0.96 (0.88-1.00) | | 1.01 (0.88-1.40) |
+| cirrus | 256 | 1,174 | 0.87 (0.86-1.35) | 1.45 (1.40-1.47) | 1.15 (1.08-1.17) | 0.87 (0.79-1.06) | 1.08 (0.84-1.15) |
+| records | 256 | 1,178 | 0.95 (0.92-0.98) | 1.42 (1.40-1.47) | 1.16 (1.15-1.18) | 0.85 (0.85-0.99) | 1.08 (1.03-1.20) |
+| skewed | 256 | 1,112 | 0.94 (0.92-0.99) | 1.62 (1.60-1.68) | 1.20 (1.19-1.24) | 0.93 (0.89-0.93) | 1.18 (1.12-1.21) |
+| tiny, first | 256 | 360 | | 2.25 (2.09-2.69) | 1.14 (1.09-1.16) | | 1.20 (1.09-1.20) |
+| tiny, again | 256 | 264 | | 3.48 (2.91-3.59) | 1.05 (0.92-1.06) | | 1.14 (1.05-1.15) |
+
+These are a job's *first* saves, unless a row says "again". [Later ones](plain-write.md#on-one-machine) were measured at another commit. The aim for large pieces is 0.90 of
+`plain`. In the job five of those seven rows meet it, and with separate aggregators one does. **Mixed pieces are 6 to 8% behind 0.2.0**, and so are
+tiny pieces at 32 ranks in the job, by 4 to 13%. Holes, mixed and tiny8 were not run at 256 ranks.
+
+## 0.2.0
+
+The rest of this entry is about 0.2.0.
 
 Commit `f80088f`, after which a commit gained one more round of questions to the servers, on a 32-core virtual machine with one disk (ext4, mounted with `discard`): 10 servers,
 8 aggregators, 8 nodes, 2 GiB, or 128 MiB of tiny pieces. The systems ran in turn for three rounds, as
