@@ -1,9 +1,5 @@
-//! A distributed file system with a client for each node, which `make test-ceph` starts.
-//!
-//! If `SHEAF_FS_DIR` is set, every test's folder is on that file system, and the nodes of a job
-//! use different mounts of it. The tests here need that, and also harm the clients.
+//! Killing and pausing the clients of a distributed file system. These tests need `make test-ceph`.
 
-use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -11,49 +7,18 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use nix::unistd::Pid;
-use sheaf::{Job, Location, Settings};
+use sheaf::Job;
 use sheaf_core::Outcome;
 use sheaf_local::{NodeRanks, Signal};
 
+use crate::file_system::*;
 use crate::folder::FORMATS;
 use crate::image::{Image, piece, whole};
 use crate::rig::*;
 
-pub const COUNT: usize = 4;
 /// The client that is harmed. Tests look at their folders through client 0.
 const VICTIM: usize = 1;
 const SIZE: u64 = 40 * MIB;
-
-fn file_system() -> Option<PathBuf> {
-    env::var_os("SHEAF_FS_DIR").map(PathBuf::from)
-}
-
-fn mount(client: usize) -> Option<PathBuf> {
-    file_system().map(|dir| dir.join(format!("n{}", client % COUNT)))
-}
-
-/// Where a test makes its folder.
-pub fn scratch() -> PathBuf {
-    mount(0).unwrap_or(SCRATCH.into())
-}
-
-/// Has node `n0` use client `first`, node `n1` the next, and so on.
-pub fn through_own_client(mut settings: Settings, first: usize) -> Settings {
-    let node = settings.node.trim_start_matches('n').parse().unwrap_or(0);
-    if let (Some(mount), Location::Folder(path, _)) = (mount(first + node), &mut settings.location)
-    {
-        *path = mount.join(path.strip_prefix(scratch()).unwrap());
-    }
-    settings
-}
-
-/// Waits until a program that is not Sheaf sees what other clients have done. Ceph's clients see
-/// that at once, and Gluster's trust their caches for a second.
-pub fn outwait_caches() {
-    if env::var("SHEAF_FS_SCRIPT").is_ok_and(|script| script.ends_with("glusterfs")) {
-        thread::sleep(Duration::from_millis(2500));
-    }
-}
 
 fn signal_victim(signal: Signal) {
     let dir = file_system().expect("run this with `make test-ceph`");

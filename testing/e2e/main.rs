@@ -17,6 +17,7 @@ mod copies;
 mod damage;
 mod descriptors;
 mod etcd;
+mod file_system;
 mod folder;
 mod folder_access;
 mod full_disk;

@@ -17,7 +17,7 @@ use sheaf_core::{Checkpoint, Outcome, SheafError, Status};
 use sheaf_local::{LocalCluster, NodeRanks, Process, Role, Shape, Throwaway};
 use tempfile::TempDir;
 
-use crate::clients;
+use crate::file_system;
 use crate::image::{Image, Layout, content, same_bytes, whole};
 
 pub const SHEAF: &str = env!("CARGO_BIN_EXE_sheaf");
@@ -54,7 +54,7 @@ impl Rig {
     }
 
     pub fn folder_keeping(format: Format, keep: u32) -> Self {
-        let dir = TempDir::with_prefix_in("sheaf-", clients::scratch()).unwrap();
+        let dir = TempDir::with_prefix_in("sheaf-", file_system::scratch()).unwrap();
         ["store", "log"].into_iter().for_each(|it| fs::create_dir(dir.path().join(it)).unwrap());
         Self::Folder(dir, FolderOptions { format, keep: NonZero::new(keep) })
     }
@@ -112,7 +112,7 @@ impl Rig {
         let report = self.load(file, None, &whole(image.size, 5), image).unwrap();
         assert_eq!((report.checkpoint, report.file_size), (Checkpoint(image.number), image.size));
         if let Self::Folder(_, FolderOptions { format: Format::Flat, .. }) = self {
-            clients::outwait_caches();
+            file_system::outwait_caches();
             same_bytes(&fs::read(self.store().join(file)).unwrap(), &image.bytes);
         }
     }
@@ -180,9 +180,9 @@ pub fn files_under(dir: &Path) -> Vec<PathBuf> {
 
 /// Has every rank join, play its part and leave.
 pub fn play<T: Send>(share: &NodeRanks, part: impl Fn(&mut Job, usize) -> T + Sync) -> Vec<T> {
-    let first_client = fastrand::usize(..clients::COUNT);
+    let first_client = fastrand::usize(..file_system::COUNT);
     share.in_threads(|settings| {
-        let settings = clients::through_own_client(settings, first_client);
+        let settings = file_system::through_own_client(settings, first_client);
         let mut job = Job::join_with(&settings).unwrap();
         let played = part(&mut job, settings.rank.0 as usize);
         job.leave();

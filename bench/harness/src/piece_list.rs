@@ -12,7 +12,7 @@ use std::process::Command;
 
 use anyhow::{Error, Result};
 use memmap2::MmapMut;
-use sheaf_core::Piece;
+use sheaf_core::{ByteRange, Piece};
 
 use crate::load::Reading;
 use crate::orders::{Call, Channel, Plan};
@@ -68,6 +68,15 @@ impl Deref for PieceList {
     fn deref(&self) -> &[Piece] {
         bytemuck::cast_slice(&self.memory)
     }
+}
+
+/// Where each piece is in the file, and where in the buffer.
+pub fn packed(pieces: &[Piece]) -> impl Iterator<Item = (ByteRange, ByteRange)> {
+    pieces.iter().scan(0, |position, piece| {
+        let place = ByteRange::at(*position, piece.length);
+        *position = place.end;
+        Some((ByteRange::at(piece.offset, piece.length), place))
+    })
 }
 
 /// The other end of [`PieceList::of_call`].

@@ -10,13 +10,13 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use memmap2::MmapMut;
 use sheaf::{Job, Location};
-use sheaf_core::{ByteRange, Checkpoint, Piece, Report};
+use sheaf_core::{Checkpoint, Report};
 use sheaf_local::footprint::{RankFootprint, Sizes};
 use sheaf_net::os::{Site, processor_time};
 
 use crate::load::{Reading, content};
 use crate::orders::{Call, Channel, Method, Order, Plan, Reply, Visit};
-use crate::piece_list::PieceList;
+use crate::piece_list::{PieceList, packed};
 use crate::yardstick::Yardstick;
 
 /// What a buffer holds before a restart, so that a hole that is left unfilled shows.
@@ -162,15 +162,6 @@ impl Application {
             }
         })
     }
-}
-
-/// Where each piece is in the file, and where in the buffer.
-pub fn packed(pieces: &[Piece]) -> impl Iterator<Item = (ByteRange, ByteRange)> {
-    pieces.iter().scan(0, |position, piece| {
-        let place = ByteRange::at(*position, piece.length);
-        *position = place.end;
-        Some((ByteRange::at(piece.offset, piece.length), place))
-    })
 }
 
 /// The application's buffer. Yardsticks send straight from it, by sharing it.

@@ -56,7 +56,9 @@ pub struct Coordinator {
 impl Coordinator {
     /// The coordinator of a run on `nodes`, whose ranks may be silent for `silence`.
     pub fn new(context: Context, nodes: Vec<Node>, silence: Duration, domains: Domains) -> Self {
-        let context = context.or_with_aggregators(|cluster| cluster.with_aggregators_on(&nodes));
+        let context = context.or_with_aggregators(|cluster| {
+            cluster.with_aggregators_on(nodes.iter().map(|it| (&*it.name, &*it.address)))
+        });
         let pool = AggregatorPool::new(&context, nodes);
         Self { context, pool, silence, domains, checked: None, proposed: AtomicU64::new(0) }
     }

@@ -10,7 +10,6 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::FolderOptions;
-use crate::message::job::Node;
 use crate::{AggregatorId, ServerId, SheafError, Status};
 
 /// The contents of `cluster.toml`. Addresses are `host:port`.
@@ -252,11 +251,10 @@ impl Cluster {
 
     /// The cluster as the coordinator of a run on `nodes` plans for it, if the file lists no
     /// aggregator: with one in each node's leader. Their numbers are only ever shown.
-    pub fn with_aggregators_on(&self, nodes: &[Node]) -> Self {
-        let in_leader = |(number, Node { name, address }): (usize, &Node)| {
-            AggregatorConfig::hosted(number as u16, address, name)
-        };
-        let aggregators = nodes.iter().enumerate().map(in_leader).collect();
+    pub fn with_aggregators_on<'a>(&self, nodes: impl Iterator<Item = (&'a str, &'a str)>) -> Self {
+        let in_leader =
+            |(number, (name, address))| AggregatorConfig::hosted(number as u16, address, name);
+        let aggregators = nodes.enumerate().map(in_leader).collect();
         Self { aggregators, aggregators_in_job: true, ..self.clone() }
     }
 

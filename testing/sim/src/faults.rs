@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use sheaf_core::ServerId;
-use sheaf_net::{DiskAccess, Step, Watched};
+use sheaf_net::{DiskAccess, Step};
 
 use crate::harm::Effect;
-use crate::job::SILENCE;
+use crate::phase::{CurrentPhase, FAULT_COUNTS, Phase};
+use crate::times::{SECOND, SILENCE};
 use crate::world::{Condition, Cue, Death, Process, Site, World};
 
-const SECOND: Duration = Duration::from_secs(1);
 /// Longer than any call may wait, so in effect until the jobs are over.
 const FOR_GOOD: Duration = Duration::from_secs(400);
 
@@ -71,16 +71,7 @@ pub struct Nemesis {
     temper: Temper,
     /// The one server that gentle faults strike.
     scapegoat: Site,
-    phase: Watched<Phase>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Phase {
-    Striking,
-    /// No new fault begins.
-    Relenting,
-    /// Those in progress end early.
-    Healing,
+    pub phase: CurrentPhase,
 }
 
 impl Nemesis {
@@ -98,17 +89,13 @@ impl Nemesis {
 
     fn with(world: &Arc<World>, temper: Temper) -> Self {
         tracing::info!("the faults are {temper:?}");
-        let (scapegoat, phase) = (world.dice.pick(&world.servers()), Watched::new(Phase::Striking));
+        let (scapegoat, phase) = (world.dice.pick(&world.servers()), CurrentPhase::new());
         Self { world: world.clone(), temper, scapegoat, phase }
-    }
-
-    pub fn enter(&self, phase: Phase) {
-        self.phase.update(|current| *current = phase);
     }
 
     /// Ends when the last fault has healed.
     pub async fn run(&self) {
-        let count = self.world.dice.pick(&[0, 1, 2, 3, 4, 6, 8, 12, 20]);
+        let count = self.world.dice.pick(&FAULT_COUNTS);
         join_all((0..count).map(|_| self.ambush())).await;
     }
 
@@ -116,13 +103,14 @@ impl Nemesis {
     async fn ambush(&self) {
         let World { dice, cues, .. } = &*self.world;
         let (cue, skip) = self.draw_cue();
-        let Some(Some(culprit)) = self.before(Phase::Relenting, cues.wait_for(cue, skip)).await
+        let Some(Some(culprit)) =
+            self.phase.before(Phase::Relenting, cues.wait_for(cue, skip)).await
         else {
             return;
         };
         self.world.count(format!("struck at {cue:?}"));
         let follow_up = async |delay| {
-            if self.before(Phase::Relenting, self.world.sleep(delay)).await.is_some() {
+            if self.phase.before(Phase::Relenting, self.world.sleep(delay)).await.is_some() {
                 self.strike(None).await;
             }
         };
@@ -143,14 +131,6 @@ impl Nemesis {
             }
             (_, step @ (Step::Opened | Step::Decided)) => (Cue::Step(step), dice.skewed(4)),
             (_, step) => (Cue::Step(step), dice.skewed(24)),
-        }
-    }
-
-    async fn before<T>(&self, phase: Phase, future: impl Future<Output = T>) -> Option<T> {
-        tokio::select! {
-            biased;
-            () = self.phase.wait_until(|current| *current >= phase) => None,
-            output = future => Some(output),
         }
     }
 
@@ -280,10 +260,8 @@ impl Nemesis {
     }
 
     async fn impose(&self, conditions: &[Condition], length: Duration) {
-        let world = &self.world;
-        world.receive_what_has_arrived();
-        let _imposed: Vec<_> = conditions.iter().map(|one| world.conditions.impose(*one)).collect();
-        self.before(Phase::Healing, world.sleep(length)).await;
+        let _imposed = self.world.impose(conditions);
+        self.phase.before(Phase::Healing, self.world.sleep(length)).await;
     }
 
     async fn impair(&self, site: Site, conditions: &[Condition], length: Duration) {
@@ -319,7 +297,7 @@ impl Nemesis {
         let (World { dice, cues, .. }, site) = (&*self.world, Site::Server(id));
         let (disk, old) = (self.world.disk(id), self.world.disk(id).snapshot());
         if fault == DiskFault::Old {
-            self.before(Phase::Relenting, cues.wait_for(Cue::Success, dice.skewed(1))).await;
+            self.phase.before(Phase::Relenting, cues.wait_for(Cue::Success, dice.skewed(1))).await;
         }
         let count = dice.pick(&[1, 2, u32::MAX]);
         match fault {

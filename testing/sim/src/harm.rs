@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use sheaf_core::Cluster;
 
 pub use self::excuses::LONGEST_CALL;
-use crate::world::Site;
+use crate::site::Site;
 
 /// How long after a fault has ended others may still believe in it: a dial that began just before
 /// the end takes up to 4 s to fail, and the next one a moment to succeed.

@@ -15,11 +15,9 @@ use crate::Promise;
 use crate::check::{Call, Loan, check_durability, check_promptness};
 use crate::harm::{Effect, Span};
 use crate::pattern::{Defect, File, Plan, Verb, add_overlaps, draw_layout};
+use crate::times::{OUTCOME_AFTER_DEATH, SILENCE};
 use crate::world::{Cue, Process, Site, World};
 
-/// The contract's.
-pub const SILENCE: Duration = Duration::from_secs(20);
-pub const VERDICT_ON_DEATH: Duration = Duration::from_secs(30);
 /// Shorter than the contract's, which would only make more virtual time pass.
 const LATENESS: Duration = Duration::from_secs(60);
 
@@ -257,7 +255,7 @@ impl Job {
             world.count("deaths timed");
             let in_doubt_until = world.history.known_durable_at(call.attempt).unwrap_or(now);
             let quorum = world.harms.last_without_quorum(in_doubt_until).filter(|_| has_saved);
-            if now > death.max(entered).max(quorum.unwrap_or_default()) + VERDICT_ON_DEATH {
+            if now > death.max(entered).max(quorum.unwrap_or_default()) + OUTCOME_AFTER_DEATH {
                 world.violate(
                     Promise::Progress,
                     format!("a rank died at {death:?}, long before this"),

@@ -10,17 +10,23 @@
 //! - `folder`: the same for jobs that save to a shared folder.
 //! - `check`: the promises.
 
+mod after_faults;
 mod check;
 mod dice;
 mod faults;
 mod folder;
 mod harm;
 mod job;
+mod lanes;
+mod operator;
 mod owner;
 mod pattern;
+mod phase;
 mod scripted;
+mod site;
 mod story;
 mod sweep;
+mod times;
 mod world;
 
 use std::cell::RefCell;

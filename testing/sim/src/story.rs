@@ -4,28 +4,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sheaf_coordinator::{OpenFlags, StoreClient};
+use sheaf_coordinator::StoreClient;
 use sheaf_core::Cluster;
 use sheaf_net::Host;
 
-use crate::check::check_aftermath;
-use crate::faults::{Nemesis, Phase};
-use crate::job::{Job, Script};
-use crate::owner::{Ending, Owner};
+use crate::Scenario;
+use crate::after_faults::check_aftermath;
+use crate::faults::Nemesis;
+use crate::lanes::{LANES, run_drafts, run_lane};
 use crate::pattern::File;
+use crate::phase::Phase;
 use crate::scripted::{
     bystander, lost_server, no_catalog, no_quorum, outages, recovery, relapse, relay, silent_node,
     stampede, straggler,
 };
+use crate::times::{FOR_EVER, START_UP};
 use crate::world::{Cue, Site, World};
-use crate::{Promise, Scenario};
-
-/// Far longer than all the faults of a simulation, and all that is waited for after them, can last.
-pub const FOR_EVER: Duration = Duration::from_secs(4000);
-/// How long after the cluster's programs the first job starts.
-pub const START_UP: Duration = Duration::from_millis(50);
-/// The most lanes that an act has. Each may have a second beside it, for a draft's second writer.
-pub const LANES: usize = 3;
 
 pub async fn direct(world: Arc<World>, host: Host, scenario: Scenario) {
     if world.cluster.folder.is_some() {
@@ -40,9 +34,7 @@ pub async fn direct(world: Arc<World>, host: Host, scenario: Scenario) {
         host.sleep(START_UP).await;
     }
     if host.timeout(FOR_EVER, tell(&world, &host, scenario)).await.is_none() {
-        let waiting = world.executor.living(|site| matches!(site, Site::Node { .. }));
-        let names: Vec<_> = waiting.iter().map(|process| &process.name).collect();
-        world.violate(Promise::Progress, format!("it hangs, with these ranks alive: {names:?}"));
+        world.report_hang();
     }
 }
 
@@ -91,52 +83,12 @@ async fn act(world: &Arc<World>, host: &Host, files: &[File], scenario: Scenario
         tokio::join!(biased; lanes, remove_a_file(world, host, files), borrow_retired_servers(world));
         // The keeper goes on working, and can be struck as well.
         host.sleep(dice.time(Duration::from_secs(8))).await;
-        nemesis.enter(Phase::Relenting);
+        nemesis.phase.enter(Phase::Relenting);
         host.sleep(Duration::from_secs(dice.pick(&[0, 0, 0, 0, 0, 0, 5, 35]))).await;
-        nemesis.enter(Phase::Healing);
+        nemesis.phase.enter(Phase::Healing);
     };
     tokio::join!(biased; nemesis.run(), work);
     check_aftermath(world, host, files).await;
-}
-
-/// One job after another, all with one name. Lanes run side by side, on the same files.
-pub async fn run_lane(world: &Arc<World>, lane: usize, files: &[File]) {
-    let (dice, mut jobs) = (&world.dice, Vec::new());
-    let saves = if lane == 0 { 6 } else { dice.pick(&[0, 4, 7]) };
-    for _ in 0..dice.pick(&[1, 1, 2]) {
-        let calls = if dice.one_in(100) { 20 } else { 1 + dice.below(4) };
-        let job = Job::start(world, lane, Script::Drawn(files.to_vec(), calls, saves));
-        job.is_ending().await;
-        jobs.push(job);
-    }
-    join_all(jobs.iter().map(|job| job.ended())).await;
-}
-
-/// One draft after another. Jobs work on each, in turn or side by side, and may outlive its owner.
-pub async fn run_drafts(world: &Arc<World>, lane: usize, files: &[File]) {
-    let dice = &world.dice;
-    for _ in 0..dice.pick(&[1, 2, 2, 3]) {
-        let (create, exclusive, truncate) = (!dice.one_in(8), dice.one_in(12), dice.one_in(5));
-        let opening = OpenFlags { create, exclusive, truncate };
-        let Some(owner) = Owner::begin(world, lane, dice.pick(files), opening).await else {
-            continue;
-        };
-        let start = |lane: &usize| {
-            Job::start(world, *lane, Script::Drawn(vec![owner.draft.clone()], 1 + dice.below(3), 6))
-        };
-        let lanes = &[lane, lane + LANES][..dice.pick(&[0, 1, 1, 1, 1, 2, 2])];
-        let jobs: Vec<_> = lanes.iter().map(start).collect();
-        let work = || join_all(jobs.iter().map(|job| job.ended()));
-        if dice.one_in(8) {
-            world.sleep(dice.time(Duration::from_secs(1))).await;
-            owner.end(dice.pick(&[Ending::Discard, Ending::Abandon])).await;
-        } else {
-            work().await;
-            let all_have_returned = jobs.iter().all(|job| !job.statuses().contains(&None));
-            owner.end(if all_have_returned { Ending::Commit } else { Ending::Discard }).await;
-        }
-        work().await;
-    }
 }
 
 /// Now and then, in the midst of the jobs. It may fail: the model follows what the catalog does.

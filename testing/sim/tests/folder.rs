@@ -1,8 +1,10 @@
 //! The promises hold in a shared folder, and the checks can fail.
 
+mod common;
+
 use sheaf_net::{InjectedBug, Step};
 use sheaf_sim::Scenario::{self, Flat, Segments};
-use sheaf_sim::{Promise, simulate, sweep};
+use sheaf_sim::{Promise, simulate};
 
 const SEEDS: u64 = 4000;
 
@@ -20,16 +22,9 @@ const WORTH_REACHING: &str = "\
     removed files, removed drafts, close Ok(()), close Err(Conflict)";
 
 fn holds(scenario: Scenario, listed: &str, unreached: &[Step]) {
-    let sweep = sweep(scenario, 0..SEEDS, None, 10);
-    println!("{sweep}");
-    let name = format!("{scenario:?}").to_lowercase();
-    let replay = format!("cargo run -p sheaf-sim -- --scenario {name} --replay SEED");
-    assert!(sweep.violations.is_empty(), "replay with: {replay}");
     let steps = Step::of_folders().filter(|step| !unreached.contains(step));
     let steps: Vec<_> = steps.map(|step| format!("struck at Step({step:?})")).collect();
-    for what in listed.split(", ").chain(steps.iter().map(String::as_str)) {
-        assert!(sweep.coverage.contains_key(what), "no seed reached: {what}");
-    }
+    common::holds(scenario, SEEDS, &format!("{listed}, {}", steps.join(", ")));
 }
 
 #[test]
@@ -54,13 +49,7 @@ fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
             _ => (&[Segments, Flat], Promise::Durable),
         };
         for &scenario in scenarios {
-            let caught = sweep(scenario, 0..SEEDS, Some(flaw), 8).violations;
-            let found = caught.iter().find(|(_, violation)| violation.promise == promise);
-            let (seed, violation) = found.unwrap_or_else(|| panic!("{flaw:?} gave {caught:?}"));
-            println!("{flaw:?}, {scenario:?}: seed {seed}: {violation}");
-            let replayed = simulate(scenario, *seed, Some(flaw), None).violation;
-            assert_eq!(replayed.as_ref(), Some(violation));
-            assert_eq!(simulate(scenario, *seed, None, None).violation, None);
+            common::catches(scenario, SEEDS, flaw, promise);
         }
     }
 }

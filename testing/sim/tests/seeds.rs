@@ -1,5 +1,8 @@
 //! The promises hold, the checks can fail, and a seed replays.
 
+mod common;
+
+use common::{catches, holds};
 use sheaf_net::{InjectedBug, Step};
 use sheaf_sim::Scenario::{
     self, Bystander, Drafts, Jobs, LostServer, NoCatalog, NoQuorum, OldDisk, Outages, Partition,
@@ -27,18 +30,6 @@ const WORTH_REACHING: &str = "\
     memory mapped, memory not mapped, memory not shared, \
     aggregated in the job, replaced in the job, rebuilt without aggregators, \
     deaths timed, second acts, removed files, repeated layouts, trees of two levels";
-
-/// Runs `seeds` of a scenario, which must keep every promise, and reach all that is `listed`.
-fn holds(scenario: Scenario, seeds: u64, listed: &str) {
-    let sweep = sweep(scenario, 0..seeds, None, 10);
-    println!("{sweep}");
-    let name = format!("{scenario:?}").to_lowercase();
-    let replay = format!("cargo run -p sheaf-sim -- --scenario {name} --replay SEED");
-    assert!(sweep.violations.is_empty(), "replay with: {replay}");
-    for what in listed.split(", ") {
-        assert!(sweep.coverage.contains_key(what), "no seed reached: {what}");
-    }
-}
 
 #[test]
 fn every_promise_holds() {
@@ -157,12 +148,7 @@ fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
             | InjectedBug::NoRewrite => Promise::Durable,
             _ => unreachable!("only a folder shows {flaw:?}"),
         };
-        let caught = sweep(scenario, 0..SEEDS, Some(flaw), 8).violations;
-        let found = caught.iter().find(|(_, violation)| violation.promise == promise);
-        let (seed, violation) = found.unwrap_or_else(|| panic!("{flaw:?} gave only {caught:?}"));
-        println!("{flaw:?}: seed {seed}: {violation}");
-        assert_eq!(simulate(scenario, *seed, Some(flaw), None).violation.as_ref(), Some(violation));
-        assert_eq!(simulate(scenario, *seed, None, None).violation, None);
+        catches(scenario, SEEDS, flaw, promise);
     }
 }
 

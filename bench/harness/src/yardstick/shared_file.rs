@@ -10,7 +10,7 @@ use sheaf_core::{ByteRange, Cluster, ObjectId, Piece, Rank, ServerId};
 use sheaf_store::Servers;
 
 use crate::load::even_share;
-use crate::rank::packed;
+use crate::piece_list::packed;
 
 /// Requests that a rank has in flight.
 const DEPTH: usize = 16;

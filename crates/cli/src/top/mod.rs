@@ -4,6 +4,7 @@
 //! samples. No job is asked anything, and nothing is written.
 
 mod sample;
+mod sampler;
 mod screen;
 mod text;
 mod view;
@@ -16,8 +17,8 @@ use anyhow::{Context, Result};
 use sheaf_local::options::ClusterOption;
 use sheaf_net::os::Runtime;
 
-use self::sample::Sampler;
-pub use self::sample::newest;
+use self::sampler::Sampler;
+pub use self::sampler::newest;
 pub use self::view::{name_of, seconds_of};
 use crate::output::Output;
 use crate::status::key_refused;

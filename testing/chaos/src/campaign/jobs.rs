@@ -3,22 +3,19 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::process::ExitStatusExt;
-use std::process::{Child, Stdio};
-use std::sync::atomic::Ordering::Relaxed;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use fastrand::Rng;
 use parking_lot::Mutex;
 use sheaf_core::Rank;
-use sheaf_core::codec::scramble;
 use sheaf_local::{NodeRanks, Ranks, Signal};
 
-use super::RECORDS;
-use super::stage::{Stage, sheaf};
+use super::plan::{Plan, RECORDS, sheaf};
 use crate::audit::eventually;
-use crate::record::{Harm, Promise, now};
+use crate::record::Promise;
 
 pub const NODES: u32 = 3;
 /// Each job's name, its file, and whether it only reads. The drills use the first.
@@ -113,77 +110,46 @@ fn has_ended(child: &mut Child) -> bool {
     !matches!(child.try_wait(), Ok(None))
 }
 
-impl Stage {
-    /// Sees one run of a job through.
-    pub fn run_job(&self, slot: &Slot, random: &mut Rng) -> Result<()> {
-        let ranks = random.u32(1..=6);
-        let errand = Errand {
-            reads: slot.reads,
-            ranks,
-            nodes: random.u32(1..=ranks.min(NODES)),
-            calls: random.u32(8..40),
-            lacks_a_rank: ranks > 1 && random.u8(..30) == 0,
-        };
-        let run = {
-            let mut current = slot.run.lock();
-            current.insert(self.start_run(slot, &errand, random.u32(..).into())?).number
-        };
-        if errand.lacks_a_rank {
-            self.note(
-                "rank never arrives".into(),
-                slot.name.into(),
-                now(),
-                Some(run),
-                Harm::Silence,
-            )?;
-        }
-        while !self.is_over() && !slot.run.lock().as_mut().is_some_and(Run::has_ended) {
-            thread::sleep(Duration::from_millis(100));
-        }
-        // An outage must still find the ranks, so they stay in the slot until they have ended.
-        eventually(Promise::Progress, &format!("run {run} ended"), || {
-            slot.run.lock().as_mut().is_some_and(Run::has_ended)
-        })?;
-        slot.run.lock().take().map_or(Ok(()), Run::finish)
-    }
-
-    /// Runs an errand that is not part of the load. Its ranks die with the calling thread.
-    pub fn start_errand(&self, slot: &Slot, errand: &Errand) -> Result<Run> {
-        self.start_run(
-            slot,
-            errand,
-            scramble(self.plan.seed ^ self.runs.fetch_add(1, Relaxed)) >> 24,
-        )
-    }
-
-    /// Reads all of the newest checkpoint of a job's file.
-    pub fn read_back(&self, slot: &Slot) -> Result<()> {
-        self.start_errand(slot, &Errand::once(true))?.finish()
-    }
-
-    fn start_run(&self, slot: &Slot, errand: &Errand, number: u64) -> Result<Run> {
-        let whole = NodeRanks::whole(&self.cluster.site().path, errand.ranks, errand.nodes);
-        let ranks = 0..errand.ranks - u32::from(errand.lacks_a_rank);
-        let share = NodeRanks { job: slot.name.into(), ranks, ..whole };
-        let dir = self.cluster.dir();
-        let log = File::options()
-            .create(true)
-            .append(true)
-            .open(dir.join(format!("log/{}.log", slot.name)))?;
+impl Slot {
+    /// Starts run `number` of this job. `adjust` gets each rank's command, and its node's index.
+    pub fn start_run(
+        &self,
+        plan: &Plan,
+        dir: &Path,
+        errand: &Errand,
+        number: u64,
+        share: NodeRanks,
+        adjust: impl Fn(&mut Command, usize),
+    ) -> Result<Run> {
+        let log = dir.join(format!("log/{}.log", self.name));
+        let log = File::options().create(true).append(true).open(log)?;
         let arguments = format!(
             "chaos work --run {number} --file {} --calls {} --megabytes {}",
-            slot.file, errand.calls, self.plan.megabytes
+            self.file, errand.calls, plan.megabytes
         );
-        let silence = self.silence().as_secs_f64();
+        let silence = plan.silence().as_secs_f64();
         let ranks = share.start(|rank| {
-            let mut command = sheaf(&self.plan, dir, &machine(slot.name, share.node(rank)));
+            let node = share.node(rank);
+            let mut command = sheaf(plan, dir, &machine(self.name, node));
             command.args(arguments.split(' ')).args(errand.reads.then_some("--read"));
             command.arg("--records").arg(dir.join(RECORDS));
             command.env("SHEAF_SILENCE", silence.to_string());
             command.env("SHEAF_LATENESS", (silence * 1.25).to_string());
             command.stdin(Stdio::null()).stderr(log.try_clone().map_or(Stdio::null(), Stdio::from));
+            adjust(&mut command, share.nodes.iter().position(|name| name == node).unwrap_or(0));
             command
         })?;
         Ok(Run { number, share, ranks, doomed: BTreeSet::new() })
+    }
+
+    /// Waits for the end of the current run, which has a deadline once the campaign `is_over`.
+    pub fn finish_run(&self, poll: Duration, is_over: impl Fn() -> bool) -> Result<()> {
+        let has_ended = || self.run.lock().as_mut().is_some_and(Run::has_ended);
+        while !is_over() && !has_ended() {
+            thread::sleep(poll);
+        }
+        // An outage must still find the ranks, so they stay in the slot until they have ended.
+        eventually(Promise::Progress, &format!("job {} ended", self.name), has_ended)?;
+        self.run.lock().take().map_or(Ok(()), Run::finish)
     }
 }

@@ -9,13 +9,12 @@
 //!
 //! The seed decides the faults and the jobs' calls. How they interleave is up to the machine.
 
-mod drills;
-mod faults;
+mod cluster;
 mod folder;
 mod jobs;
+mod lanes;
 mod network;
-mod outages;
-mod stage;
+mod plan;
 mod victim;
 
 use std::path::{Path, PathBuf};
@@ -26,20 +25,17 @@ use std::time::{Duration, Instant};
 use std::{env, fs, io, process, thread};
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
-use sheaf_core::cluster::CatalogKind;
 use sheaf_core::codec::scramble;
-use sheaf_core::folder::Format;
-use sheaf_local::{LocalCluster, options};
+use sheaf_local::LocalCluster;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
 
+use self::cluster::Stage;
 use self::folder::FolderStage;
-use self::stage::Stage;
+use self::plan::{Plan, RECORDS};
 use crate::check::{Allowances, Summary};
 
 const NAMESPACES: &str = "--net --pid --mount-proc --fork --kill-child";
-const RECORDS: &str = "records";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,56 +47,6 @@ pub struct Args {
     /// Where to make the folder for the clusters. It is kept only if a promise is broken
     #[arg(long, value_name = "DIR", default_value_os_t = env::temp_dir())]
     scratch: PathBuf,
-}
-
-#[derive(clap::Args, Clone, Serialize, Deserialize)]
-struct Plan {
-    /// Decides the faults and the calls [default: random]
-    #[arg(long, value_name = "N", default_value_t = fastrand::u32(..).into(), hide_default_value = true)]
-    seed: u64,
-    /// Go on until this many faults have hit at random
-    #[arg(long, value_name = "N", default_value_t = 61)]
-    faults: u64,
-    /// Go on until this many checkpoints are committed
-    #[arg(long, value_name = "N", default_value_t = 50)]
-    checkpoints: u64,
-    /// One process, or three etcd members
-    #[arg(long, default_value = "embedded", value_parser = options::catalog_kind())]
-    catalog: CatalogKind,
-    /// How many separate aggregators each cluster has. With 0, jobs run their own
-    #[arg(long, value_name = "N", default_value_t = 4, value_parser = aggregator_count)]
-    aggregators: u16,
-    /// Divide the default times for suspicion, repair and a rank's silence by this
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
-    haste: u32,
-    /// The size of the largest checkpoint
-    #[arg(long, value_name = "MB", default_value_t = 12, value_parser = clap::value_parser!(u64).range(1..))]
-    megabytes: u64,
-    /// Use no namespaces, and so cut nobody off
-    #[arg(long)]
-    no_partitions: bool,
-    /// After the drills, do nothing but cut the jobs' nodes off for just under the silence limit
-    #[arg(long, conflicts_with = "no_partitions")]
-    only_rank_cuts: bool,
-    /// Save to a folder in this format, segments or flat, and not to a cluster
-    #[arg(long, value_name = "FORMAT", conflicts_with_all = ["catalog", "aggregators", "only_rank_cuts"])]
-    folder: Option<Format>,
-    /// Put that folder on a file system that is mounted four times, at DIR/n0 to DIR/n3
-    #[arg(long, value_name = "DIR", requires = "folder")]
-    mounts: Option<PathBuf>,
-    /// The script that has started those mounts, such as scripts/cephfs. Their clients are then hit too
-    #[arg(long, value_name = "PATH", requires = "mounts", conflicts_with = "clusters")]
-    mount_script: Option<PathBuf>,
-    /// How many times a client is killed or paused
-    #[arg(long, value_name = "N", default_value_t = 4, requires = "mount_script")]
-    client_faults: u64,
-}
-
-/// Two lanes of faults strike one each, and one must be left.
-fn aggregator_count(text: &str) -> Result<u16> {
-    let count = text.parse()?;
-    ensure!(count == 0 || (3..=64).contains(&count), "it must be 0, or from 3 to 64");
-    Ok(count)
 }
 
 impl Args {

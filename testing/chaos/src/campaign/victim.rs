@@ -12,11 +12,13 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use sheaf_net::Step;
 
-use super::stage::Stage;
 use crate::audit::eventually;
 use crate::proc::is_running;
 use crate::record::Promise;
 
+/// After a rank's fault, so that the next is not part of the same silence. TCP takes up to a second
+/// to retransmit, and pings are up to a second apart.
+pub const BREAK: Duration = Duration::from_secs(2);
 /// How long a trap may wait for its step.
 const AMBUSH: Duration = Duration::from_secs(3);
 
@@ -44,12 +46,8 @@ pub fn crawl(pid: u32, length: Duration) {
 pub struct Trap(Vec<(u32, PathBuf)>);
 
 impl Trap {
-    pub fn set(stage: &Stage, pids: &[u32], step: Step, is_lethal: bool) -> Result<Self> {
-        Self::set_in(&stage.traps(), pids, step, is_lethal)
-    }
-
     /// For processes whose `SHEAF_TRAPS` is `dir`.
-    pub fn set_in(dir: &Path, pids: &[u32], step: Step, is_lethal: bool) -> Result<Self> {
+    pub fn set(dir: &Path, pids: &[u32], step: Step, is_lethal: bool) -> Result<Self> {
         let file = |pid: &u32| (*pid, dir.join(format!("{pid}.{step:?}")));
         let trap = Self(pids.iter().map(file).collect());
         let action = if is_lethal { "kill" } else { "stop" };

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sheaf_net::{Step, Watched};
+use sheaf_net::Step;
 
-use super::SECOND;
-use crate::faults::Phase;
 use crate::harm::Effect;
-use crate::job::SILENCE;
+use crate::phase::{CurrentPhase, FAULT_COUNTS, Phase};
+use crate::times::{SECOND, SILENCE};
 use crate::world::{Condition, Cue, Death, LONGEST_DELAY, Process, Room, Site, Trouble, World};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -45,32 +44,20 @@ pub struct Nemesis {
     world: Arc<World>,
     /// Whether no process is harmed, and no call fails for long. Every call must then succeed.
     is_gentle: bool,
-    phase: Watched<Phase>,
+    pub phase: CurrentPhase,
 }
 
 impl Nemesis {
     pub fn new(world: &Arc<World>) -> Self {
-        let (is_gentle, phase) = (world.dice.one_in(4), Watched::new(Phase::Striking));
+        let (is_gentle, phase) = (world.dice.one_in(4), CurrentPhase::new());
         Self { world: world.clone(), is_gentle, phase }
-    }
-
-    pub fn enter(&self, phase: Phase) {
-        self.phase.update(|current| *current = phase);
     }
 
     /// Ends when the last fault has healed.
     pub async fn run(&self) {
-        let count = self.world.dice.pick(&[0, 1, 2, 3, 4, 6, 8, 12, 20]);
-        join_all((0..count).map(|_| self.before_healing(self.ambush()))).await;
+        let count = self.world.dice.pick(&FAULT_COUNTS);
+        join_all((0..count).map(|_| self.phase.before(Phase::Healing, self.ambush()))).await;
         *self.world.folder.room.lock() = Room::Plenty;
-    }
-
-    async fn before_healing(&self, future: impl Future) {
-        tokio::select! {
-            biased;
-            () = self.phase.wait_until(|phase| *phase == Phase::Healing) => {}
-            _ = future => {}
-        }
     }
 
     /// Waits for a cue and strikes, perhaps again while that lasts.
@@ -177,10 +164,8 @@ impl Nemesis {
     }
 
     async fn impose(&self, conditions: &[Condition], length: Duration) {
-        let world = &self.world;
-        world.receive_what_has_arrived();
-        let _imposed: Vec<_> = conditions.iter().map(|one| world.conditions.impose(*one)).collect();
-        world.sleep(length).await;
+        let _imposed = self.world.impose(conditions);
+        self.world.sleep(length).await;
     }
 
     async fn trouble(&self, site: Option<Site>, trouble: Trouble, length: Duration) {

@@ -1,5 +1,6 @@
 //! Jobs, drafts and commands on a shared folder, under faults. No other process runs.
 
+mod after_faults;
 mod faults;
 
 use std::num::NonZero;
@@ -13,17 +14,17 @@ use sheaf_core::folder::{FolderOptions, Format};
 use sheaf_core::{Cluster, SheafError, Status};
 use sheaf_net::{Host, Step};
 
+use self::after_faults::check_aftermath;
 use self::faults::Nemesis;
 use crate::Promise;
-use crate::check::check_folder_aftermath;
 use crate::dice::Dice;
-use crate::faults::Phase;
 use crate::harm::{Effect, Span};
+use crate::lanes::{LANES, run_drafts, run_lane};
 use crate::pattern::File;
-use crate::story::{FOR_EVER, LANES, run_drafts, run_lane};
+use crate::phase::Phase;
+use crate::times::{FOR_EVER, SECOND};
 use crate::world::{Caching, Cue, Death, LONGEST_DELAY, Process, Site, World};
 
-const SECOND: Duration = Duration::from_secs(1);
 /// The lanes of `sheaf rm` and of `sheaf ls`.
 const REMOVER: usize = 7;
 const LISTER: usize = 8;
@@ -44,13 +45,11 @@ pub async fn direct(world: Arc<World>, host: Host) {
         names.iter().for_each(|name| world.folder.flat_files.watch(name));
     }
     if host.timeout(FOR_EVER, act(&world, &host, &files)).await.is_none() {
-        let waiting = world.executor.living(|site| site != Site::Director);
-        let names: Vec<_> = waiting.iter().map(|process| &process.name).collect();
-        return world.violate(Promise::Progress, format!("it hangs, with these alive: {names:?}"));
+        return world.report_hang();
     }
     // Until the last late call has landed, and the last stale answer has expired.
     world.sleep(3 * LONGEST_DELAY + world.folder.caching().lifetime).await;
-    check_folder_aftermath(&world, &host, &files).await;
+    check_aftermath(&world, &host, &files).await;
 }
 
 /// Draws how clients cache, and whose clock is wrong.
@@ -86,7 +85,7 @@ async fn act(world: &Arc<World>, host: &Host, files: &[File]) {
     let work = async {
         let lanes = join_all((0..dice.pick(&[1, 2, 2, LANES])).map(run));
         tokio::join!(biased; lanes, remove_files(world, host, files), list_files(world));
-        nemesis.enter(Phase::Healing);
+        nemesis.phase.enter(Phase::Healing);
     };
     tokio::join!(biased; nemesis.run(), work);
 }

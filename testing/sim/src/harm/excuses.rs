@@ -19,8 +19,8 @@ use sheaf_core::quorum::{Copies, Quorums};
 use sheaf_core::{SheafError, Status};
 
 use super::{Effect, Harm, Harms, Span};
-use crate::job::SILENCE;
-use crate::world::Site;
+use crate::site::Site;
+use crate::times::SILENCE;
 
 /// Two outages that are closer than this count as one. Pings are up to a second apart, so no
 /// message need pass in a shorter gap.

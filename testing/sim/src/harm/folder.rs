@@ -15,8 +15,8 @@ use std::time::Duration;
 use sheaf_core::Status;
 
 use super::{Effect, Harm, Harms, LONGEST_CALL, Span};
-use crate::job::SILENCE;
-use crate::world::Site;
+use crate::site::Site;
+use crate::times::SILENCE;
 
 /// An attempt is renewed every 4 s, so one that is in trouble for this long has been silent for 30 s.
 const LEASE: Duration = Duration::from_secs(26);

@@ -11,7 +11,7 @@ use sheaf_core::ServerId;
 use sheaf_core::quorum::Quorums;
 
 use super::{AFTERMATH, Harm, Harms};
-use crate::world::Site;
+use crate::site::Site;
 
 /// When programs have started, and when the catalog was verified.
 #[derive(Default)]

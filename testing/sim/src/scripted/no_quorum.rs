@@ -10,11 +10,11 @@ use sheaf_net::Step;
 use super::in_blocks;
 use crate::Promise;
 use crate::harm::Effect;
-use crate::job::{Job, Script, VERDICT_ON_DEATH};
+use crate::job::{Job, Script};
 use crate::pattern::File;
+use crate::times::{OUTCOME_AFTER_DEATH, SECOND};
 use crate::world::{Condition, Cue, Death, Site, World};
 
-const SECOND: Duration = Duration::from_secs(1);
 /// Maintenance records once a second which changes are durable, after a server has taken that duty.
 const UNTIL_RECORDED: Duration = Duration::from_secs(5);
 const OUTAGE: Duration = Duration::from_secs(100);
@@ -91,7 +91,7 @@ async fn require_outcome(world: &World, job: &Job, due: Result<(), Status>) {
     }
     let (took, told) = (world.now() - began, job.statuses().pop().flatten());
     let is_refused = due.is_err() && told == Some(Err(Status::Unavailable));
-    if took > VERDICT_ON_DEATH || !(told == Some(due) || is_refused) {
+    if took > OUTCOME_AFTER_DEATH || !(told == Some(due) || is_refused) {
         world.violate(Promise::Progress, format!("{told:?} came {took:?} after a death"));
     }
 }

@@ -10,11 +10,11 @@ use sheaf_net::Step;
 use super::in_blocks;
 use crate::Promise;
 use crate::harm::Effect;
-use crate::job::{Job, SILENCE, Script};
+use crate::job::{Job, Script};
 use crate::pattern::{File, Plan, Verb};
+use crate::times::{SECOND, SILENCE};
 use crate::world::{Condition, Cue, Death, Site, World};
 
-const SECOND: Duration = Duration::from_secs(1);
 /// Longer than an attempt's lease, and than a rank may be silent.
 const LONG: Duration = Duration::from_secs(100);
 

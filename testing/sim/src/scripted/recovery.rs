@@ -4,7 +4,6 @@
 //! The model cannot follow such a catalog, so it goes by what ranks are told. That is exact here,
 //! because each file has one job at a time, and some rank of each job survives.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,19 +14,17 @@ use sheaf_coordinator::StoreClient;
 use sheaf_core::{Cluster, Status, timeouts};
 use sheaf_net::{Host, Step, Watched};
 
-use crate::check::check_aftermath;
+use crate::Scenario;
+use crate::after_faults::check_aftermath;
 use crate::dice::Dice;
-use crate::faults::{Nemesis, Phase};
+use crate::faults::Nemesis;
 use crate::harm::Effect;
 use crate::job::{Job, Script};
+use crate::operator::{recover, while_outdated};
 use crate::pattern::File;
-use crate::story::START_UP;
+use crate::phase::Phase;
+use crate::times::{SECOND, START_UP};
 use crate::world::{Condition, Cue, Process, Site, World, plain_cluster};
-use crate::{Promise, Scenario};
-
-const SECOND: Duration = Duration::from_secs(1);
-/// How long an operator keeps trying to recover the catalog.
-const PATIENCE: Duration = Duration::from_secs(1000);
 
 /// `drawn`, with so few servers that two quorums may share no more of them than parity covers.
 pub fn small_cluster(dice: &Dice, drawn: &Cluster) -> Cluster {
@@ -49,7 +46,7 @@ pub async fn tell(world: &Arc<World>, host: &Host, scenario: Scenario) {
         join_all(files.iter().enumerate().map(|(lane, file)| run_lane(world, host, lane, file)))
             .await;
         jobs_are_over.update(|over| *over = true);
-        nemesis.enter(Phase::Healing);
+        nemesis.phase.enter(Phase::Healing);
     };
     let disasters = async {
         for _ in 0..world.dice.within(1..=3) {
@@ -175,24 +172,6 @@ async fn roll_back(world: &World, host: &Host, backup: &[Swap]) {
     while_outdated(world, unnoticed.then(|()| recover(world, host))).await;
 }
 
-/// Records the catalog as outdated until `remedy` ends. The record grows as time passes, so a call
-/// that fails meanwhile is not excused by what is still to come.
-pub async fn while_outdated(world: &World, remedy: impl Future<Output = ()>) {
-    const STEP: Duration = Duration::from_millis(100);
-    world.harms.add(Site::Catalog, Effect::Outdated, world.now(), STEP);
-    let prolong = async {
-        loop {
-            world.sleep(STEP).await;
-            world.harms.set_end(Effect::Outdated, world.now() + STEP);
-        }
-    };
-    tokio::select! {
-        biased;
-        () = remedy => world.harms.set_end(Effect::Outdated, world.now()),
-        () = prolong => {}
-    }
-}
-
 /// Waits for a moment in some call, and gives the process that has reached it.
 async fn some_moment(world: &World, jobs_are_over: &Watched<bool>) -> Option<Arc<Process>> {
     let dice = &world.dice;
@@ -232,25 +211,4 @@ async fn hinder(world: &World, process: Option<Arc<Process>>) {
         let _cuts: Vec<_> = world.servers().into_iter().map(cut).collect();
         world.sleep(length).await;
     }
-}
-
-/// What an operator does: runs the command until it succeeds.
-pub async fn recover(world: &World, host: &Host) {
-    let deadline = world.now() + PATIENCE;
-    while world.now() < deadline {
-        let client = StoreClient::new(host, world.cluster.clone(), world.ledger(host));
-        match client.recover(&BTreeSet::new()).await {
-            Ok(recovered) => {
-                tracing::info!("{recovered:?}");
-                return world.count(match recovered.source {
-                    Some(_) if recovered.missing.is_empty() => "recoveries",
-                    Some(_) => "recoveries without a server",
-                    None => "needless recoveries",
-                });
-            }
-            Err(failure) => tracing::info!("the recovery fails: {failure}"),
-        }
-        host.sleep(SECOND).await;
-    }
-    world.violate(Promise::Recoverable, "no recovery succeeds");
 }

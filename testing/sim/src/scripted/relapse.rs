@@ -8,7 +8,7 @@ use std::time::Duration;
 use sheaf_net::{Host, Step};
 
 use super::save;
-use crate::check::check_aftermath;
+use crate::after_faults::check_aftermath;
 use crate::harm::Effect;
 use crate::pattern::File;
 use crate::world::{Condition, Cue, Death, Site, World};

@@ -16,11 +16,11 @@ use sheaf_net::{Host, Step};
 
 use super::{load, save};
 use crate::Promise;
-use crate::check::check_aftermath;
+use crate::after_faults::check_aftermath;
 use crate::harm::{Effect, LONGEST_CALL};
-use crate::job::SILENCE;
 use crate::owner::{Ending, Owner};
 use crate::pattern::File;
+use crate::times::SILENCE;
 use crate::world::{Cue, Site, World};
 
 /// Everything that holds a checkpoint in order to use it.

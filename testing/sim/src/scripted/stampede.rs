@@ -8,7 +8,7 @@ use sheaf_net::{Host, Step};
 
 use super::save;
 use crate::Promise;
-use crate::check::check_aftermath;
+use crate::after_faults::check_aftermath;
 use crate::harm::Effect;
 use crate::pattern::File;
 use crate::world::{Cue, Death, Site, World};

@@ -10,13 +10,12 @@ mod machine;
 mod network;
 mod throttle;
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use sheaf_core::{AggregatorId, Cluster, ServerId};
+use sheaf_core::{Cluster, ServerId};
 use sheaf_net::{Address, Host, InjectedBug, SharedMemory};
 use sheaf_server::MemoryDisk;
 
@@ -27,53 +26,11 @@ pub use self::folder::{Caching, Inode, LONGEST_DELAY, Node, ROOT, Room, Tree, Tr
 use crate::check::{Fences, History};
 use crate::dice::Dice;
 use crate::harm::Harms;
+pub use crate::site::Site;
 use crate::{Promise, Record, Violation};
 
 /// No honest simulation comes near this many turns.
 const MOST_TURNS: u64 = 50_000_000;
-
-/// A machine.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Site {
-    /// Where the simulation is run from, and where no fault strikes.
-    Director,
-    Catalog,
-    Server(ServerId),
-    Aggregator(AggregatorId),
-    /// A compute node. Each lane of jobs has its own.
-    Node {
-        lane: usize,
-        node: usize,
-    },
-}
-
-impl fmt::Display for Site {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Director => write!(formatter, "director"),
-            Self::Catalog => write!(formatter, "catalog"),
-            Self::Server(id) => write!(formatter, "server{id}"),
-            Self::Aggregator(id) => write!(formatter, "aggregator{id}"),
-            Self::Node { lane, node } => write!(formatter, "node{lane}.{node}"),
-        }
-    }
-}
-
-impl Site {
-    fn address(self, port: u16) -> String {
-        format!("{self}:{port}")
-    }
-
-    fn parse(name: &str) -> Option<Self> {
-        if let Some((lane, node)) = name.strip_prefix("node").and_then(|n| n.split_once('.')) {
-            return Some(Self::Node { lane: lane.parse().ok()?, node: node.parse().ok()? });
-        }
-        let number = |prefix| name.strip_prefix(prefix)?.parse().ok();
-        let server = number("server").map(ServerId).map(Self::Server);
-        let aggregator = number("aggregator").map(AggregatorId).map(Self::Aggregator);
-        server.or(aggregator).or((name == "catalog").then_some(Self::Catalog))
-    }
-}
 
 pub struct World {
     pub dice: Dice,
@@ -186,6 +143,19 @@ impl World {
     /// Notes that the simulation has reached something worth reaching.
     pub fn count(&self, what: impl Into<String>) {
         self.record.lock().reached.insert(what.into());
+    }
+
+    /// Imposes `conditions` until the result is dropped. Frames that have arrived are kept.
+    pub fn impose(&self, conditions: &[Condition]) -> Vec<conditions::Imposed<'_>> {
+        self.receive_what_has_arrived();
+        conditions.iter().map(|condition| self.conditions.impose(*condition)).collect()
+    }
+
+    /// Ends the simulation as one that hangs, and names the processes on compute nodes.
+    pub fn report_hang(&self) {
+        let waiting = self.executor.living(|site| matches!(site, Site::Node { .. }));
+        let names: Vec<_> = waiting.iter().map(|process| &process.name).collect();
+        self.violate(Promise::Progress, format!("it hangs, with these processes alive: {names:?}"));
     }
 
     /// Replaces the latencies that were drawn, of frames and of disks.

@@ -13,11 +13,10 @@ use sheaf_local::Signal;
 use sheaf_net::Step;
 
 use super::FolderStage;
-use crate::campaign::Plan;
-use crate::campaign::faults::BREAK;
 use crate::campaign::jobs::{Run, Slot};
-use crate::campaign::stage::TRAPS;
-use crate::campaign::victim::{Trap, signal};
+use crate::campaign::plan::Plan;
+use crate::campaign::plan::TRAPS;
+use crate::campaign::victim::{BREAK, Trap, signal};
 use crate::record::{Fault, Harm, now};
 
 #[derive(Debug, Clone, Copy)]
@@ -79,7 +78,7 @@ impl FolderStage {
 
     /// Mostly short, but also nearly as long as a rank may be silent, or longer.
     fn draw_pause(&self, random: &mut Rng) -> Duration {
-        self.silence().mul_f64(match random.u8(..10) {
+        self.plan.silence().mul_f64(match random.u8(..10) {
             0 => 0.7 + random.f64() / 8.0,
             1 => 1.0 + random.f64(),
             _ => random.f64() / 8.0,
@@ -97,7 +96,7 @@ impl FolderStage {
         }
         let since = now();
         if let Some(step) = blow.step {
-            pids = Trap::set_in(&self.dir.join(TRAPS), &pids, step, blow.is_lethal)?.watch()?;
+            pids = Trap::set(&self.dir.join(TRAPS), &pids, step, blow.is_lethal)?.watch()?;
         }
         if pids.is_empty() {
             return Ok(false);
@@ -113,7 +112,7 @@ impl FolderStage {
             send(Signal::SIGSTOP);
             sleep(length);
             send(Signal::SIGCONT);
-            if length < self.silence() { Harm::Delay } else { Harm::Silence }
+            if length < self.plan.silence() { Harm::Delay } else { Harm::Silence }
         };
         let victim = format!("{:?}", Vec::from_iter(victims.iter().map(|(rank, _)| rank)));
         self.note(Fault { what: blow.name(), victim, since, run: Some(run.number), harm })?;

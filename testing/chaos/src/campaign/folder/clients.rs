@@ -14,8 +14,8 @@ use fastrand::Rng;
 use sheaf_local::Signal;
 
 use super::FolderStage;
-use crate::campaign::Plan;
 use crate::campaign::network::feed;
+use crate::campaign::plan::Plan;
 use crate::campaign::victim::{pause, signal};
 use crate::record::{Fault, Harm, now};
 

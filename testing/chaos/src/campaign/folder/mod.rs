@@ -8,10 +8,8 @@ mod blows;
 mod clients;
 mod onlooker;
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -27,8 +25,8 @@ use sheaf_net::os::{Location, Site};
 use self::blows::Blow;
 use self::clients::Clients;
 use super::jobs::{self, Errand, NODES, Run, Slot};
-use super::stage::{SILENCE, STALL, TRAPS, sheaf};
-use super::{Plan, RECORDS};
+use super::lanes::{self, Lane};
+use super::plan::{Plan, RECORDS, STALL, TRAPS};
 use crate::audit::{Auditor, eventually};
 use crate::record::{Event, Fault, Promise, Recorder};
 use crate::work::STRIDE;
@@ -62,7 +60,6 @@ impl FolderStage {
 
     /// Runs the jobs and the lanes until the plan is fulfilled, or one of them fails.
     fn rage(&self) -> Result<()> {
-        type Lane<'a> = Box<dyn Fn(&mut Rng) -> Result<()> + Send + 'a>;
         let mut lanes: Vec<Lane> = Vec::new();
         for (index, slot) in self.slots.iter().enumerate() {
             lanes.push(Box::new(move |random| self.run_job(index, random)));
@@ -74,22 +71,7 @@ impl FolderStage {
         if self.options.format == Format::Flat {
             lanes.push(Box::new(|random| self.look_on(random)));
         }
-        let repeat = |lane: Lane, mut random| {
-            while !self.is_over() {
-                lane(&mut random).inspect_err(|_| self.is_over.store(true, Relaxed))?;
-            }
-            Ok(())
-        };
-        let mut seeds = Rng::with_seed(self.plan.seed);
-        thread::scope(|scope| {
-            let lanes = lanes.into_iter().map(|lane| (lane, seeds.fork()));
-            let threads: Vec<_> =
-                lanes.map(|(lane, random)| scope.spawn(|| repeat(lane, random))).collect();
-            let watched = self.watch();
-            self.is_over.store(true, Relaxed);
-            let mut results = threads.into_iter().map(|it| it.join().expect("no lane panics"));
-            results.try_for_each(|result| result).and(watched)
-        })
+        lanes::run(lanes, self.plan.seed, &self.is_over, || self.watch())
     }
 
     /// Waits until every blow has hit, and there have been enough checkpoints.
@@ -139,10 +121,6 @@ impl FolderStage {
         self.is_over.load(Relaxed)
     }
 
-    fn silence(&self) -> Duration {
-        SILENCE / self.plan.haste
-    }
-
     fn note(&self, fault: Fault) -> Result<()> {
         self.auditor.recorder.note(Event::Fault(fault))
     }
@@ -156,37 +134,16 @@ impl FolderStage {
         let errand = Errand { reads: slot.reads, ranks, nodes, calls, lacks_a_rank: false };
         let run = self.start_run(index, &errand, random)?;
         *slot.run.lock() = Some(run);
-        let has_ended = || slot.run.lock().as_mut().is_some_and(Run::has_ended);
-        while !self.is_over() && !has_ended() {
-            thread::sleep(Duration::from_millis(50));
-        }
-        eventually(Promise::Progress, &format!("job {} ended", slot.name), has_ended)?;
-        slot.run.lock().take().map_or(Ok(()), Run::finish)
+        slot.finish_run(Duration::from_millis(50), || self.is_over())
     }
 
     fn start_run(&self, index: usize, errand: &Errand, random: &mut Rng) -> Result<Run> {
         let (slot, number) = (&self.slots[index], random.u32(1..).into());
         let whole = NodeRanks::whole("", errand.ranks, errand.nodes);
         let share = NodeRanks { job: slot.name.into(), location: None, ..whole };
-        let log = self.dir.join(format!("log/{}.log", slot.name));
-        let log = File::options().create(true).append(true).open(log)?;
-        let arguments = format!(
-            "chaos work --run {number} --file {} --calls {} --megabytes {} --rest 300",
-            slot.file, errand.calls, self.plan.megabytes
-        );
-        let silence = self.silence().as_secs_f64();
-        let ranks = share.start(|rank| {
-            let node = share.nodes.iter().position(|node| node == share.node(rank));
-            let store = self.clients.store(index + node.unwrap_or(0));
-            let mut command = sheaf(&self.plan, &self.dir, "");
-            command.args(arguments.split(' ')).args(errand.reads.then_some("--read"));
-            command.arg("--records").arg(self.dir.join(RECORDS));
-            command.envs(Location::Folder(store, self.options).to_variables());
-            command.env("SHEAF_SILENCE", silence.to_string());
-            command.env("SHEAF_LATENESS", (silence * 1.25).to_string());
-            command.stdin(Stdio::null()).stderr(log.try_clone().map_or(Stdio::null(), Stdio::from));
-            command
-        })?;
-        Ok(Run { number, share, ranks, doomed: BTreeSet::new() })
+        slot.start_run(&self.plan, &self.dir, errand, number, share, |command, node| {
+            let store = Location::Folder(self.clients.store(index + node), self.options);
+            command.args(["--rest", "300"]).envs(store.to_variables());
+        })
     }
 }

@@ -12,7 +12,7 @@ use sheaf_core::{Rank, Status};
 use sheaf_net::if_present;
 
 use super::FolderStage;
-use crate::campaign::RECORDS;
+use crate::campaign::plan::RECORDS;
 use crate::check::expected;
 use crate::layout::{Layout, Pattern, SIGNATURE};
 use crate::record::{Answer, Ask, Event, ONLOOKER, Promise, Recorder, Who, now};

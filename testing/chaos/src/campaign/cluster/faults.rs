@@ -13,10 +13,10 @@ use sheaf_core::{Rank, ServerId};
 use sheaf_local::{Process, Role, Signal};
 use sheaf_net::Step;
 
-use super::jobs::{Run, Slot};
-use super::network::{Direction, feed};
-use super::stage::Stage;
-use super::victim::{Trap, crawl, pause, signal};
+use super::Stage;
+use crate::campaign::jobs::{Run, Slot};
+use crate::campaign::network::{Direction, feed};
+use crate::campaign::victim::{BREAK, Trap, crawl, pause, signal};
 use crate::record::{Harm, now};
 
 #[derive(Debug, Clone, Copy)]
@@ -39,9 +39,6 @@ enum DiskBlow {
     Marked(&'static str),
 }
 
-/// After a rank's fault, so that the next is not part of the same silence. TCP takes up to a second
-/// to retransmit, and pings are up to a second apart.
-pub const BREAK: Duration = Duration::from_secs(2);
 const SERVER_STEPS: &[Step] = &[Step::ServerWriting, Step::ServerSealing, Step::Reclaiming];
 const AGGREGATOR_STEPS: &[Step] = &[Step::WindowFilled, Step::TaskDone];
 const DISK_BLOWS: [DiskBlow; 10] = [
@@ -115,8 +112,8 @@ impl Stage {
     ) -> Result<(Vec<u32>, f64)> {
         let since = now();
         let hit = match blow {
-            Blow::KillAt(step) => Trap::set(self, pids, step, true)?.watch()?,
-            Blow::PauseAt(step) => Trap::set(self, pids, step, false)?.watch()?,
+            Blow::KillAt(step) => Trap::set(&self.traps(), pids, step, true)?.watch()?,
+            Blow::PauseAt(step) => Trap::set(&self.traps(), pids, step, false)?.watch()?,
             _ => vec![pids[0]],
         };
         match (blow, &self.network) {
@@ -257,7 +254,7 @@ impl Stage {
             if random.u32(..3) == 0 { 1.0 - random.f64() / 8.0 } else { 1.6 * random.f64() };
         // A cut from the catalog matters only once it outlasts the lease, of 1.5 silences.
         let stretch = if matches!(blow, Blow::Cut(_, "catalog")) { 2.0 } else { 1.0 };
-        let length = self.silence().mul_f64(share * stretch);
+        let length = self.plan.silence().mul_f64(share * stretch);
         let struck = run.as_mut().map(|run| self.strike_run(run, blow, length, random.fork()));
         drop(run);
         sleep(BREAK);
@@ -268,7 +265,7 @@ impl Stage {
     pub fn cut_rank(&self, slot: &Slot, random: &mut Rng) -> Result<()> {
         sleep(BREAK.mul_f64(1.0 + random.f64()));
         let blow = self.draw_cut(random);
-        let length = self.silence().mul_f64(0.999 - random.f64() / 10.0);
+        let length = self.plan.silence().mul_f64(0.999 - random.f64() / 10.0);
         let mut run = slot.run.lock();
         run.as_mut().map_or(Ok(()), |run| self.strike_run(run, blow, length, random.fork()))
     }
@@ -298,7 +295,7 @@ impl Stage {
             _ if victims.is_empty() => return Ok(()),
             Blow::Kill | Blow::KillAt(_) => Harm::Death,
             Blow::Crawl => Harm::Delay,
-            _ if length < self.silence() => Harm::Delay,
+            _ if length < self.plan.silence() => Harm::Delay,
             // The job has a catalog and too few of a role, which is when a call must be refused.
             Blow::Cut(_, "aggregator") => Harm::Isolation,
             Blow::Cut(_, "server") if coordinates => Harm::Isolation,

@@ -7,9 +7,9 @@ use anyhow::Result;
 use fastrand::Rng;
 use sheaf_local::{Role, Signal};
 
+use super::Stage;
 use super::faults::{around, pick};
-use super::stage::Stage;
-use super::victim::signal;
+use crate::campaign::victim::signal;
 use crate::record::{Harm, now};
 
 #[derive(Debug, Clone, Copy)]
@@ -50,7 +50,7 @@ impl Stage {
         let possible: Vec<_> = possible.iter().copied().filter(has_victims).collect();
         let (since, outage) = (now(), pick(random, &possible));
         let what = self.inflict(outage, random)?;
-        let is_long = now() - since >= self.silence().as_secs_f64();
+        let is_long = now() - since >= self.plan.silence().as_secs_f64();
         let harm = match outage {
             Outage::Killed(Role::Catalog, _) | Outage::CatalogPaused if is_long => {
                 Harm::LongCatalogOutage

@@ -4,8 +4,12 @@
 //! own. Together they stay within what promise 7 covers: one server, one etcd member, and all
 //! aggregators but one. An outage goes beyond that, and has the stage to itself.
 
+mod drills;
+mod faults;
+mod load;
+mod outages;
+
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -17,18 +21,15 @@ use sheaf_core::{Cluster, timeouts};
 use sheaf_local::{LocalCluster, Process, Role, Shape, describe};
 
 use super::jobs::{self, Slot};
-use super::network::{self, Network};
-use super::{Plan, RECORDS};
+use super::lanes::{self, Lane};
+use super::network::Network;
+use super::plan::{Plan, RECORDS, STALL, TRAPS, sheaf};
 use crate::audit::Auditor;
 use crate::proc::peak_memory;
 use crate::record::{Event, Fault, Harm, Promise, Recorder, Time};
 use crate::work::STRIDE;
 
 const SERVERS: u16 = 7;
-pub const TRAPS: &str = "traps";
-pub const SILENCE: Duration = Duration::from_secs(20);
-/// In a run that goes on for this long without a new checkpoint, waiting for more is pointless.
-pub const STALL: Duration = Duration::from_secs(300);
 
 pub struct Stage {
     pub plan: Plan,
@@ -98,7 +99,6 @@ impl Stage {
 
     /// Runs the jobs and the lanes until the plan is fulfilled, or one of them fails.
     fn rage(&self) -> Result<()> {
-        type Lane<'a> = Box<dyn Fn(&mut Rng) -> Result<()> + Send + 'a>;
         let mut lanes: Vec<Lane> = vec![Box::new(|random| self.cause_outage(random))];
         let (aggregators, members) = (self.all(Role::Aggregator), self.all(Role::Catalog));
         let mut flocks = vec![self.all(Role::Server)];
@@ -116,31 +116,10 @@ impl Stage {
             lanes.push(Box::new(|random| self.run_job(slot, random)));
         }
 
-        let (mut seeds, fenced_before) =
-            (Rng::with_seed(self.plan.seed), self.auditor.fenced_writes());
-        thread::scope(|scope| {
-            let lanes = lanes.into_iter().map(|lane| (lane, seeds.fork()));
-            let threads: Vec<_> =
-                lanes.map(|(lane, random)| scope.spawn(|| self.repeat(lane, random))).collect();
-            let watched = self.watch();
-            self.is_over.store(true, Relaxed);
-            threads
-                .into_iter()
-                .try_for_each(|thread| thread.join().expect("no lane panics"))
-                .and(watched)
-        })?;
+        let fenced_before = self.auditor.fenced_writes();
+        lanes::run(lanes, self.plan.seed, &self.is_over, || self.watch())?;
         let fenced = self.auditor.fenced_writes() - fenced_before;
         self.auditor.recorder.count("writes refused as fenced, under faults at random", fenced)
-    }
-
-    fn repeat(&self, lane: impl Fn(&mut Rng) -> Result<()>, mut random: Rng) -> Result<()> {
-        while !self.is_over() {
-            lane(&mut random).inspect_err(|error| {
-                tracing::error!("{error:#}");
-                self.is_over.store(true, Relaxed);
-            })?;
-        }
-        Ok(())
     }
 
     /// Samples memory and counters, until there have been enough faults and checkpoints.
@@ -180,10 +159,6 @@ impl Stage {
 
     pub fn suspicion(&self) -> Duration {
         timeouts::suspect_after(&self.cluster.site().cluster)
-    }
-
-    pub fn silence(&self) -> Duration {
-        SILENCE / self.plan.haste
     }
 
     pub fn traps(&self) -> PathBuf {
@@ -250,14 +225,4 @@ fn describe_cluster(
     cluster.suspect_after /= f64::from(plan.haste);
     cluster.repair_after /= f64::from(plan.haste);
     Ok(cluster)
-}
-
-/// This program, on one of the machines of the cluster in `dir`.
-pub fn sheaf(plan: &Plan, dir: &Path, machine: &str) -> Command {
-    // Unlike its path, this stays the same program if it is rebuilt meanwhile.
-    let program = PathBuf::from(format!("/proc/{}/exe", std::process::id()));
-    let mut command =
-        if plan.no_partitions { Command::new(program) } else { network::on(machine, &program) };
-    command.env("SHEAF_TRAPS", dir.join(TRAPS));
-    command
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use sheaf_catalog::Snapshot;
 use sheaf_coordinator::{StoreClient, VerifyReport};
 use sheaf_core::message::server::Scrub;
 use sheaf_core::{Checkpoint, timeouts};
@@ -11,17 +12,17 @@ use sheaf_net::Host;
 use sheaf_server::format::Kind;
 use sheaf_store::{Reader, SegmentReader, Servers};
 
-use super::check_durability;
 use crate::Promise;
+use crate::check::{Image, check_durability};
 use crate::job::{Job, Script};
+use crate::operator::{recover, while_outdated};
 use crate::pattern::{File, Plan, Verb};
-use crate::scripted::recovery::{recover, while_outdated};
 use crate::world::World;
 
 /// How long the cluster has to put itself right.
 const CONVALESCENCE: Duration = Duration::from_secs(150);
 /// The lane of the jobs that are started here.
-const LANE: usize = 9;
+pub const LANE: usize = 9;
 
 pub async fn check_aftermath(world: &Arc<World>, host: &Host, files: &[File]) {
     let is_ruined = world.harms.is_ruinous();
@@ -35,7 +36,7 @@ pub async fn check_aftermath(world: &Arc<World>, host: &Host, files: &[File]) {
             check_durability(world, host, &oldest.file, oldest.attempt, world.now());
         }
     }
-    let read = |image: &Arc<super::history::Image>| {
+    let read = |image: &Arc<Image>| {
         Plan::whole(&world.dice, &image.file, Verb::Load(Some(image.number)), image.size())
     };
     Job::start(world, LANE, Script::Fixed(images.iter().map(read).collect())).ended().await;
@@ -66,12 +67,7 @@ async fn examine(
     client: &StoreClient,
 ) -> Result<(), Box<dyn std::error::Error>> {
     let (servers, snapshot) = (Servers::new(host, &world.cluster, 0, 1), world.snapshot(host));
-    if let Some(open) = snapshot.open.first() {
-        return Err(format!("attempt {} is open", open.id).into());
-    }
-    if let Some(draft) = snapshot.files.keys().find(|name| name.draft_owner().is_some()) {
-        return Err(format!("{draft} is left over").into());
-    }
+    require_nothing_open(&snapshot)?;
     let degraded = client.degraded_bytes().await?;
     if degraded > 0 {
         world.count("repaired");
@@ -98,6 +94,17 @@ async fn examine(
     }
     for server in &world.cluster.servers {
         servers.ask(server.id, Scrub(Vec::new())).await.ok_or("a server is down")?;
+    }
+    Ok(())
+}
+
+/// Fails if the catalog still has an open attempt or a draft.
+pub fn require_nothing_open(snapshot: &Snapshot) -> Result<(), String> {
+    if let Some(open) = snapshot.open.first() {
+        return Err(format!("attempt {} is open", open.id));
+    }
+    if let Some(draft) = snapshot.files.keys().find(|name| name.draft_owner().is_some()) {
+        return Err(format!("{draft} is left over"));
     }
     Ok(())
 }

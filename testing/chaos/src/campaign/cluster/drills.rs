@@ -7,11 +7,11 @@ use sheaf_core::Rank;
 use sheaf_local::{Role, Signal};
 use sheaf_net::Step;
 
-use super::jobs::{Errand, Run};
-use super::network::Direction;
-use super::stage::Stage;
-use super::victim::{Trap, signal};
+use super::Stage;
 use crate::audit::eventually;
+use crate::campaign::jobs::{Errand, Run};
+use crate::campaign::network::Direction;
+use crate::campaign::victim::{Trap, signal};
 use crate::record::{Harm, Promise, now};
 
 impl Stage {
@@ -44,7 +44,7 @@ impl Stage {
     /// nonetheless, every process is killed, and another server's disk is lost.
     fn lose_everything_after_a_success(&self) -> Result<()> {
         let (since, servers) = (now(), self.all(Role::Server));
-        let trap = Trap::set(self, &[self.pid(servers[1])?], Step::ServerSealing, true)?;
+        let trap = Trap::set(&self.traps(), &[self.pid(servers[1])?], Step::ServerSealing, true)?;
         self.start_saving()?.finish()?;
         trap.lift()?;
         self.kill(&self.cluster.processes())?;
@@ -61,13 +61,13 @@ impl Stage {
         let mut run = self.start_saving()?;
         let pids: Vec<_> = run.living().iter().map(|(_, pid)| *pid).collect();
         // Loads are decided too, but only a save is confirmed.
-        let trap = Trap::set(self, &pids, Step::Confirmed, false)?;
+        let trap = Trap::set(&self.traps(), &pids, Step::Confirmed, false)?;
         eventually(Promise::Progress, "the save was confirmed", || {
             trap.has_sprung() || run.has_ended()
         })?;
         let coordinator = trap.lift()?;
         let (since, number) = (now(), run.number);
-        let trap = Trap::set(self, &coordinator, Step::Decided, true)?;
+        let trap = Trap::set(&self.traps(), &coordinator, Step::Decided, true)?;
         coordinator.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
         run.doomed.extend(run.share.each_rank());
         run.finish()?;
@@ -87,7 +87,7 @@ impl Stage {
         let Some(network) = &self.network else { return Ok(()) };
         let mut run = self.start_saving()?;
         let pids: Vec<_> = run.living().iter().map(|(_, pid)| *pid).collect();
-        let trap = Trap::set(self, &pids, Step::Written, false)?;
+        let trap = Trap::set(&self.traps(), &pids, Step::Written, false)?;
         eventually(Promise::Progress, "the save was written", || {
             trap.has_sprung() || run.has_ended()
         })?;
@@ -98,7 +98,7 @@ impl Stage {
         let (since, number) = (now(), run.number);
         network.cut(&machine, "catalog", Direction::Both)?;
         coordinator.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
-        thread::sleep(self.silence() * 2);
+        thread::sleep(self.plan.silence() * 2);
         network.heal(&machine)?;
         run.finish()?;
         self.note_drill("coordinator without a catalog", since, Some(number), Harm::NoCatalog)
@@ -111,7 +111,7 @@ impl Stage {
         let mut ranks = run.living();
         ranks.retain(|(rank, _)| run.machine(*rank) != run.machine(Rank(0)));
         let pids: Vec<_> = ranks.iter().map(|(_, pid)| *pid).collect();
-        let trap = Trap::set(self, &pids, Step::WindowFilled, false)?;
+        let trap = Trap::set(&self.traps(), &pids, Step::WindowFilled, false)?;
         eventually(Promise::Progress, "a window was filled", || {
             trap.has_sprung() || run.has_ended()
         })?;
@@ -129,7 +129,7 @@ impl Stage {
     fn wake_the_replaced(&self) -> Result<()> {
         let (since, aggregators) = (now(), self.all(Role::Aggregator));
         let pids = aggregators[1..].iter().map(|one| self.pid(*one)).collect::<Result<Vec<_>>>()?;
-        let trap = Trap::set(self, &pids, Step::WindowFilled, false)?;
+        let trap = Trap::set(&self.traps(), &pids, Step::WindowFilled, false)?;
         self.start_saving()?.finish()?;
         let (sleepers, before) = (trap.lift()?, self.auditor.fenced_writes());
         sleepers.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
