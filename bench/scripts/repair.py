@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a job's saves before, during and after the repair of another file, on one machine.
 
-A server is replaced by an empty one, and the job starts once the keeper has begun to repair, so its
+A server is replaced by an empty one, and the job starts once maintenance has begun to repair, so its
 first save meets a repair that found the cluster idle. Each line lists `start+duration` in seconds.
 """
 
@@ -44,7 +44,7 @@ def replace_a_server():
 
 
 def await_event(event):
-    """The time at which a keeper first logged this."""
+    """The time at which maintenance first logged this."""
     deadline = time.time() + 120
     while time.time() < deadline:
         for log in Path(folder, "log").glob("server-*.log"):
@@ -52,7 +52,7 @@ def await_event(event):
                 if f'"event":"{event}"' in line:
                     return datetime.fromisoformat(json.loads(line)["timestamp"]).timestamp()
         time.sleep(0.05)
-    raise SystemExit(f"no keeper logged {event}")
+    raise SystemExit(f"no server logged {event}")
 
 
 def show(name, spans, origin=None):

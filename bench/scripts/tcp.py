@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Bare TCP between machines: the limit that the plain yardstick is held against.
+"""Bare TCP between machines: the limit that the plain baseline is held against.
 
   on each server:         tcp.py sink HOST:PORT
   on every node at once:  tcp.py send BYTES HOST:PORT...
@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Thread
 
 BLOCK = 1 << 20
-PATIENCE = 60
+TIMEOUT = 60
 
 
 def endpoint(address):
@@ -34,7 +34,7 @@ def drain(connection):
 
 def sink(address):
     with socket.create_server(endpoint(address), backlog=1024) as listener:
-        listener.settimeout(PATIENCE)
+        listener.settimeout(TIMEOUT)
         try:
             while True:
                 Thread(target=drain, args=[listener.accept()[0]]).start()

@@ -70,10 +70,10 @@ class Compiled(ClusterTest):
         colours = np.unique(matplotlib.image.imread(self.folder / "heat.png").reshape(-1, 4), axis=0)
         self.assertGreater(len(colours), 200)
 
-    def test_the_module_keeps_its_contract(self):
-        source = REPOSITORY / "bindings/tests/contract.f90"
-        self.succeeds(f"gfortran {FLAGS} {source} {LIBRARY} -o contract")
-        self.assertEqual(self.succeeds("sheaf run -n 3 --nodes 2 -- ./contract"), "")
+    def test_the_module_works_as_documented(self):
+        source = REPOSITORY / "bindings/tests/interface.f90"
+        self.succeeds(f"gfortran {FLAGS} {source} {LIBRARY} -o interface")
+        self.assertEqual(self.succeeds("sheaf run -n 3 --nodes 2 -- ./interface"), "")
         listed = [(one["name"], one["element"], one["shape"]) for one in self.newest("f")["arrays"]]
         scalars = ["complex128", "complex64", "float32", "float64", "int64"]
         expected = [(name, name, []) for name in scalars] + [

@@ -22,12 +22,12 @@ int main(void) {
 
     REFUSED(sheaf_wait(job), "no save has begun");
     EXPECT(sheaf_save(job, "f", 1, &good, 1) == SHEAF_OK);
-    for (int flaw = 0; flaw < 6; flaw++) {
-        const sheaf_array *array = rank == 1 ? &bad[flaw] : &good;
-        REFUSED(sheaf_save(job, "f", 2, array, 1), words[flaw]);
-        REFUSED(sheaf_load(job, "f", &number, array, 1), words[flaw]);
-        EXPECT(sheaf_begin_save(job, "f", 2, array, 1, flaw % 2) == SHEAF_OK);
-        REFUSED(sheaf_wait(job), words[flaw]);
+    for (int mistake = 0; mistake < 6; mistake++) {
+        const sheaf_array *array = rank == 1 ? &bad[mistake] : &good;
+        REFUSED(sheaf_save(job, "f", 2, array, 1), words[mistake]);
+        REFUSED(sheaf_load(job, "f", &number, array, 1), words[mistake]);
+        EXPECT(sheaf_begin_save(job, "f", 2, array, 1, mistake % 2) == SHEAF_OK);
+        REFUSED(sheaf_wait(job), words[mistake]);
     }
     REFUSED(sheaf_load(job, "f", rank == 2 ? NULL : &number, &good, 1), "rank 2");
     sheaf_array whole = good;

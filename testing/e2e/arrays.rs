@@ -150,7 +150,7 @@ pub fn a_pinned_checkpoint_is_read_or_has_expired() {
         let read = |job: &mut Job| {
             let mut bytes = [0; 4];
             let outcome = job.read_pinned(&pinned, &[Piece { offset: 0, length: 4 }], &mut bytes);
-            (outcome.err().map(|failure| failure.status), i32::from_ne_bytes(bytes))
+            (outcome.err().map(|error| error.status), i32::from_ne_bytes(bytes))
         };
         save(job, 2, 22);
         assert_eq!(read(job), (None, 11));

@@ -46,11 +46,11 @@ in_both_formats! {
         bad_reads;
     c_program:
         the_example_carries_on_where_it_stopped_on_any_number_of_ranks,
-        the_interface_keeps_its_contract,
+        the_interface_works_as_documented,
         the_interface_works_in_exit_handlers_and_destructors,
         logging_leaves_no_colours_in_a_file_and_survives_a_broken_pipe,
         the_example_of_arrays_restarts_on_another_grid,
-        arrays_and_the_background_keep_their_contract,
+        arrays_and_background_saves_work_as_documented,
         a_job_spans_launchers,
         survivors_learn_that_a_rank_died_and_the_name_serves_again,
         other_launchers_variables_are_understood,

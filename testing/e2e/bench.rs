@@ -72,7 +72,7 @@ fn an_emitted_workload_is_replayed_from_mapped_buffers() {
 }
 
 #[test]
-fn yardsticks_pay_for_what_they_do() {
+fn baselines_pay_for_what_they_do() {
     let command =
         format!("bench --json --dir . --bytes 3MB {SMALL} --method unaligned,independent,plain");
     let lines = succeeds(&mut sheaf(SCRATCH.as_ref(), &command));
@@ -126,10 +126,10 @@ fn machines_share_a_job_and_the_first_reports() {
 }
 
 #[test]
-fn a_struck_process_is_brought_back() {
+fn a_process_is_brought_back_after_its_fault() {
     let rig = Rig::new();
     let faults = "--fault kill-aggregator,kill-server --fault-after 0";
     let series = rig.json(&format!("bench --bytes 64MB {SMALL} {faults}"));
     assert_eq!(calls(&series).iter().filter(|call| call["fault"].is_string()).count(), 4);
-    assert!(rig.processes().into_iter().all(|process| rig.life(process).is_some()));
+    assert!(rig.processes().into_iter().all(|process| rig.instance(process).is_some()));
 }

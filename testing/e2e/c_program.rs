@@ -47,8 +47,8 @@ pub fn the_example_carries_on_where_it_stopped_on_any_number_of_ranks() {
 }
 
 #[test]
-pub fn the_interface_keeps_its_contract() {
-    let rig = rig_with("testing/e2e/contract.c");
+pub fn the_interface_works_as_documented() {
+    let rig = rig_with("testing/e2e/interface.c");
     assert_eq!(succeeds(&mut rig.sheaf("run -n 6 --nodes 3 -- ./program")), "");
 }
 
@@ -63,12 +63,12 @@ pub fn the_interface_works_in_exit_handlers_and_destructors() {
 
 #[test]
 pub fn logging_leaves_no_colours_in_a_file_and_survives_a_broken_pipe() {
-    let rig = rig_with("testing/e2e/contract.c");
+    let rig = rig_with("testing/e2e/interface.c");
     let output = rig.sheaf("run -n 6 --nodes 3 -- ./program").output().unwrap();
     let log = String::from_utf8(output.stderr).unwrap();
     assert!(log.contains("ERROR") && !log.contains('\x1b'), "{log}");
 
-    let rig = rig_with("testing/e2e/contract.c");
+    let rig = rig_with("testing/e2e/interface.c");
     let (_, unread) = std::io::pipe().unwrap();
     let status = rig.sheaf("run -n 6 --nodes 3 -- ./program").stderr(unread).status().unwrap();
     assert!(status.success(), "{status}");
@@ -88,13 +88,13 @@ pub fn the_example_of_arrays_restarts_on_another_grid() {
 }
 
 #[test]
-pub fn arrays_and_the_background_keep_their_contract() {
+pub fn arrays_and_background_saves_work_as_documented() {
     let rig = rig_with("testing/e2e/arrays.c");
     assert_eq!(succeeds(&mut rig.sheaf("run -n 3 --nodes 2 -- ./program")), "");
 }
 
 #[test]
-fn dimensions_and_attributes_keep_their_contract() {
+fn dimensions_and_attributes_work_as_documented() {
     let rig = rig_with("testing/e2e/metadata.c");
     assert_eq!(succeeds(&mut rig.sheaf("run -n 3 --nodes 2 -- ./program")), "");
 }
@@ -111,7 +111,7 @@ pub fn a_job_spans_launchers() {
 
 #[test]
 pub fn survivors_learn_that_a_rank_died_and_the_name_serves_again() {
-    let rig = rig_with("testing/e2e/contract.c");
+    let rig = rig_with("testing/e2e/interface.c");
     for victim in [0, 2, 3] {
         let mut run = rig.sheaf(&format!("run -n 6 --nodes 3 --job j -- ./program {victim}"));
         let output = run.output().unwrap();

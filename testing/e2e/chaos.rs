@@ -1,6 +1,6 @@
 //! `sheaf chaos` finds no promise broken, unless the build is told to break one.
 //!
-//! The drills and the deliberate flaws exist only in debug builds.
+//! The drills and the injected bugs exist only in debug builds.
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -91,13 +91,13 @@ fn keeps_every_promise_in(arguments: &str, findings: &[&str]) {
 
 /// A missing sync of data or of a folder is not here: only a loss of power shows it.
 #[test]
-#[cfg_attr(not(debug_assertions), ignore = "only a debug build has flaws")]
-fn the_drills_catch_each_flaw_that_a_process_can_show() {
-    let drill = |flaw, finding| {
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has injected bugs")]
+fn the_drills_catch_each_injected_bug_that_a_process_can_show() {
+    let drill = |bug, finding| {
         let (mut command, _scratch) = chaos("--faults 0 --checkpoints 0 --no-partitions");
-        let output = command.env("SHEAF_INJECTED_BUG", flaw).output().unwrap();
+        let output = command.env("SHEAF_INJECTED_BUG", bug).output().unwrap();
         mentions(&String::from_utf8_lossy(&output.stdout), &[finding]);
-        assert_eq!(output.status.success(), flaw == "none", "{flaw}: {output:?}");
+        assert_eq!(output.status.success(), bug == "none", "{bug}: {output:?}");
     };
     std::thread::scope(|scope| {
         scope.spawn(|| drill("none", "coordinator killed after its commit"));
@@ -108,7 +108,8 @@ fn the_drills_catch_each_flaw_that_a_process_can_show() {
     });
 }
 
-/// On a cluster it breaks in the maintenance server, and in a folder in a job's first rank.
+/// On a cluster the invariant breaks in the maintenance server, and in a folder in a job's first
+/// rank.
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "only a debug build has injected bugs")]
 fn a_broken_invariant_fails_the_run_although_no_rank_sees_the_error() {
@@ -177,7 +178,7 @@ fn the_audit_does_without_a_server_only_if_that_is_gone() {
 }
 
 #[test]
-#[cfg_attr(not(debug_assertions), ignore = "only a debug build has flaws")]
+#[cfg_attr(not(debug_assertions), ignore = "only a debug build has injected bugs")]
 fn an_audit_that_finds_a_promise_broken_fails_and_records_it() {
     let rig = Rig::new();
     succeeds(&mut rig.sheaf("down ."));

@@ -5,7 +5,7 @@ use std::sync::Barrier;
 
 use sheaf::Job;
 use sheaf_core::{Checkpoint, Status};
-use sheaf_local::{CLUSTER_FILE, NodeRanks, Role, Shape};
+use sheaf_local::{CLUSTER_FILE, ClusterShape, NodeRanks, Role};
 use sheaf_net::os::Keys;
 
 use crate::image::{Image, piece, whole};
@@ -15,7 +15,7 @@ const SIZE: u64 = 32 * MIB;
 
 #[test]
 pub fn old_numbers_expire_and_unused_ones_were_never_committed() {
-    let rig = Rig::shaped(Shape { keep: 3, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { keep: 3, ..ClusterShape::default() });
     let images = [10, 20, 30, 40, 50].map(|number| rig.save_whole("f", number, MIB));
     let load = |number, image| rig.load("f", Some(number), &whole(MIB, 2), image);
     for expired in &images[..2] {
@@ -49,7 +49,7 @@ fn space_follows_what_is_kept() {
 
 #[test]
 pub fn inherited_bytes_outlive_the_checkpoint_that_wrote_them() {
-    let rig = Rig::shaped(Shape { keep: 1, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { keep: 1, ..ClusterShape::default() });
     let (first, rest) = (rig.save_whole("f", 1, SIZE), vec![vec![piece(5, 10)]]);
     rig.save("f", 2, SIZE, &rest).unwrap();
     // Once this is gone, reclaiming has had its chance to take too much.

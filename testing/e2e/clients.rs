@@ -16,7 +16,7 @@ use crate::folder::FORMATS;
 use crate::image::{Image, piece, whole};
 use crate::rig::*;
 
-/// The client that is harmed. Tests look at their folders through client 0.
+/// The client that is killed or paused. Tests look at their folders through client 0.
 const VICTIM: usize = 1;
 const SIZE: u64 = 40 * MIB;
 
@@ -77,9 +77,9 @@ impl Saver {
     }
 }
 
-/// Does `harm` while four jobs save: in both formats, with the coordinator on the victim and not.
-/// Gives the outcomes of all their calls.
-fn save_through(harm: impl FnOnce()) -> Vec<Outcome> {
+/// Injects `fault` while four jobs save: in both formats, with the coordinator on the victim and
+/// not. Returns the outcomes of all their calls.
+fn save_through(fault: impl FnOnce()) -> Vec<Outcome> {
     let saver = |format, first_client| {
         let rig = Rig::folder_keeping(format, 0);
         Saver { rig, first_client, calls: AtomicU64::new(0) }
@@ -90,7 +90,7 @@ fn save_through(harm: impl FnOnce()) -> Vec<Outcome> {
         let jobs: Vec<_> =
             savers.iter().map(|it| scope.spawn(|| it.save_until(&is_over))).collect();
         eventually("all have saved", || savers.iter().all(|it| it.calls.load(SeqCst) > 0));
-        harm();
+        fault();
         is_over.store(true, SeqCst);
         jobs.into_iter().map(|job| job.join().unwrap()).collect()
     });

@@ -8,7 +8,7 @@ use std::{fs, thread};
 
 use serde_json::Value;
 use sheaf_core::cluster::{CatalogKind, Model};
-use sheaf_local::{Life, LocalCluster, Process, Role, Signal, State};
+use sheaf_local::{Instance, LocalCluster, Process, ProcessState, Role, Signal};
 use tempfile::TempDir;
 
 use crate::rig::*;
@@ -36,8 +36,8 @@ impl Drop for Folder {
     }
 }
 
-fn lives(cluster: &LocalCluster) -> BTreeMap<Process, Life> {
-    cluster.processes().into_iter().filter_map(|one| Some((one, cluster.life(one)?))).collect()
+fn instances(cluster: &LocalCluster) -> BTreeMap<Process, Instance> {
+    cluster.processes().into_iter().filter_map(|one| Some((one, cluster.instance(one)?))).collect()
 }
 
 fn entry(status: &Value, process: Process) -> &Value {
@@ -46,9 +46,9 @@ fn entry(status: &Value, process: Process) -> &Value {
 }
 
 fn pause(cluster: &LocalCluster, process: Process) {
-    let life = cluster.life(process).unwrap();
-    life.signal(Signal::SIGSTOP).unwrap();
-    eventually("it is paused", || life.state() == State::Paused);
+    let instance = cluster.instance(process).unwrap();
+    instance.signal(Signal::SIGSTOP).unwrap();
+    eventually("it is paused", || instance.state() == ProcessState::Paused);
 }
 
 #[test]
@@ -63,11 +63,11 @@ fn up_makes_what_it_is_asked_for_and_down_stops_it() {
 
     let status: Value = serde_json::from_str(&folder.run("status --json --cluster .")).unwrap();
     assert_eq!(status["degraded_bytes"], 0);
-    let running = lives(&cluster);
+    let running = instances(&cluster);
     assert_eq!(running.len(), 6);
-    for (process, life) in &running {
+    for (process, instance) in &running {
         let entry = entry(&status, *process);
-        assert_eq!((&entry["up"], &entry["pid"]), (&true.into(), &life.pid().into()));
+        assert_eq!((&entry["up"], &entry["pid"]), (&true.into(), &instance.pid().into()));
         assert!(entry["address"].as_str().unwrap().starts_with("127.0.0.1:"));
         let dir = entry["dir"].as_str().map(Path::new);
         let has_dir = dir.is_some_and(|dir| dir.is_absolute() && dir.is_dir());
@@ -77,7 +77,7 @@ fn up_makes_what_it_is_asked_for_and_down_stops_it() {
 
     pause(&cluster, Role::Server.number(1));
     mentions(&folder.run("down ."), &["Stopped 6"]);
-    assert!(running.values().all(|life| life.state() == State::Dead));
+    assert!(running.values().all(|instance| instance.state() == ProcessState::Dead));
     mentions(&folder.run("down ."), &["Stopped 0"]);
 }
 
@@ -86,7 +86,7 @@ fn up_starts_only_what_has_died() {
     let rig = Rig::new();
     let [killed, emptied, paused] = [1, 2, 3].map(|id| Role::Server.number(id));
     let zombie = Role::Aggregator.number(0);
-    let before = lives(&rig);
+    let before = instances(&rig);
     pause(&rig, paused);
     fs::remove_dir_all(rig.folder(emptied)).unwrap();
     before[&zombie].signal(Signal::SIGKILL).unwrap();
@@ -98,11 +98,11 @@ fn up_starts_only_what_has_died() {
     assert_eq!(entry(&status, paused)["pid"], before[&paused].pid());
 
     mentions(&succeeds(&mut rig.sheaf("up .")), &["Started 3 of 15"]);
-    let after = lives(&rig);
+    let after = instances(&rig);
     let changed: Vec<_> =
         rig.processes().into_iter().filter(|it| before[it] != after[it]).collect();
     assert_eq!(changed, [killed, emptied, zombie]);
-    assert_eq!(after[&paused].state(), State::Paused);
+    assert_eq!(after[&paused].state(), ProcessState::Paused);
     let status = rig.json("status");
     assert!(changed.iter().all(|process| entry(&status, *process)["up"] == true));
 }
@@ -210,7 +210,7 @@ fn init_hides_the_key_and_nothing_else() {
 #[test]
 fn roles_run_in_the_foreground_in_any_order() {
     let folder = Folder::new();
-    let shape = sheaf_local::Shape { servers: 3, aggregators: 1, ..Default::default() };
+    let shape = sheaf_local::ClusterShape { servers: 3, aggregators: 1, ..Default::default() };
     let file = shape.on_loopback(folder.0.path()).unwrap();
     sheaf_local::write_site(folder.0.path(), &file, |_| Ok(())).unwrap();
     let roles = [

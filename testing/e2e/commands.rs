@@ -1,10 +1,10 @@
-//! `sheaf ls`, `rm` and `demo`, and the manners of every command.
+//! `sheaf ls`, `rm` and `demo`, and the conventions that every command follows.
 
 use std::fs;
 
 use serde_json::json;
 use sheaf_core::cluster::CatalogKind;
-use sheaf_local::{Role, Shape};
+use sheaf_local::{ClusterShape, Role};
 use sheaf_net::os::Keys;
 
 use crate::image::piece;
@@ -49,20 +49,25 @@ fn commands_fail_when_there_is_no_cluster_to_ask() {
 #[test]
 fn commands_fail_with_another_clusters_key() {
     for catalog in [CatalogKind::Embedded, CatalogKind::Etcd] {
-        let rig = Rig::shaped(Shape { servers: 3, aggregators: 1, catalog, ..Shape::default() });
+        let rig = Rig::shaped(ClusterShape {
+            servers: 3,
+            aggregators: 1,
+            catalog,
+            ..ClusterShape::default()
+        });
         Keys::generate(&rig.dir().join("other/secret")).unwrap();
         fs::copy(&rig.site().path, rig.dir().join("other/cluster.toml")).unwrap();
-        let refusal = |command| fails(&mut rig.sheaf(&format!("{command} --cluster other")));
+        let error = |command| fails(&mut rig.sheaf(&format!("{command} --cluster other")));
         for command in ["ls", "rm f", "verify f", "export f out", "import cluster.toml f"] {
-            mentions(&refusal(command), &["does not accept this key"]);
+            mentions(&error(command), &["does not accept this key"]);
         }
         for command in ["status", "status --json", "top"] {
-            mentions(&refusal(command), &["refuses the key", "other/secret"]);
+            mentions(&error(command), &["refuses the key", "other/secret"]);
         }
 
         let members = rig.processes().into_iter().filter(|one| one.role == Role::Catalog);
         members.for_each(|member| rig.kill(member).unwrap());
-        mentions(&refusal("status"), &["refuses the key"]);
+        mentions(&error("status"), &["refuses the key"]);
     }
 }
 
@@ -79,8 +84,8 @@ fn every_command_has_help_with_an_example() {
 #[test]
 fn the_demo_checks_every_byte_and_leaves_nothing() {
     let folder = tempfile::tempdir_in(SCRATCH).unwrap();
-    let story = succeeds(sheaf(folder.path(), "demo").env("TMPDIR", folder.path()));
-    mentions(&story, &["Kill an aggregator", "Every byte came back"]);
+    let printed = succeeds(sheaf(folder.path(), "demo").env("TMPDIR", folder.path()));
+    mentions(&printed, &["Kill an aggregator", "Every byte came back"]);
     assert_eq!(folder.path().read_dir().unwrap().count(), 0);
 
     let processes = fs::read_dir("/proc").unwrap().flatten();

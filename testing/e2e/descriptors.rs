@@ -24,8 +24,8 @@ fn ending(mut rank: Child) -> (i32, String) {
     let log = rank.stderr.take().unwrap();
     let log = std::thread::spawn(|| std::io::read_to_string(log).unwrap());
     eventually("the rank ends", || rank.try_wait().unwrap().is_some());
-    let last_words = log.join().unwrap().lines().last().unwrap_or_default().to_owned();
-    (rank.wait().unwrap().code().unwrap(), last_words)
+    let log_tail = log.join().unwrap().lines().last().unwrap_or_default().to_owned();
+    (rank.wait().unwrap().code().unwrap(), log_tail)
 }
 
 #[test]

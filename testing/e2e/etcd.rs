@@ -1,12 +1,12 @@
 //! The same cluster, with three etcd members as its catalog.
 
 use sheaf_core::cluster::CatalogKind;
-use sheaf_local::{LocalCluster, Role, Shape, Signal};
+use sheaf_local::{ClusterShape, LocalCluster, Role, Signal};
 
 use crate::rig::*;
 
 fn rig() -> Rig {
-    Rig::shaped(Shape { catalog: CatalogKind::Etcd, ..Shape::default() })
+    Rig::shaped(ClusterShape { catalog: CatalogKind::Etcd, ..ClusterShape::default() })
 }
 
 #[test]
@@ -17,7 +17,7 @@ fn any_one_member_may_be_dead_or_paused() {
         rig.expect("f", &rig.save_whole("f", u64::from(id) + 1, 3 * MIB));
         assert_eq!(rig.up().unwrap(), [Role::Catalog.number(id)]);
     }
-    rig.life(Role::Catalog.number(0)).unwrap().signal(Signal::SIGSTOP).unwrap();
+    rig.instance(Role::Catalog.number(0)).unwrap().signal(Signal::SIGSTOP).unwrap();
     rig.expect("f", &rig.save_whole("f", 4, 3 * MIB));
 }
 

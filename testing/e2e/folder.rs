@@ -113,15 +113,15 @@ fn damage_is_never_read() {
         file.write_all_at(&[byte[0] ^ 1], 70_000).unwrap();
     };
     let open = |path| File::options().read(true).write(true).open(path).unwrap();
-    let harms: [&dyn Fn(PathBuf); 3] =
+    let faults: [&dyn Fn(PathBuf); 3] =
         [&|path| flip(open(path)), &|path| open(path).set_len(100).unwrap(), &|path| {
             fs::remove_dir_all(path.parent().unwrap()).unwrap()
         }];
-    for (format, harm) in FORMATS.into_iter().flat_map(|it| harms.map(|harm| (it, harm))) {
+    for (format, fault) in FORMATS.into_iter().flat_map(|it| faults.map(|fault| (it, fault))) {
         let rig = rig(format);
         let image = rig.save_whole("f", 1, SIZE);
         succeeds(&mut rig.sheaf("verify f"));
-        harm(largest_data_file(&rig));
+        fault(largest_data_file(&rig));
         refused(rig.load("f", None, &whole(SIZE, 3), &image), Status::Corrupt);
         mentions(&fails(&mut rig.sheaf("verify f")), &["damaged"]);
         rig.expect("f", &rig.save_whole("f", 2, SIZE));

@@ -18,7 +18,7 @@ use sheaf_net::os::{Keys, Runtime, Site};
 use crate::bad_folders::Setup;
 use crate::folder::FORMATS;
 use crate::rig::*;
-use crate::strangers::{Door, answers};
+use crate::strangers::{Socket, answers};
 
 #[test]
 fn only_leaders_touch_the_folder() {
@@ -80,13 +80,13 @@ fn only_the_run_gets_through_its_ports_and_only_its_user_through_its_sockets() {
         job_files().iter().all(|file| !left_over.contains(file)) && secrets(&site, &job).len() == 1
     });
     let ours = Keys::from_secret(&secrets(&site, &job)[0]);
-    let doors = Door::all_of(root.children().values().next().unwrap().id());
-    assert_eq!(doors.len(), 3);
-    for door in &doors {
-        let opened_by = [&ours, &old, &site.keys].map(|keys| door.answers(&keys.client_config()));
-        match door {
-            Door::Port(_) => assert_eq!(opened_by, [true, false, false]),
-            Door::Local(name) => {
+    let sockets = Socket::all_of(root.children().values().next().unwrap().id());
+    assert_eq!(sockets.len(), 3);
+    for socket in &sockets {
+        let opened_by = [&ours, &old, &site.keys].map(|keys| socket.answers(&keys.client_config()));
+        match socket {
+            Socket::Port(_) => assert_eq!(opened_by, [true, false, false]),
+            Socket::Local(name) => {
                 assert_eq!(opened_by, [false, false, true]);
                 let connect = || Box::new(connected_by_another_user(name)) as _;
                 assert!(!answers(connect, &site.keys.client_config()));
@@ -94,7 +94,7 @@ fn only_the_run_gets_through_its_ports_and_only_its_user_through_its_sockets() {
         }
     }
 
-    // A file that others could read, or could have planted, is not believed.
+    // A file that others could read, or could have planted, is not trusted.
     let file = job_files().remove(0);
     assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     for (mode, believed) in [(0o640, 0), (0o600, 1)] {

@@ -12,7 +12,7 @@ use nix::sys::statvfs::statvfs;
 use sheaf_catalog::{Ledger, Selector, Swap};
 use sheaf_core::cluster::CatalogKind;
 use sheaf_core::{AttemptId, Call, Checkpoint, RunId, Status};
-use sheaf_local::{LocalCluster, Role, Shape};
+use sheaf_local::{ClusterShape, LocalCluster, Role};
 use sheaf_net::os::Runtime;
 
 use crate::image::{Image, whole};
@@ -49,7 +49,7 @@ pub fn fill_disk(rig: &Rig) -> PathBuf {
 fn assert_all_alive(rig: &Rig) {
     for process in rig.processes() {
         let log = || fs::read_to_string(rig.log_file(process)).unwrap();
-        assert!(rig.life(process).is_some(), "{process} has ended: {}", log());
+        assert!(rig.instance(process).is_some(), "{process} has ended: {}", log());
     }
 }
 
@@ -62,10 +62,10 @@ fn remove_and_save(rig: &Rig, file: &str, size: u64) {
 
 /// Saves `size` bytes again and again, each time to a new file, until that is refused.
 fn fill_with_checkpoints(catalog: CatalogKind, size: u64) {
-    let rig = Rig::shaped(Shape { catalog, servers: 10, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { catalog, servers: 10, ..ClusterShape::default() });
     let (first, layout) = (rig.save_whole("first", 1, size), whole(size, 4));
     let mut least_free = u64::MAX;
-    let refusal = thread::scope(|scope| {
+    let error = thread::scope(|scope| {
         let saving =
             scope.spawn(|| (0..).find_map(|n| rig.save(&format!("f{n}"), 1, size, &layout).err()));
         while !saving.is_finished() {
@@ -74,7 +74,7 @@ fn fill_with_checkpoints(catalog: CatalogKind, size: u64) {
         }
         saving.join().unwrap().unwrap()
     });
-    assert_eq!(refusal.status, Status::NoSpace, "{refusal}");
+    assert_eq!(error.status, Status::NoSpace, "{error}");
     assert!(least_free >= MIB, "the servers left only {least_free} bytes free");
     assert_all_alive(&rig);
     rig.expect("first", &first);
@@ -150,7 +150,7 @@ fn the_embedded_catalog_waits_for_space_once_it_has_outgrown_what_it_set_aside()
 
 /// The guide asks for room for `keep + 1` checkpoints with their parity.
 #[test]
-fn saves_that_come_faster_than_the_keeper_reclaims_find_room() {
+fn saves_that_come_faster_than_maintenance_reclaims_find_room() {
     const SIZE: u64 = 128 * MIB;
     on_tmpfs(3 * SIZE * 9 / 8 * 112 / 100, || {
         let (rig, layout) = (Rig::new(), whole(SIZE, 4));
@@ -164,7 +164,7 @@ fn saves_that_come_faster_than_the_keeper_reclaims_find_room() {
 #[test]
 fn a_file_can_be_removed_after_thousands_of_jobs_have_crashed_on_a_full_disk() {
     on_tmpfs(320 * MIB, || {
-        let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+        let rig = Rig::shaped(ClusterShape { servers: 3, ..ClusterShape::default() });
         rig.save_whole("f", 1, 96 * MIB);
         let runtime = Runtime::new(rig.site(), 2).unwrap();
         let catalog = sheaf_catalog::connect(&runtime.host(), rig.site());
@@ -172,10 +172,10 @@ fn a_file_can_be_removed_after_thousands_of_jobs_have_crashed_on_a_full_disk() {
         fill_disk(&rig);
         // This is what a job leaves behind if its call is refused and it then exits.
         for run in (0..3000).map(RunId) {
-            let refusal = Status::NoSpace.because("the disk of every server is full");
+            let error = Status::NoSpace.because("the disk of every server is full");
             runtime.block_on(ledger.start_run(&format!("job-{run}"), run, None)).unwrap();
             let id = AttemptId { run, call: Call(1) };
-            runtime.block_on(ledger.decide(id, Err(refusal))).unwrap_err();
+            runtime.block_on(ledger.decide(id, Err(error))).unwrap_err();
         }
         remove_and_save(&rig, "f", 16 * MIB);
     });

@@ -4,7 +4,7 @@ use std::fs;
 
 use fastrand::Rng;
 use sheaf_core::{Outcome, Status};
-use sheaf_local::{Role, Shape};
+use sheaf_local::{ClusterShape, Role};
 
 use crate::image::{Image, Layout, dealt, overlapping, piece, same_bytes, scattered};
 use crate::rig::*;
@@ -13,7 +13,7 @@ const SIZE: u64 = 150 * MIB + 11;
 const RECORD: u64 = 8200;
 
 fn rig() -> Rig {
-    Rig::shaped(Shape { aggregators: 0, ..Shape::default() })
+    Rig::shaped(ClusterShape { aggregators: 0, ..ClusterShape::default() })
 }
 
 /// Six ranks on three nodes, each of which has a part of every stripe.

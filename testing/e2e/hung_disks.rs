@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use serde_json::Value;
 use sheaf_core::{FileName, ServerId};
-use sheaf_local::{Client, Process, Role};
+use sheaf_local::{CommandClient, Process, Role};
 
 use crate::rig::*;
 
@@ -51,7 +51,7 @@ fn status_of(rig: &Rig, id: u16) -> Value {
 
 /// The server that has the one data stripe of the newest manifest.
 fn holder_of_manifest(rig: &Rig, file: &str) -> ServerId {
-    let client = Client::new(rig.site().clone(), 1).unwrap();
+    let client = CommandClient::new(rig.site().clone(), 1).unwrap();
     let newest = client.file(&FileName::new(file).unwrap()).unwrap().checkpoints.pop().unwrap();
     assert_eq!(newest.root.blob.groups()[0].width(), 1);
     newest.root.blob.groups()[0].stripes[0].server

@@ -4,7 +4,7 @@ use std::fs;
 
 use fastrand::Rng;
 use sheaf_core::Cluster;
-use sheaf_local::{LocalCluster, NodeRanks, Role, Shape};
+use sheaf_local::{ClusterShape, LocalCluster, NodeRanks, Role};
 
 use crate::image::{Image, dealt, overlapping, same_bytes, scattered, whole};
 use crate::operating::{holds_objects, publish};
@@ -13,7 +13,7 @@ use crate::rig::*;
 const SIZE: u64 = 40 * MIB + 11;
 
 fn without_aggregators() -> Rig {
-    Rig::shaped(Shape { aggregators: 0, ..Shape::default() })
+    Rig::shaped(ClusterShape { aggregators: 0, ..ClusterShape::default() })
 }
 
 #[test]
@@ -93,13 +93,13 @@ fn the_benchmark_allows_a_node_one_aggregator_and_no_more() {
     let series = rig.json(&format!("{load} --fault kill-server --fault-after 0"));
     let limit = series["memory"]["node"]["limit"].as_u64().unwrap();
     assert!((392_000_000..394_000_000).contains(&limit), "{series}");
-    let refusal = fails(&mut rig.sheaf("bench --bytes 3MB --saves 1 --fault kill-aggregator"));
-    mentions(&refusal, &["needs separate aggregators"]);
+    let error = fails(&mut rig.sheaf("bench --bytes 3MB --saves 1 --fault kill-aggregator"));
+    mentions(&error, &["needs separate aggregators"]);
 }
 
 #[test]
 fn a_running_job_follows_the_cluster_file_as_aggregators_and_servers_come() {
-    let rig = Rig::shaped(Shape { servers: 6, aggregators: 1, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 6, aggregators: 1, ..ClusterShape::default() });
     let all = Cluster::clone(&rig.site().cluster);
     let bare = Cluster { aggregators: Vec::new(), ..all.clone() };
     LocalCluster::down(rig.dir()).unwrap();

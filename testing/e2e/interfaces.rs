@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use sheaf::Format;
-use sheaf_local::Shape;
+use sheaf_local::ClusterShape;
 
 use crate::c_program::link;
 use crate::rig::*;
@@ -106,7 +106,8 @@ fn with_a_folder() {
 fn with_a_cluster() {
     with_two_nodes(|| {
         connect("eth0", 1);
-        let rig = Rig::shaped(Shape { servers: 3, aggregators: 0, ..Shape::default() });
+        let rig =
+            Rig::shaped(ClusterShape { servers: 3, aggregators: 0, ..ClusterShape::default() });
         link(&rig, PROGRAM);
         succeeds(&mut rig.sheaf("down ."));
         shell(&format!("sed -Ei 's/127[.0-9]+:/10.1.0.1:/' {}", rig.site().path.display()));

@@ -61,11 +61,11 @@ int main(void) {
     };
     const char *words[6] = {"name is null", "text is null", "numbers is null", "type 11", "2^63",
                             "ranks disagree"};
-    for (int flaw = 0; flaw < 6; flaw++) {
-        if (rank == 1) attributes[2] = bad[flaw];
-        REFUSED(sheaf_save_with(job, "f", 3, &array, 1, &metadata), words[flaw]);
+    for (int mistake = 0; mistake < 6; mistake++) {
+        if (rank == 1) attributes[2] = bad[mistake];
+        REFUSED(sheaf_save_with(job, "f", 3, &array, 1, &metadata), words[mistake]);
         sheaf_begin_save_with(job, "f", 3, &array, 1, &metadata, SHEAF_SNAPSHOT);
-        REFUSED(sheaf_wait(job), words[flaw]);
+        REFUSED(sheaf_wait(job), words[mistake]);
     }
     return sheaf_leave(job);
 }

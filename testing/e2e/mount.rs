@@ -11,7 +11,7 @@ use std::thread;
 use fastrand::Rng;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use sheaf_local::Shape;
+use sheaf_local::ClusterShape;
 use tempfile::TempDir;
 
 use crate::image::{Image, content, dealt, overlapping, piece, same_bytes, scattered, whole};
@@ -141,7 +141,8 @@ pub fn an_open_file_stays_its_checkpoint_until_it_is_closed() {
 pub fn readers_get_whole_checkpoints_that_are_new_enough_while_a_job_saves() {
     const LAST: u64 = 100;
     const SIZE: u64 = 300_000;
-    let (rig, saved) = (Rig::shaped(Shape { keep: 1, ..Shape::default() }), AtomicU64::new(1));
+    let (rig, saved) =
+        (Rig::shaped(ClusterShape { keep: 1, ..ClusterShape::default() }), AtomicU64::new(1));
     rig.save_whole("f", 1, SIZE + 1);
     let mount = Mount::new(&rig);
     let read_on = || {
@@ -168,7 +169,8 @@ pub fn readers_get_whole_checkpoints_that_are_new_enough_while_a_job_saves() {
 
 #[test]
 pub fn any_range_of_a_gathered_and_layered_checkpoint_is_read() {
-    let (rig, size) = (Rig::shaped(Shape { aggregators: 0, ..Shape::default() }), 90 * MIB + 11);
+    let (rig, size) =
+        (Rig::shaped(ClusterShape { aggregators: 0, ..ClusterShape::default() }), 90 * MIB + 11);
     let (mount, mut rng, mut image) = (Mount::new(&rig), Rng::with_seed(1), Image::default());
     for (number, layout) in
         (1..).zip([dealt(size, 6, 8200), scattered(&mut rng, size, 5, 99_999, 0.1)])

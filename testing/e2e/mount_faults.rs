@@ -9,7 +9,7 @@ use nix::sys::signal::Signal;
 use sheaf::Format;
 use sheaf_core::RunId;
 use sheaf_core::folder::CATALOG_DIR;
-use sheaf_local::{Client, LocalCluster, Process, Role};
+use sheaf_local::{CommandClient, LocalCluster, Process, Role};
 
 use crate::damage::rot;
 use crate::image::{Image, same_bytes};
@@ -29,7 +29,7 @@ fn expect_part(file: &File, image: &Image, part: u64) {
 
 /// The runs that hold `file`.
 fn holders(rig: &Rig, file: &str) -> Vec<RunId> {
-    let client = Client::new(rig.site().clone(), 1).unwrap();
+    let client = CommandClient::new(rig.site().clone(), 1).unwrap();
     let open = client.runtime.block_on(client.ledger.open_attempts()).unwrap();
     open.iter().filter(|open| open.file.as_str() == file).map(|open| open.id.run).collect()
 }
@@ -39,7 +39,7 @@ fn holders(rig: &Rig, file: &str) -> Vec<RunId> {
 fn an_open_file_outlives_a_paused_server_and_disks_that_are_lost_in_turn() {
     let rig = Rig::new();
     let (image, mount) = (rig.save_whole("f", 1, 4 * PART), Mount::new(&rig));
-    let (file, paused) = (mount.open("f"), rig.life(server(5)).unwrap());
+    let (file, paused) = (mount.open("f"), rig.instance(server(5)).unwrap());
     paused.signal(Signal::SIGSTOP).unwrap();
     expect_part(&file, &image, 3);
     paused.signal(Signal::SIGCONT).unwrap();

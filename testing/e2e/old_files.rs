@@ -7,7 +7,7 @@ use std::process::Command;
 use sheaf::{Job, Rank, Settings};
 use sheaf_core::cluster::ServerConfig;
 use sheaf_core::{Cluster, ServerId, Status};
-use sheaf_local::{Client, LocalCluster, NodeRanks, Process, Role, Shape};
+use sheaf_local::{ClusterShape, CommandClient, LocalCluster, NodeRanks, Process, Role};
 use sheaf_net::os::Site;
 
 use crate::image::whole;
@@ -62,7 +62,8 @@ fn a_removal_from_a_host_with_the_old_file_spares_servers_that_have_new_numbers(
     let image = rig.save_whole("kept", 1, SIZE);
     rig.save_whole("scratch", 1, SIZE);
     succeeds(rig.sheaf("rm scratch --cluster").arg(&old));
-    let Client { store, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
+    let CommandClient { store, runtime, .. } =
+        &CommandClient::new(Site::load(&old).unwrap(), 1).unwrap();
     runtime.block_on(store.reclaim()).unwrap();
     rig.expect("kept", &image);
     succeeds(&mut rig.sheaf("verify kept"));
@@ -74,13 +75,13 @@ fn a_removal_from_a_host_with_the_old_file_spares_servers_that_have_new_numbers(
 }
 
 #[test]
-fn a_keeper_with_the_old_file_deletes_nothing_and_leaves_repair_to_another() {
+fn maintenance_with_the_old_file_deletes_nothing_and_leaves_repair_to_another() {
     let rig = Rig::new();
     let old = renumber(&rig);
     let image = rig.save_whole("kept", 1, SIZE);
     LocalCluster::down(rig.dir()).unwrap();
 
-    // Server 0 has the old file, and takes the duty while no other server runs.
+    // Server 0 has the old file, and takes on maintenance while no other server runs.
     let current = LocalCluster::open(rig.dir()).unwrap();
     let current = current.launching_with(|_| Command::new(SHEAF));
     current.revive(&[Role::Catalog.number(0)]).unwrap();
@@ -88,7 +89,7 @@ fn a_keeper_with_the_old_file_deletes_nothing_and_leaves_repair_to_another() {
     let outdated = Stopped(outdated.launching_with(|_| Command::new(SHEAF)));
     outdated.0.revive(&[server(0)]).unwrap();
     let log = || fs::read_to_string(outdated.0.log_file(server(0))).unwrap();
-    eventually("it is the keeper", || log().contains("now the keeper"));
+    eventually("it does maintenance", || log().contains("maintenance_owner"));
     let mut others = current.processes();
     others.retain(|process| *process != server(0));
     fs::remove_dir_all(rig.folder(server(3))).unwrap();
@@ -111,7 +112,7 @@ impl Drop for Stopped {
 
 #[test]
 fn parity_is_the_clusters_whatever_the_files_of_a_job_and_its_aggregators_say() {
-    let rig = Rig::shaped(Shape { servers: 12, parity: 2, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 12, parity: 2, ..ClusterShape::default() });
     let weaker = Cluster { parity: 1, ..Cluster::clone(&rig.site().cluster) };
     LocalCluster::down(rig.dir()).unwrap();
     publish(rig.dir(), &weaker);
@@ -126,7 +127,7 @@ fn parity_is_the_clusters_whatever_the_files_of_a_job_and_its_aggregators_say() 
 
 #[test]
 fn keep_is_the_clusters_whatever_a_jobs_file_says() {
-    let rig = Rig::shaped(Shape { keep: 10, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { keep: 10, ..ClusterShape::default() });
     let old = other_host(&rig, &Cluster { keep: 2, ..Cluster::clone(&rig.site().cluster) });
     (1..=10).for_each(|number| _ = rig.save_whole("f", number, MIB));
     save_from(&old, "f", 11, MIB).unwrap();
@@ -167,7 +168,8 @@ fn a_file_with_another_clusters_catalog_deletes_nothing() {
 
     let catalog = stranger.site().cluster.catalog.clone();
     let mixed = other_host(&rig, &Cluster { catalog, ..Cluster::clone(&rig.site().cluster) });
-    let Client { store, runtime, .. } = &Client::new(Site::load(&mixed).unwrap(), 1).unwrap();
+    let CommandClient { store, runtime, .. } =
+        &CommandClient::new(Site::load(&mixed).unwrap(), 1).unwrap();
     runtime.block_on(store.reclaim()).unwrap_err();
     refused(Job::join_with(&Settings::new(&mixed, "job", Rank(0), 1)).map(drop), Status::Invalid);
     mentions(&fails(rig.sheaf("recover --cluster").arg(&mixed)), &["belongs to cluster"]);
@@ -200,7 +202,8 @@ fn a_catalog_that_was_left_running_is_not_believed_and_not_recovered() {
     let (old, _original) = move_the_catalog(&rig);
     let image = rig.save_whole("f", 2, SIZE);
 
-    let Client { store, runtime, .. } = &Client::new(Site::load(&old).unwrap(), 1).unwrap();
+    let CommandClient { store, runtime, .. } =
+        &CommandClient::new(Site::load(&old).unwrap(), 1).unwrap();
     runtime.block_on(store.reclaim()).unwrap_err();
     mentions(&fails(rig.sheaf("ls --cluster").arg(&old)), &["lacks change"]);
     mentions(&fails(rig.sheaf("recover --cluster").arg(&old)), &["out of date"]);
@@ -209,7 +212,7 @@ fn a_catalog_that_was_left_running_is_not_believed_and_not_recovered() {
 
 #[test]
 fn a_recovery_does_not_go_by_a_file_that_lacks_most_servers() {
-    let rig = Rig::shaped(Shape { servers: 11, parity: 2, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 11, parity: 2, ..ClusterShape::default() });
     let mut short = Cluster::clone(&rig.site().cluster);
     short.servers.truncate(3);
     let old = other_host(&rig, &short);

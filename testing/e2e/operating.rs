@@ -7,7 +7,7 @@ use std::path::Path;
 use std::thread;
 
 use sheaf_core::{Cluster, Status};
-use sheaf_local::{Client, LocalCluster, NodeRanks, Process, Role, Shape};
+use sheaf_local::{ClusterShape, CommandClient, LocalCluster, NodeRanks, Process, Role};
 
 use crate::image::{Image, whole};
 use crate::rig::*;
@@ -30,7 +30,7 @@ fn a_checkpoint_keeps_the_report_of_its_save() {
 
 #[test]
 fn with_two_parity_stripes_two_servers_may_be_lost_at_once() {
-    let rig = Rig::shaped(Shape { servers: 12, parity: 2, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 12, parity: 2, ..ClusterShape::default() });
     mentions(&fails(&mut rig.sheaf("up . --parity 1")), &["parity 2"]);
     let image = rig.save_whole("f", 1, SIZE);
     for pair in [[0, 1], [4, 9], [2, 11]] {
@@ -54,7 +54,7 @@ pub fn holds_objects(rig: &Rig, id: u16) -> bool {
 
 #[test]
 fn a_running_job_outlives_every_server_that_it_began_with() {
-    let rig = Rig::shaped(Shape { servers: 8, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 8, ..ClusterShape::default() });
     let all = Cluster::clone(&rig.site().cluster);
     LocalCluster::down(rig.dir()).unwrap();
     publish(rig.dir(), &Cluster { servers: all.servers[..4].to_vec(), ..all.clone() });
@@ -127,13 +127,13 @@ fn upgrade(rig: &Rig, process: Process) {
 #[test]
 fn another_protocol_is_named_to_the_user_whichever_role_speaks_it() {
     const NAMED: &str = "does not speak Sheaf's protocol";
-    let rig = Rig::shaped(Shape { servers: 2, aggregators: 1, ..Shape::default() });
-    let refusal = || refused(rig.save("f", 1, MIB, &whole(MIB, 1)), Status::Unavailable);
+    let rig = Rig::shaped(ClusterShape { servers: 2, aggregators: 1, ..ClusterShape::default() });
+    let error = || refused(rig.save("f", 1, MIB, &whole(MIB, 1)), Status::Unavailable);
     upgrade(&rig, Role::Aggregator.number(0));
-    mentions(&refusal(), &["aggregator 0", NAMED]);
+    mentions(&error(), &["aggregator 0", NAMED]);
     upgrade(&rig, server(1));
     mentions(&succeeds(&mut rig.sheaf("status")), &["server-1: ", NAMED]);
-    mentions(&refusal(), &["server 1", NAMED]);
+    mentions(&error(), &["server 1", NAMED]);
     upgrade(&rig, Role::Catalog.number(0));
     mentions(&fails(&mut rig.sheaf("ls")), &["catalog", NAMED]);
 }
@@ -175,8 +175,9 @@ fn the_folders_of_0_2_are_refused_with_advice_and_left_as_they_are() {
 #[test]
 fn maintenance_after_a_commit_does_not_read_the_other_files() {
     const FILES: u64 = 300;
-    let (rig, pieces) = (Rig::shaped(Shape { keep: 1, ..Shape::default() }), whole(100, 1));
-    let client = Client::new(rig.site().clone(), 1).unwrap();
+    let (rig, pieces) =
+        (Rig::shaped(ClusterShape { keep: 1, ..ClusterShape::default() }), whole(100, 1));
+    let client = CommandClient::new(rig.site().clone(), 1).unwrap();
     let requests = || -> u64 {
         let healths = client.runtime.block_on(client.store.server_health());
         healths.values().map(|health| health.counters.requests).sum()

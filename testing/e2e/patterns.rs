@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use sheaf_core::{Checkpoint, MAX_FILE_SIZE};
-use sheaf_local::Shape;
+use sheaf_local::ClusterShape;
 
 use crate::image::*;
 use crate::rig::{MIB, Rig, agreed, write};
@@ -41,12 +41,20 @@ pub fn random_checkpoints_match_a_plain_image() {
 
 #[test]
 fn random_checkpoints_match_on_a_narrow_cluster() {
-    random_series(&Rig::shaped(Shape { servers: 5, aggregators: 7, ..Shape::default() }), 2, 16);
+    random_series(
+        &Rig::shaped(ClusterShape { servers: 5, aggregators: 7, ..ClusterShape::default() }),
+        2,
+        16,
+    );
 }
 
 #[test]
 fn random_checkpoints_match_on_the_smallest_cluster() {
-    random_series(&Rig::shaped(Shape { servers: 2, aggregators: 1, ..Shape::default() }), 3, 8);
+    random_series(
+        &Rig::shaped(ClusterShape { servers: 2, aggregators: 1, ..ClusterShape::default() }),
+        3,
+        8,
+    );
 }
 
 #[test]
@@ -60,7 +68,7 @@ pub fn a_long_series_of_small_updates_stays_right_and_small() {
         rig.expect("f", &image);
     }
     // The first image and all the updates together would be five times the size.
-    crate::rig::eventually("old updates are folded away", || rig.stored_bytes() < 4 * size);
+    crate::rig::eventually("old updates are compacted", || rig.stored_bytes() < 4 * size);
 }
 
 #[test]
@@ -135,7 +143,7 @@ fn the_largest_file_costs_only_its_data() {
 #[test]
 fn a_repeated_layout_is_not_sent_again_and_a_changed_one_is() {
     // With one aggregator, every cell comes back to the one that knows it.
-    let rig = Rig::shaped(Shape { aggregators: 1, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { aggregators: 1, ..ClusterShape::default() });
     let (size, first) = (3 * MIB, dealt(3 * MIB, 3, 8));
     let traded = [first[0].clone(), first[2].clone(), first[1].clone()];
     let exchanged = agreed(rig.job(3, |job, rank| {

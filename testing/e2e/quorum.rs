@@ -6,7 +6,7 @@ use std::process::Command;
 
 use sheaf_catalog::Ledger;
 use sheaf_core::Status;
-use sheaf_local::{Process, Role, Shape, Signal, State};
+use sheaf_local::{ClusterShape, Process, ProcessState, Role, Signal};
 use sheaf_net::os::Runtime;
 
 use crate::image::whole;
@@ -59,7 +59,7 @@ fn a_restored_catalog_answers_nothing_while_the_servers_that_know_better_are_dow
 
 #[test]
 fn a_recovery_waits_for_the_one_server_that_may_have_a_commit_unless_it_is_given_up() {
-    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 3, ..ClusterShape::default() });
     let [emptied, faithful, lagging] = [0, 1, 2].map(|id| Role::Server.number(id));
     rig.save_whole("f", 1, MIB);
     rig.kill(lagging).unwrap();
@@ -87,7 +87,7 @@ fn a_recovery_waits_for_the_one_server_that_may_have_a_commit_unless_it_is_given
 
 #[test]
 fn an_emptied_server_does_not_vouch_for_a_backup_that_has_no_files() {
-    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 3, ..ClusterShape::default() });
     let [emptied, faithful, lagging] = [0, 1, 2].map(|id| Role::Server.number(id));
     rig.save_whole("trial", 1, MIB);
     succeeds(&mut rig.sheaf("rm trial"));
@@ -99,9 +99,9 @@ fn an_emptied_server_does_not_vouch_for_a_backup_that_has_no_files() {
     rig.kill(lagging).unwrap();
     // The catalog is copied while it is paused, since a restart would begin a new generation.
     let (catalog, backup) = (Role::Catalog.number(0), rig.dir().join("backup"));
-    rig.life(catalog).unwrap().signal(Signal::SIGSTOP).unwrap();
+    rig.instance(catalog).unwrap().signal(Signal::SIGSTOP).unwrap();
     succeeds(Command::new("cp").arg("-a").args([&rig.folder(catalog), &backup]));
-    rig.life(catalog).unwrap().signal(Signal::SIGCONT).unwrap();
+    rig.instance(catalog).unwrap().signal(Signal::SIGCONT).unwrap();
     let image = rig.save_whole("f", 1, MIB);
     rig.kill(faithful).unwrap();
     rig.destroy(emptied);
@@ -117,16 +117,16 @@ fn an_emptied_server_does_not_vouch_for_a_backup_that_has_no_files() {
 /// Copies the folder of a process, which is paused meanwhile.
 fn copy_folder(rig: &Rig, process: Process) -> PathBuf {
     let copy = rig.dir().join(format!("copy of {process}"));
-    rig.life(process).unwrap().signal(Signal::SIGSTOP).unwrap();
-    eventually("it is paused", || rig.life(process).unwrap().state() == State::Paused);
+    rig.instance(process).unwrap().signal(Signal::SIGSTOP).unwrap();
+    eventually("it is paused", || rig.instance(process).unwrap().state() == ProcessState::Paused);
     succeeds(Command::new("cp").arg("-a").args([&rig.folder(process), &copy]));
-    rig.life(process).unwrap().signal(Signal::SIGCONT).unwrap();
+    rig.instance(process).unwrap().signal(Signal::SIGCONT).unwrap();
     copy
 }
 
 #[test]
 fn a_server_with_an_old_disk_does_not_vouch_for_an_old_catalog() {
-    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 3, ..ClusterShape::default() });
     let [old, faithful, lagging] = [0, 1, 2].map(|id| Role::Server.number(id));
     rig.save_whole("f", 1, MIB);
     rig.kill(lagging).unwrap();
@@ -147,7 +147,7 @@ fn a_server_with_an_old_disk_does_not_vouch_for_an_old_catalog() {
 
 #[test]
 fn two_empty_servers_of_three_are_not_taken_for_a_new_cluster() {
-    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 3, ..ClusterShape::default() });
     let [emptied, faithful, unused] = [0, 1, 2].map(|id| Role::Server.number(id));
     // To the others, this is a server that has never run.
     rig.destroy(unused);
@@ -165,7 +165,7 @@ fn two_empty_servers_of_three_are_not_taken_for_a_new_cluster() {
 
 #[test]
 fn three_servers_go_on_without_one_when_the_catalog_restarts_and_can_when_all_do() {
-    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 3, ..ClusterShape::default() });
     let [first, second, gone] = [0, 1, 2].map(|id| Role::Server.number(id));
     let restart = |processes: &[Process]| {
         kill_all(&rig, processes);

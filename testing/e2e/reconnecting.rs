@@ -73,15 +73,16 @@ impl Drop for Rank {
     }
 }
 
-/// Does `harm` to a job of three nodes while the last is paused in a save. The job must succeed.
-fn survives(harm: impl FnOnce(&[Rank; 3])) {
+/// Injects `fault` into a job of three nodes while the last is paused in a save. The job must
+/// succeed.
+fn survives(fault: impl FnOnce(&[Rank; 3])) {
     in_own_namespaces("--net", || {
         succeeds(Command::new("ip").args(["link", "set", "lo", "up"]));
         let (rig, job) = (rig_with("examples/checkpoint.c"), fresh_job_name());
         let mut ranks = [(0, ":"), (1, ":"), (2, "echo stop > $$.RankCopying")]
             .map(|(rank, prelude)| Rank::start(&rig, &job, rank, prelude));
         eventually("rank 2 is paused in a save", || is_paused(&ranks[2].0));
-        harm(&ranks);
+        fault(&ranks);
         kill(Pid::from_raw(ranks[2].0.id().cast_signed()), Signal::SIGCONT).unwrap();
         assert_eq!(ranks.each_mut().map(Rank::status), [Some(0); 3]);
     });

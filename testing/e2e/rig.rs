@@ -14,7 +14,7 @@ use std::{fs, thread};
 use serde_json::Value;
 use sheaf::{FolderOptions, Format, Job, Location, Piece};
 use sheaf_core::{Checkpoint, Outcome, SheafError, Status};
-use sheaf_local::{LocalCluster, NodeRanks, Process, Role, Shape, Throwaway};
+use sheaf_local::{ClusterShape, LocalCluster, NodeRanks, Process, Role, TemporaryCluster};
 use tempfile::TempDir;
 
 use crate::file_system;
@@ -24,7 +24,7 @@ pub const SHEAF: &str = env!("CARGO_BIN_EXE_sheaf");
 pub const SCRATCH: &str = env!("CARGO_TARGET_TMPDIR");
 pub const MIB: u64 = 1 << 20;
 /// Only there so that a test which would hang fails instead.
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 const MOST_NODES: u32 = 3;
 
 thread_local! {
@@ -33,21 +33,21 @@ thread_local! {
 }
 
 pub enum Rig {
-    Cluster(Box<Throwaway>),
+    Cluster(Box<TemporaryCluster>),
     /// A directory to work in, and the options of its `store`.
     Folder(TempDir, FolderOptions),
 }
 
 impl Rig {
     pub fn new() -> Self {
-        Self::shaped(Shape::default())
+        Self::shaped(ClusterShape::default())
     }
 
-    pub fn shaped(shape: Shape) -> Self {
+    pub fn shaped(shape: ClusterShape) -> Self {
         match FORMAT.get() {
             Some(format) => Self::folder_keeping(format, shape.keep),
             None => {
-                let cluster = Throwaway::start(SCRATCH.as_ref(), SHEAF.as_ref(), shape);
+                let cluster = TemporaryCluster::start(SCRATCH.as_ref(), SHEAF.as_ref(), shape);
                 Self::Cluster(Box::new(cluster.unwrap()))
             }
         }
@@ -205,9 +205,9 @@ pub fn agreed<T: PartialEq + Debug>(mut each: Vec<T>) -> T {
 /// The message of a failure, which must have this status.
 #[track_caller]
 pub fn refused<T: Debug>(outcome: Result<T, SheafError>, status: Status) -> String {
-    let failure = outcome.unwrap_err();
-    assert_eq!(failure.status, status, "{failure}");
-    failure.message
+    let error = outcome.unwrap_err();
+    assert_eq!(error.status, status, "{error}");
+    error.message
 }
 
 #[track_caller]
@@ -243,7 +243,7 @@ pub fn fails(command: &mut Command) -> String {
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let started = Instant::now();
     while !holds() {
-        assert!(started.elapsed() < PATIENCE, "it never happened that {what}");
+        assert!(started.elapsed() < TIMEOUT, "it never happened that {what}");
         thread::sleep(Duration::from_millis(50));
     }
 }

@@ -12,7 +12,7 @@ use sheaf::Job;
 use sheaf_coordinator::OpenFlags;
 use sheaf_core::cluster::CatalogKind;
 use sheaf_core::{FileName, Status};
-use sheaf_local::{Client, LocalCluster, Process, Role, Shape};
+use sheaf_local::{ClusterShape, CommandClient, LocalCluster, Process, Role};
 
 use crate::image::{Image, whole};
 use crate::rig::*;
@@ -28,7 +28,7 @@ pub fn back_up(rig: &Rig, name: &str) -> PathBuf {
     backup
 }
 
-/// The same, but leaves the catalog down, and everything else as it is.
+/// As [`back_up`], but leaves the catalog down, and everything else as it is.
 pub fn back_up_catalog(rig: &Rig, name: &str) -> PathBuf {
     let (catalog, backup) = (Role::Catalog.number(0), rig.dir().join(name));
     rig.kill(catalog).unwrap();
@@ -87,10 +87,10 @@ fn a_rolled_back_catalog_is_refused_loudly_and_nothing_is_reclaimed() {
     for command in ["status", "top --once"] {
         mentions(&succeeds(&mut rig.sheaf(command)), &["ROLLED BACK"]);
     }
-    let Client { store, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
+    let CommandClient { store, runtime, .. } = &CommandClient::new(rig.site().clone(), 1).unwrap();
     mentions(&refused(runtime.block_on(store.reclaim()), Status::Unavailable), &["ROLLED BACK"]);
     let log = |server: &Process| fs::read_to_string(rig.log_file(*server)).unwrap();
-    eventually("the keeper declined to reclaim", || {
+    eventually("maintenance declined to reclaim", || {
         servers
             .iter()
             .any(|server| log(server).contains("reclaiming must wait: THE CATALOG HAS BEEN"))
@@ -103,7 +103,7 @@ fn a_rolled_back_catalog_is_refused_loudly_and_nothing_is_reclaimed() {
 
 #[test]
 fn an_empty_and_a_lagging_server_do_not_outvote_the_one_that_has_a_commit() {
-    let rig = Rig::shaped(Shape { servers: 3, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 3, ..ClusterShape::default() });
     let [emptied, faithful, lagging] = [0, 1, 2].map(|id| Role::Server.number(id));
     let catalog = Role::Catalog.number(0);
     rig.save_whole("f", 1, MIB);
@@ -171,7 +171,10 @@ fn a_lost_catalog_is_recovered_although_a_server_is_lost_too() {
 
 #[test]
 fn three_lost_etcd_members_are_recovered_although_a_server_is_lost_too() {
-    recovers(&Rig::shaped(Shape { catalog: CatalogKind::Etcd, ..Shape::default() }), false);
+    recovers(
+        &Rig::shaped(ClusterShape { catalog: CatalogKind::Etcd, ..ClusterShape::default() }),
+        false,
+    );
 }
 
 #[test]
@@ -248,7 +251,7 @@ fn a_draft_neither_believes_a_rolled_back_catalog_nor_makes_it_seem_whole() {
 fn draft_meets_a_rolled_back_catalog() {
     let rig = Rig::new();
     rig.save_whole("f", 1, MIB);
-    let Client { store, runtime, .. } = &Client::new(rig.site().clone(), 1).unwrap();
+    let CommandClient { store, runtime, .. } = &CommandClient::new(rig.site().clone(), 1).unwrap();
     let file = FileName::new("f").unwrap();
     let draft = runtime.block_on(store.draft(&file, OpenFlags::default())).unwrap();
     let lost = lose_a_commit(&rig);

@@ -2,13 +2,13 @@
 
 use std::fs;
 
-use sheaf_local::Shape;
+use sheaf_local::ClusterShape;
 
 use crate::c_program::link;
 use crate::rig::*;
 
 fn in_job_and_separate() -> [Rig; 2] {
-    [Rig::shaped(Shape { aggregators: 0, ..Shape::default() }), Rig::new()]
+    [Rig::shaped(ClusterShape { aggregators: 0, ..ClusterShape::default() }), Rig::new()]
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::{fs, iter};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use sheaf_core::cluster::CatalogKind;
 use sheaf_core::message::PROTOCOL_VERSION;
-use sheaf_local::{NodeRanks, Shape};
+use sheaf_local::{ClusterShape, NodeRanks};
 use sheaf_net::os::Keys;
 
 use crate::rig::{Rig, SHEAF, eventually, succeeds};
@@ -19,12 +19,12 @@ pub trait Stream: Read + Write {}
 impl<T: Read + Write> Stream for T {}
 
 #[derive(Debug)]
-pub enum Door {
+pub enum Socket {
     Port(u16),
     Local(String),
 }
 
-impl Door {
+impl Socket {
     /// Where the kernel says that a process listens.
     pub fn all_of(pid: u32) -> Vec<Self> {
         let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
@@ -33,7 +33,7 @@ impl Door {
         let tables =
             ["tcp", "tcp6", "unix"].map(|kind| fs::read_to_string(format!("/proc/net/{kind}")));
         let tables: String = tables.into_iter().flatten().collect();
-        let door = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        let socket = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
             [_, address, _, "0A", _, _, _, _, _, inode, ..] if is_its(inode.to_owned()) => {
                 u16::from_str_radix(address.split_once(':')?.1, 16).ok().map(Self::Port)
             }
@@ -42,7 +42,7 @@ impl Door {
             }
             _ => None,
         };
-        tables.lines().filter_map(door).collect()
+        tables.lines().filter_map(socket).collect()
     }
 
     fn connect(&self) -> Box<dyn Stream> {
@@ -101,32 +101,37 @@ pub fn strangers(rig: &Rig) -> [ClientConfig; 2] {
     })
 }
 
-fn only_the_key_opens_any_door(catalog: CatalogKind, catalog_doors: usize) {
-    let rig = Rig::shaped(Shape { servers: 3, aggregators: 2, catalog, ..Shape::default() });
+fn every_socket_needs_the_key(catalog: CatalogKind, catalog_sockets: usize) {
+    let rig = Rig::shaped(ClusterShape {
+        servers: 3,
+        aggregators: 2,
+        catalog,
+        ..ClusterShape::default()
+    });
     let work = |_| {
         let mut command = Command::new(SHEAF);
         command.args("chaos work --records out --run 1 --file a --calls 3".split(' '));
         command.current_dir(rig.dir());
         command
     };
-    // A leader listens at all three of its doors for as long as a rank has yet to join.
+    // A leader listens on all three of its sockets for as long as a rank has yet to join.
     let job = rig.share(2);
     let mut first = NodeRanks { ranks: 0..1, ..job.clone() }.start(work).unwrap();
     let leader = first.children().values().next().unwrap().id();
-    eventually("the leader listened", || Door::all_of(leader).len() == 3);
-    let lives =
-        || rig.processes().into_iter().map(|one| rig.life(one).unwrap()).collect::<Vec<_>>();
-    let before = lives();
-    let pids = before.iter().map(|life| life.pid()).chain([leader]);
-    let doors: Vec<_> = pids.flat_map(Door::all_of).collect();
-    assert_eq!(doors.len(), catalog_doors + 3 + 2 + 3, "{doors:?}");
+    eventually("the leader listened", || Socket::all_of(leader).len() == 3);
+    let instances =
+        || rig.processes().into_iter().map(|one| rig.instance(one).unwrap()).collect::<Vec<_>>();
+    let before = instances();
+    let pids = before.iter().map(|instance| instance.pid()).chain([leader]);
+    let sockets: Vec<_> = pids.flat_map(Socket::all_of).collect();
+    assert_eq!(sockets.len(), catalog_sockets + 3 + 2 + 3, "{sockets:?}");
 
     let [none, foreign] = strangers(&rig);
-    for door in &doors {
-        door.throw_garbage();
-        assert!(!door.answers(&none), "{door:?} needs no key");
-        assert!(!door.answers(&foreign), "{door:?} takes another cluster's key");
-        assert!(door.answers(&rig.site().keys.client_config()), "{door:?} answers nobody");
+    for socket in &sockets {
+        socket.throw_garbage();
+        assert!(!socket.answers(&none), "{socket:?} needs no key");
+        assert!(!socket.answers(&foreign), "{socket:?} takes another cluster's key");
+        assert!(socket.answers(&rig.site().keys.client_config()), "{socket:?} answers nobody");
     }
 
     let mut second =
@@ -134,15 +139,15 @@ fn only_the_key_opens_any_door(catalog: CatalogKind, catalog_doors: usize) {
     let statuses = [first.wait().unwrap(), second.wait().unwrap()];
     assert!(statuses.iter().flat_map(|share| share.values()).all(|status| status.success()));
     assert!(succeeds(&mut rig.sheaf("chaos check out")).contains("saves: succeeded"));
-    assert_eq!(lives(), before);
+    assert_eq!(instances(), before);
 }
 
 #[test]
 fn with_the_embedded_catalog() {
-    only_the_key_opens_any_door(CatalogKind::Embedded, 1);
+    every_socket_needs_the_key(CatalogKind::Embedded, 1);
 }
 
 #[test]
 fn with_etcd() {
-    only_the_key_opens_any_door(CatalogKind::Etcd, 6);
+    every_socket_needs_the_key(CatalogKind::Etcd, 6);
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde_json::Value;
 use sheaf_core::cluster::CatalogKind;
-use sheaf_local::{LocalCluster, Process, Role, Shape};
+use sheaf_local::{ClusterShape, LocalCluster, Process, Role};
 use sheaf_net::os::Keys;
 
 use crate::image::whole;
@@ -24,7 +24,11 @@ const AGGREGATORS: u16 = 2;
 
 /// A cluster whose processes serve metrics, and log as JSON.
 fn watched() -> Rig {
-    let rig = Rig::shaped(Shape { servers: SERVERS, aggregators: AGGREGATORS, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape {
+        servers: SERVERS,
+        aggregators: AGGREGATORS,
+        ..ClusterShape::default()
+    });
     LocalCluster::down(rig.dir()).unwrap();
     fs::remove_dir_all(rig.dir().join("log")).unwrap();
     up(&rig);
@@ -74,7 +78,7 @@ fn scrape(rig: &Rig, process: Process) -> BTreeMap<String, f64> {
 
 /// The sum of a series over the living processes that have it, if any does.
 fn total(rig: &Rig, series: &str) -> Option<u64> {
-    let living = rig.processes().into_iter().filter(|process| rig.life(*process).is_some());
+    let living = rig.processes().into_iter().filter(|process| rig.instance(*process).is_some());
     let values = living.filter_map(|process| scrape(rig, process).get(series).copied());
     values.reduce(|a, b| a + b).map(|sum| sum as u64)
 }
@@ -96,7 +100,7 @@ fn metrics_count_what_the_roles_did() {
     assert!(total(&rig, "sheaf_aggregator_tasks_total{kind=\"save\",result=\"done\"}") > Some(0));
     assert!(total(&rig, "sheaf_catalog_swaps_total{result=\"applied\"}") > Some(0));
 
-    eventually("one keeper tells of the checkpoint", || {
+    eventually("one server tells of the checkpoint", || {
         total(&rig, "sheaf_checkpoint_number{file=\"f\"}") == Some(7)
             && total(&rig, "sheaf_checkpoint_declared_bytes{file=\"f\"}") == Some(SIZE)
             && total(&rig, "sheaf_aggregator_running_tasks{kind=\"load\"}") == Some(0)
@@ -125,7 +129,11 @@ fn metrics_are_only_for_those_with_the_key() {
 
 #[test]
 fn etcd_serves_its_own_metrics_to_the_key() {
-    let rig = Rig::shaped(Shape { servers: 3, catalog: CatalogKind::Etcd, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape {
+        servers: 3,
+        catalog: CatalogKind::Etcd,
+        ..ClusterShape::default()
+    });
     let address = Role::Catalog.number(0).address(&rig.site().cluster).unwrap();
     let mut config = ClientConfig::clone(&rig.site().keys.client_config());
     config.alpn_protocols = vec![b"http/1.1".into()];
@@ -137,7 +145,7 @@ fn a_lost_disk_shows_until_it_is_repaired() {
     let rig = watched();
     rig.save_whole("f", 1, SIZE);
     let degraded = || rig.json("top --interval 100ms")["degraded_bytes"].as_u64();
-    eventually("a keeper has counted", || degraded() == Some(0));
+    eventually("maintenance has counted", || degraded() == Some(0));
 
     // Without aggregators nothing can be repaired.
     (0..AGGREGATORS).for_each(|id| rig.kill(Role::Aggregator.number(id)).unwrap());
@@ -162,7 +170,7 @@ fn a_lost_disk_shows_until_it_is_repaired() {
 
 #[test]
 fn top_says_when_there_is_no_catalog() {
-    let rig = Rig::shaped(Shape { servers: 3, aggregators: 1, ..Shape::default() });
+    let rig = Rig::shaped(ClusterShape { servers: 3, aggregators: 1, ..ClusterShape::default() });
     rig.kill(Role::Catalog.number(0)).unwrap();
     mentions(&succeeds(&mut rig.sheaf("top --once")), &["Calls are unknown"]);
     assert!(rig.json("top")["catalog_unknown"].is_string());
@@ -233,7 +241,7 @@ mod in_mid_call {
     #[cfg_attr(not(debug_assertions), ignore = "only a debug build has traps")]
     fn a_call_logs_each_event_once() {
         let rig = watched();
-        let victim = rig.life(Role::Aggregator.number(1)).unwrap().pid();
+        let victim = rig.instance(Role::Aggregator.number(1)).unwrap().pid();
         fs::write(rig.dir().join(format!("{victim}.WindowFilled")), "kill").unwrap();
         let import = Import::paused(&rig);
         let holds_most = |server: &Process| rig.files_of(*server).count();

@@ -9,7 +9,7 @@ use sheaf::Location;
 use sheaf_core::Rank;
 use sheaf_core::cluster::{CatalogKind, Model};
 use sheaf_local::options::LocationOption;
-use sheaf_local::{NodeRanks, Shape, fresh_job_name, options};
+use sheaf_local::{ClusterShape, NodeRanks, fresh_job_name, options};
 
 use crate::fault::Fault;
 use crate::load::{Load, Pattern, Placement, Source, Tile, Workload};
@@ -26,7 +26,7 @@ Examples:
 const AGGREGATORS: u16 = 8;
 const WHAT: &str = "What is saved";
 const HOW: &str = "How";
-const THROWAWAY: &str = "The throwaway cluster, if no folder and no other cluster is given";
+const TEMPORARY: &str = "The temporary cluster, if no folder and no other cluster is given";
 const SHARE: &str = "One machine's share of a larger job";
 
 /// Time a series of saves and a restart, with real rank processes, and check every byte
@@ -109,7 +109,7 @@ pub struct Args {
     /// After the series, one more save and restart for each of these. For local clusters
     #[arg(long, value_delimiter = ',', conflicts_with = "size", help_heading = HOW)]
     pub(crate) fault: Vec<Fault>,
-    /// When to strike, as a fraction of the last healthy save's time
+    /// When to inject the fault, as a fraction of the last healthy save's time
     #[arg(long, default_value_t = 0.5, value_name = "FRACTION", help_heading = HOW)]
     pub(crate) fault_after: f64,
     /// Map the ranks' buffers from files in this folder, for small memories
@@ -117,20 +117,20 @@ pub struct Args {
     pub(crate) buffers: Option<PathBuf>,
 
     /// Storage servers
-    #[arg(long, default_value_t = 10, help_heading = THROWAWAY)]
+    #[arg(long, default_value_t = 10, help_heading = TEMPORARY)]
     servers: u16,
     /// Aggregators, on nodes n0, n1 and so on. With 0, the job runs its own
-    #[arg(long, default_value_t = AGGREGATORS, help_heading = THROWAWAY)]
+    #[arg(long, default_value_t = AGGREGATORS, help_heading = TEMPORARY)]
     aggregators: u16,
     /// The servers' cost model
-    #[arg(long, default_value = "none", value_parser = options::model(), help_heading = THROWAWAY)]
+    #[arg(long, default_value = "none", value_parser = options::model(), help_heading = TEMPORARY)]
     model: Model,
     /// One process, or three etcd members
     #[arg(long, default_value = "embedded", value_parser = options::catalog_kind())]
-    #[arg(help_heading = THROWAWAY)]
+    #[arg(help_heading = TEMPORARY)]
     catalog: CatalogKind,
     /// A folder on the disk to measure [default: the temporary folder]
-    #[arg(long, help_heading = THROWAWAY)]
+    #[arg(long, help_heading = TEMPORARY)]
     pub(crate) dir: Option<PathBuf>,
 
     /// Ranks on all machines together. Every machine runs equally many
@@ -167,17 +167,17 @@ impl Args {
         Ok(Load { source, ranks, placement, seed, record, update, within, same_grid })
     }
 
-    /// The folder or the cluster that was named. Without one, a throwaway cluster is started.
+    /// The folder or the cluster that was named. Without one, a temporary cluster is started.
     pub(crate) fn location(&self) -> Result<Option<Location>> {
         let location = self.location.location()?;
         let is_folder = matches!(location, Some(Location::Folder(..)));
         let advice = "needs --store or --cluster";
         ensure!(location.is_some() || !self.read_only, "--read-only {advice}");
         ensure!(location.is_some() || self.size.is_none(), "--size {advice}");
-        let usual = Shape { aggregators: AGGREGATORS, ..Shape::default() };
+        let usual = ClusterShape { aggregators: AGGREGATORS, ..ClusterShape::default() };
         ensure!(
             location.is_none() || (self.shape() == usual && self.dir.is_none()),
-            "the options of a throwaway cluster cannot be used with a folder or another cluster"
+            "the options of a temporary cluster cannot be used with a folder or another cluster"
         );
         ensure!(is_folder || self.mounts.is_empty(), "--mounts needs --store");
         for mount in &self.mounts {
@@ -201,9 +201,9 @@ impl Args {
         }
     }
 
-    pub(crate) fn shape(&self) -> Shape {
+    pub(crate) fn shape(&self) -> ClusterShape {
         let Self { servers, aggregators, model, catalog, .. } = *self;
-        Shape { servers, aggregators, model, catalog, ..Shape::default() }
+        ClusterShape { servers, aggregators, model, catalog, ..ClusterShape::default() }
     }
 
     /// This machine's part of a job of `size` ranks.

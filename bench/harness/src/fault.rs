@@ -1,4 +1,4 @@
-//! Striking a process of a local cluster in the middle of a save.
+//! Killing or pausing a process of a local cluster in the middle of a save.
 
 use std::fmt;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::ValueEnum;
-use sheaf_local::{Life, LocalCluster, Process, Role, Signal};
+use sheaf_local::{Instance, LocalCluster, Process, Role, Signal};
 
 /// What happens to which process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -24,10 +24,10 @@ impl fmt::Display for Fault {
     }
 }
 
-/// A process that is to be struck. Dropping this brings it back.
+/// A process that is to be killed or paused. Dropping this brings it back.
 pub struct Victim<'a> {
     cluster: &'a LocalCluster,
-    life: Life,
+    instance: Instance,
     signal: Signal,
 }
 
@@ -42,34 +42,36 @@ impl<'a> Victim<'a> {
         };
         ensure!(
             role != Role::Aggregator || !cluster.site().cluster.aggregators.is_empty(),
-            "--fault {fault} needs separate aggregators: one inside the job shares a rank's fate"
+            "--fault {fault} needs separate aggregators: one inside the job shares a rank's process"
         );
-        let life = cluster.life(Process { role, id: 0 });
-        let life = life.context("--fault needs a throwaway cluster, or one made by `sheaf up`")?;
-        Ok(Self { cluster, life, signal })
+        let instance = cluster.instance(Process { role, id: 0 });
+        let instance =
+            instance.context("--fault needs a temporary cluster, or one made by `sheaf up`")?;
+        Ok(Self { cluster, instance, signal })
     }
 
-    /// Strikes `after` the start of `work`, and says so, unless the work has ended by then.
-    pub fn strike_during<T>(&self, after: Duration, work: impl FnOnce() -> T) -> Result<(T, bool)> {
-        let (life, signal) = (self.life, self.signal);
+    /// Injects the fault `after` the start of `work`, unless the work has ended by then, and says
+    /// which happened.
+    pub fn inject_during<T>(&self, after: Duration, work: impl FnOnce() -> T) -> Result<(T, bool)> {
+        let (instance, signal) = (self.instance, self.signal);
         if after.is_zero() {
-            life.signal(signal)?;
+            instance.signal(signal)?;
             return Ok((work(), true));
         }
         let (working, ended) = mpsc::channel::<()>();
-        let striker = thread::spawn(move || match ended.recv_timeout(after) {
-            Err(RecvTimeoutError::Timeout) => life.signal(signal).map(|()| true),
+        let injector = thread::spawn(move || match ended.recv_timeout(after) {
+            Err(RecvTimeoutError::Timeout) => instance.signal(signal).map(|()| true),
             _ => Ok(false),
         });
         let output = work();
         drop(working);
-        Ok((output, striker.join().map_err(|_| anyhow!("the strike panicked"))??))
+        Ok((output, injector.join().map_err(|_| anyhow!("injecting the fault panicked"))??))
     }
 }
 
 impl Drop for Victim<'_> {
     fn drop(&mut self) {
-        self.life.signal(Signal::SIGCONT).ok();
+        self.instance.signal(Signal::SIGCONT).ok();
         if let Err(error) = self.cluster.up() {
             eprintln!("cannot restore the cluster: {error:#}");
         }

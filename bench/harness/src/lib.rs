@@ -5,13 +5,14 @@
 //! their own. So the job that is measured makes no call but those that are timed.
 //!
 //! ```text
-//! series ─► crew ─► rank ─► the library, or a yardstick      load: the pieces and their bytes
+//! series ─► rank_processes ─► rank ─► the library, or a baseline
+//!    ├────► load: the pieces and their bytes
 //!    ├────► machines, observer, fault
 //!    └────► results ─► table
 //! ```
 
 mod args;
-mod crew;
+mod baseline;
 mod fault;
 mod load;
 mod machines;
@@ -19,13 +20,13 @@ mod observer;
 mod orders;
 mod piece_list;
 mod rank;
+mod rank_processes;
 mod results;
 mod series;
 mod table;
-mod yardstick;
 
 use anyhow::{Result, ensure};
-use sheaf_local::{LocalCluster, Throwaway};
+use sheaf_local::{LocalCluster, TemporaryCluster};
 use sheaf_net::os::Site;
 
 pub use self::args::Args;
@@ -39,7 +40,7 @@ use self::series::Driver;
 /// The running program must be `sheaf`, which is started again for each rank and each role.
 pub fn run(args: Args) -> Result<()> {
     if args.as_rank {
-        return rank::obey();
+        return rank::serve_driver();
     }
     if args.as_lister {
         return piece_list::serve();
@@ -52,7 +53,7 @@ pub fn run(args: Args) -> Result<()> {
         return measure(&args, &load, &LocalCluster::at(Site::open(&location)?));
     }
     let parent = args.dir.clone().unwrap_or_else(std::env::temp_dir);
-    let cluster = Throwaway::start(&parent, &std::env::current_exe()?, args.shape())?;
+    let cluster = TemporaryCluster::start(&parent, &std::env::current_exe()?, args.shape())?;
     cluster.clean_up_on_signal()?;
     measure(&args, &load, &cluster)
 }

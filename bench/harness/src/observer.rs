@@ -13,7 +13,7 @@ use sheaf_core::folder::DATA_DIR;
 use sheaf_core::message::Identity;
 use sheaf_core::message::server::{Counters, Health};
 use sheaf_core::{Boot, Checkpoint, FileName, ServerId, Status};
-use sheaf_local::{Client, Process, Role, limits};
+use sheaf_local::{CommandClient, Process, Role, limits};
 use sheaf_net::os::Site;
 use sheaf_store::Servers;
 
@@ -32,14 +32,14 @@ pub struct Observer {
     health: BTreeMap<ServerId, Health>,
     /// The processor time of each process, by its pid, when it last answered.
     used: BTreeMap<(Process, u32), Duration>,
-    /// Over all lives that have been seen of the cluster's processes.
+    /// The peaks of all instances of the cluster's processes that have been seen.
     pub memory: Memory,
-    pub client: Client,
+    pub client: CommandClient,
 }
 
 impl Observer {
     pub fn new(site: &Site) -> Result<Self> {
-        let client = Client::new(site.clone(), 1)?;
+        let client = CommandClient::new(site.clone(), 1)?;
         Ok(Self {
             servers: Servers::new(&client.runtime.host(), &site.cluster, 0, 1),
             health: BTreeMap::new(),
@@ -87,7 +87,7 @@ impl Observer {
         used.sum()
     }
 
-    /// The life that each server was last seen in.
+    /// The boot that each server was last seen in.
     pub fn boots(&self) -> impl Iterator<Item = (ServerId, Boot)> {
         self.health.iter().map(|(id, health)| (*id, health.boot))
     }

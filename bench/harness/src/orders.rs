@@ -22,11 +22,11 @@ use crate::load::Load;
 pub enum Method {
     /// Sheaf
     TwoPhase,
-    /// Yardstick: each piece is a request of its own, in place in a shared file
+    /// Baseline: each piece is a request of its own, in place in a shared file
     Independent,
-    /// Yardstick: the writes of two-phase I/O, with domains and requests off the stripe boundaries
+    /// Baseline: the writes of two-phase I/O, with domains and requests off the stripe boundaries
     Unaligned,
-    /// Yardstick: each node writes whole stripes with parity, or one file in a folder. The limit
+    /// Baseline: each node writes whole stripes with parity, or one file in a folder. The limit
     Plain,
 }
 
@@ -43,7 +43,7 @@ pub struct Plan {
     pub load: Load,
     pub file: String,
     pub buffers: Option<PathBuf>,
-    /// The run whose attempts a yardstick writes under.
+    /// The run whose attempts a baseline writes under.
     pub run: RunId,
     pub rank: Rank,
     pub size: u32,
@@ -84,11 +84,11 @@ pub enum Order {
 }
 
 /// Only entering a call has a result.
-pub type Reply = Result<Option<Visit>, String>;
+pub type Reply = Result<Option<RankTiming>, String>;
 
 /// One rank's time in one call.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Visit {
+pub struct RankTiming {
     pub entered: SystemTime,
     pub elapsed: Duration,
     pub processor: Duration,
@@ -96,7 +96,7 @@ pub struct Visit {
     pub pieces: u64,
     /// Without the application's buffer and list, if that can be told.
     pub footprint: Option<RankFootprint>,
-    /// Yardsticks have none.
+    /// Baselines have none.
     pub report: Option<Report>,
 }
 

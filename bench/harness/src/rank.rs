@@ -14,16 +14,16 @@ use sheaf_core::{Checkpoint, Report};
 use sheaf_local::footprint::{RankFootprint, Sizes};
 use sheaf_net::os::{Site, processor_time};
 
+use crate::baseline::Baseline;
 use crate::load::{Reading, content};
-use crate::orders::{Call, Channel, Method, Order, Plan, Reply, Visit};
+use crate::orders::{Call, Channel, Method, Order, Plan, RankTiming, Reply};
 use crate::piece_list::{PieceList, packed};
-use crate::yardstick::Yardstick;
 
 /// What a buffer holds before a restart, so that a hole that is left unfilled shows.
 const POISON: u8 = 0xa5;
 
-/// Does as the driver says, until it says to leave.
-pub fn obey() -> Result<()> {
+/// Carries out the driver's orders, until it says to leave.
+pub fn serve_driver() -> Result<()> {
     let mut driver = Channel(io::stdin().as_fd().try_clone_to_owned()?.into());
     let (mut rank, mut outcome) = match Application::join(driver.receive()?) {
         Ok(rank) => (rank, Ok(None)),
@@ -40,18 +40,18 @@ pub fn obey() -> Result<()> {
     }
     match rank.route {
         Route::Library(job) => job.leave(),
-        Route::Yardstick(yardstick) => yardstick.discard(),
+        Route::Baseline(baseline) => baseline.discard(),
     }
     Ok(driver.send(&reply(Ok(None)))?)
 }
 
-fn reply(outcome: Result<Option<Visit>>) -> Reply {
+fn reply(outcome: Result<Option<RankTiming>>) -> Reply {
     outcome.map_err(|error| format!("{error:#}"))
 }
 
 enum Route {
     Library(Box<Job>),
-    Yardstick(Box<Yardstick>),
+    Baseline(Box<Baseline>),
 }
 
 struct Application {
@@ -71,7 +71,7 @@ impl Application {
         let site = Site::open(&Location::at_or_from_env(None)?)?;
         let route = match plan.method {
             Method::TwoPhase => Route::Library(Box::new(Job::join()?)),
-            _ => Route::Yardstick(Box::new(Yardstick::new(&plan, &site)?)),
+            _ => Route::Baseline(Box::new(Baseline::new(&plan, &site)?)),
         };
         let (prepared, buffer) = (Sizes::now()?, Memory::new(0, None)?);
         let carried = RankFootprint::of_joining(&prepared).using(&site.cluster);
@@ -79,13 +79,13 @@ impl Application {
     }
 
     fn prepare(&mut self, call: Call) -> Result<()> {
-        if let (Route::Yardstick(yardstick), Call::Save(_)) = (&self.route, call) {
-            yardstick.discard();
+        if let (Route::Baseline(baseline), Call::Save(_)) = (&self.route, call) {
+            baseline.discard();
         }
         self.pieces = match &self.route {
             Route::Library(_) => PieceList::of_call(&self.plan, call)?,
-            Route::Yardstick(yardstick) => {
-                PieceList::copy_of(&Reading { pieces: yardstick.pieces()?, holes: 0 })?
+            Route::Baseline(baseline) => {
+                PieceList::copy_of(&Reading { pieces: baseline.pieces()?, holes: 0 })?
             }
         };
         let length = self.pieces.iter().map(|piece| piece.length as usize).sum();
@@ -107,7 +107,7 @@ impl Application {
         Ok(())
     }
 
-    fn enter(&mut self, call: Call) -> Result<Visit> {
+    fn enter(&mut self, call: Call) -> Result<RankTiming> {
         let (entered, started, used) = (SystemTime::now(), Instant::now(), processor_time());
         let report = self.call(call).with_context(|| format!("{call} failed"))?;
         let (elapsed, processor) = (started.elapsed(), processor_time() - used);
@@ -117,7 +117,7 @@ impl Application {
         // Nothing says how much of a mapped file was resident at the peak.
         let is_measured = report.is_some() && self.plan.buffers.is_none();
         let footprint = is_measured.then(|| self.footprint(own, pieces)).transpose()?;
-        Ok(Visit { entered, elapsed, processor, bytes, pieces, footprint, report })
+        Ok(RankTiming { entered, elapsed, processor, bytes, pieces, footprint, report })
     }
 
     fn footprint(&mut self, own: u64, pieces: u64) -> Result<RankFootprint> {
@@ -140,11 +140,11 @@ impl Application {
                 ensure!(found == expected, "{file} has {found} bytes, and not {expected}");
                 Ok(Some(report))
             }
-            (Route::Yardstick(yardstick), Call::Save(checkpoint)) => {
-                yardstick.save(checkpoint, pieces, Bytes::from_owner(buffer.clone())).map(|()| None)
+            (Route::Baseline(baseline), Call::Save(checkpoint)) => {
+                baseline.save(checkpoint, pieces, Bytes::from_owner(buffer.clone())).map(|()| None)
             }
-            (Route::Yardstick(yardstick), Call::Restart(checkpoint)) => {
-                yardstick.read(checkpoint, pieces, buffer.exclusive()).map(|()| None)
+            (Route::Baseline(baseline), Call::Restart(checkpoint)) => {
+                baseline.read(checkpoint, pieces, buffer.exclusive()).map(|()| None)
             }
         }
     }
@@ -154,7 +154,7 @@ impl Application {
         packed(&self.pieces).enumerate().try_for_each(|(index, (piece, place))| {
             let found = &self.buffer.0[place.indices()];
             match self.route {
-                Route::Yardstick(_) => content::check(Some(checkpoint), piece.start, found),
+                Route::Baseline(_) => content::check(Some(checkpoint), piece.start, found),
                 Route::Library(_) if index >= first_hole => {
                     content::check(None, piece.start, found)
                 }
@@ -164,7 +164,7 @@ impl Application {
     }
 }
 
-/// The application's buffer. Yardsticks send straight from it, by sharing it.
+/// The application's buffer. Baselines send straight from it, by sharing it.
 #[derive(Clone)]
 struct Memory(Arc<MmapMut>);
 
@@ -180,7 +180,8 @@ impl Memory {
         Ok(Self(unsafe { MmapMut::map_mut(&file) }?.into()))
     }
 
-    /// A reply can overtake, by a moment, the sender's letting go of what it sent.
+    /// A reply can arrive a moment before the sender has dropped its reference to the buffer, so
+    /// this waits.
     fn exclusive(&mut self) -> &mut MmapMut {
         while Arc::strong_count(&self.0) > 1 {
             std::thread::yield_now();

@@ -9,9 +9,9 @@ use sheaf_core::message::server::Counters;
 use sheaf_core::{Checkpoint, Report};
 use sheaf_local::footprint::NodeFootprint;
 
-use crate::orders::{Call, Visit};
+use crate::orders::{Call, RankTiming};
 
-/// A peak of memory, and the contract's limit on it.
+/// A peak of memory, and the limit that promise 6 puts on it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Usage {
     pub peak: u64,
@@ -31,7 +31,7 @@ impl Usage {
     }
 }
 
-/// The visits of some ranks to one call.
+/// The times and memory of some ranks in one call.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Tally {
     first_entry: SystemTime,
@@ -42,32 +42,33 @@ pub struct Tally {
     processor: Duration,
     bytes: u64,
     pieces: u64,
-    /// Of the library, on the worst node.
+    /// The library's memory, on the worst node.
     memory: Option<Usage>,
     resident: Option<u64>,
     report: Option<Report>,
 }
 
 impl Tally {
-    pub fn of_node<'a>(visits: impl Iterator<Item = &'a Visit> + Clone) -> Option<Self> {
-        let ranks: Option<Vec<_>> = visits.clone().map(|visit| visit.footprint.as_ref()).collect();
+    pub fn of_node<'a>(timings: impl Iterator<Item = &'a RankTiming> + Clone) -> Option<Self> {
+        let ranks: Option<Vec<_>> =
+            timings.clone().map(|timing| timing.footprint.as_ref()).collect();
         let node = ranks.map(|ranks| NodeFootprint::of(ranks.into_iter()));
         let memory = node.map(|node| Usage::new(node.proportional, node.limit));
         let resident = node.map(|node| node.resident);
-        let of_rank = |visit: &Visit| Self {
-            first_entry: visit.entered,
-            last_entry: visit.entered,
-            last_return: visit.entered + visit.elapsed,
-            shortest: visit.elapsed,
-            longest: visit.elapsed,
-            processor: visit.processor,
-            bytes: visit.bytes,
-            pieces: visit.pieces,
+        let of_rank = |timing: &RankTiming| Self {
+            first_entry: timing.entered,
+            last_entry: timing.entered,
+            last_return: timing.entered + timing.elapsed,
+            shortest: timing.elapsed,
+            longest: timing.elapsed,
+            processor: timing.processor,
+            bytes: timing.bytes,
+            pieces: timing.pieces,
             memory,
             resident,
-            report: visit.report.clone(),
+            report: timing.report.clone(),
         };
-        visits.map(of_rank).reduce(Self::merge)
+        timings.map(of_rank).reduce(Self::merge)
     }
 
     pub fn merge(self, other: Self) -> Self {
@@ -97,7 +98,7 @@ impl Tally {
 /// Processor seconds, summed over the processes of each role.
 #[derive(Debug, Clone, Copy, Default, Serialize)]
 pub struct Processor {
-    /// With their leaders, and the coordinator.
+    /// The ranks, with their leaders and the coordinator.
     pub ranks: f64,
     pub aggregators: f64,
     pub servers: f64,
@@ -119,7 +120,7 @@ pub struct Timing {
     pub checkpoint: Checkpoint,
     /// The number that matters: from the last rank's entry to the last rank's return.
     pub seconds: f64,
-    /// The same from the first rank's entry.
+    /// From the first rank's entry to the last rank's return.
     pub from_first_entry: f64,
     /// The shortest and the longest that any rank spent in the call. They bound the number that
     /// matters however the machines' clocks differ.
@@ -135,7 +136,7 @@ pub struct Timing {
     pub processor: Processor,
     pub node_memory: Option<Usage>,
     pub node_resident: Option<u64>,
-    /// The fault that struck in this save, or that this restart had to work around.
+    /// The fault that was injected in this save, or that this restart had to work around.
     pub fault: Option<String>,
     /// What the folder or the servers then held, if that is on this machine. Only after a restart.
     pub stored: Option<u64>,
@@ -215,9 +216,9 @@ impl Memory {
 #[derive(Debug, Clone, Serialize)]
 pub struct Series {
     pub method: String,
-    /// What a yardstick is spared.
+    /// What a baseline leaves out that Sheaf has to do.
     pub note: Option<&'static str>,
-    /// If it was in a folder.
+    /// The format, if the saves went to a folder.
     pub format: Option<Format>,
     pub load: String,
     pub update: Option<f64>,
@@ -230,7 +231,8 @@ pub struct Series {
     pub model: Model,
     pub mapped_buffers: bool,
     pub join_seconds: f64,
-    /// Of the saves without a fault, the first included; or of the updates, if there are any.
+    /// The times of the saves without a fault, the first included; or of the updates, if there are
+    /// any.
     pub saves: Option<Spread>,
     pub calls: Vec<Timing>,
     pub memory: Memory,
@@ -242,8 +244,8 @@ mod tests {
 
     use super::*;
 
-    fn visit(entered: u64, elapsed: u64, overhead: u64) -> Visit {
-        Visit {
+    fn timing(entered: u64, elapsed: u64, overhead: u64) -> RankTiming {
+        RankTiming {
             entered: SystemTime::UNIX_EPOCH + Duration::from_secs(entered),
             elapsed: Duration::from_secs(elapsed),
             processor: Duration::ZERO,
@@ -262,8 +264,8 @@ mod tests {
 
     #[test]
     fn time_runs_from_the_last_entry_and_memory_is_summed_by_node() {
-        let lean = Tally::of_node([visit(0, 10, 130_000_000)].iter()).unwrap();
-        let fat = [visit(4, 5, 70_000_000), visit(2, 9, 70_000_000)];
+        let lean = Tally::of_node([timing(0, 10, 130_000_000)].iter()).unwrap();
+        let fat = [timing(4, 5, 70_000_000), timing(2, 9, 70_000_000)];
         let tally = lean.merge(Tally::of_node(fat.iter()).unwrap());
         let timing = Timing::new(Call::Save(Checkpoint(1)), tally, Activity::default());
         assert_eq!((timing.seconds, timing.from_first_entry, timing.bounds), (7., 11., [5., 10.]));

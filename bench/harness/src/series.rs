@@ -13,14 +13,14 @@ use sheaf_core::{Checkpoint, Rank, RunId};
 use sheaf_local::{LocalCluster, NodeRanks};
 
 use crate::Args;
-use crate::crew::Crew;
+use crate::baseline::{self, Attempts};
 use crate::fault::{Fault, Victim};
 use crate::load::Load;
 use crate::machines::{Machines, notes_file};
 use crate::observer::Observer;
 use crate::orders::{Call, Method, Order, Plan};
+use crate::rank_processes::RankProcesses;
 use crate::results::{Memory, Series, Spread, Tally, Timing, Usage};
-use crate::yardstick::{self, Attempts};
 
 pub struct Driver<'a> {
     args: &'a Args,
@@ -28,15 +28,15 @@ pub struct Driver<'a> {
     cluster: &'a LocalCluster,
     share: NodeRanks,
     machines: Machines,
-    /// On the first machine.
+    /// Only the first machine has this.
     observer: Option<Observer>,
 }
 
-/// A method's turn.
-struct Turn {
+/// The processes and results of one method.
+struct Measurement {
     method: Method,
-    crew: Crew,
-    /// For a yardstick, on the first machine.
+    rank_processes: RankProcesses,
+    /// For a baseline, on the first machine.
     attempts: Option<Attempts>,
     calls: Vec<Timing>,
 }
@@ -58,19 +58,19 @@ impl<'a> Driver<'a> {
 
     /// Measures one method, with rank processes of its own.
     pub fn run(&mut self, method: Method) -> Result<Option<Series>> {
-        let (mut turn, joining) = self.begin(method)?;
+        let (mut measurement, joining) = self.begin(method)?;
         if self.args.read_only {
             let newest = self.observer.as_ref().map(|observer| observer.newest(&self.args.file));
             let newest = self.machines.broadcast(newest.transpose()?.unwrap_or_default())?;
-            self.restart(&mut turn, newest)?;
+            self.restart(&mut measurement, newest)?;
         } else {
-            self.save_series(&mut turn)?;
+            self.save_series(&mut measurement)?;
         }
-        turn.crew.leave()?;
-        if let (Some(attempts), Some(observer)) = (turn.attempts, &self.observer) {
+        measurement.rank_processes.leave()?;
+        if let (Some(attempts), Some(observer)) = (measurement.attempts, &self.observer) {
             attempts.end(observer)?;
         }
-        let summarise = |observer| self.summarise(observer, method, joining, turn.calls);
+        let summarise = |observer| self.summarise(observer, method, joining, measurement.calls);
         Ok(self.observer.as_ref().map(summarise))
     }
 
@@ -80,8 +80,8 @@ impl<'a> Driver<'a> {
     }
 
     /// Starts the ranks, and says how long they took to join.
-    fn begin(&mut self, method: Method) -> Result<(Turn, Duration)> {
-        let share = yardstick::writers(method, &self.share);
+    fn begin(&mut self, method: Method) -> Result<(Measurement, Duration)> {
+        let share = baseline::writers(method, &self.share);
         let plan = Plan {
             method,
             load: self.load.clone(),
@@ -95,82 +95,103 @@ impl<'a> Driver<'a> {
         let needs_attempts = method != Method::TwoPhase && self.format().is_none();
         let observer = self.observer.as_ref().filter(|_| needs_attempts);
         let attempts = observer.map(|observer| Attempts::begin(observer, &plan)).transpose()?;
-        let mut crew = Crew::start(share.clone(), |rank| self.args.location_of(&share, rank))?;
+        let mut rank_processes =
+            RankProcesses::start(share.clone(), |rank| self.args.location_of(&share, rank))?;
         let started = Instant::now();
-        crew.join(&plan)?;
-        Ok((Turn { method, crew, attempts, calls: Vec::new() }, started.elapsed()))
+        rank_processes.join(&plan)?;
+        Ok((Measurement { method, rank_processes, attempts, calls: Vec::new() }, started.elapsed()))
     }
 
-    fn save_series(&mut self, turn: &mut Turn) -> Result<()> {
+    fn save_series(&mut self, measurement: &mut Measurement) -> Result<()> {
         let Args { saves, check_each, ref fault, .. } = *self.args;
         for number in 1..=saves {
-            self.save(turn, Checkpoint(number), None)?;
+            self.save(measurement, Checkpoint(number), None)?;
             if check_each || number == saves || (number == 1 && self.load.update.is_some()) {
-                self.restart(turn, Checkpoint(number))?;
+                self.restart(measurement, Checkpoint(number))?;
             }
         }
-        let faults = if turn.method == Method::TwoPhase { &fault[..] } else { &[] };
+        let faults = if measurement.method == Method::TwoPhase { &fault[..] } else { &[] };
         let mut numbered = faults.iter().zip((saves + 1..).map(Checkpoint));
-        numbered.try_for_each(|(fault, checkpoint)| self.suffer(turn, *fault, checkpoint))
+        numbered.try_for_each(|(fault, checkpoint)| {
+            self.save_with_fault(measurement, *fault, checkpoint)
+        })
     }
 
-    /// A save during which a process is struck, and a restart while it is still out.
-    fn suffer(&mut self, turn: &mut Turn, fault: Fault, checkpoint: Checkpoint) -> Result<()> {
-        let healthy = turn.calls.iter().rfind(|call| call.is_healthy_save());
+    /// A save during which a process is killed or paused, and a restart while it is still out.
+    fn save_with_fault(
+        &mut self,
+        measurement: &mut Measurement,
+        fault: Fault,
+        checkpoint: Checkpoint,
+    ) -> Result<()> {
+        let healthy = measurement.calls.iter().rfind(|call| call.is_healthy_save());
         let seconds = healthy.context("a fault must follow a healthy save")?.seconds;
         let after = Duration::from_secs_f64(seconds * self.args.fault_after);
-        let (victim, earlier) = (Victim::choose(self.cluster, fault)?, turn.calls.len());
-        self.save(turn, checkpoint, Some((&victim, after)))?;
-        self.restart(turn, checkpoint)?;
-        turn.calls[earlier..].iter_mut().for_each(|call| call.fault = Some(fault.to_string()));
+        let (victim, earlier) = (Victim::choose(self.cluster, fault)?, measurement.calls.len());
+        self.save(measurement, checkpoint, Some((&victim, after)))?;
+        self.restart(measurement, checkpoint)?;
+        measurement.calls[earlier..]
+            .iter_mut()
+            .for_each(|call| call.fault = Some(fault.to_string()));
         Ok(())
     }
 
-    fn save(&mut self, turn: &mut Turn, checkpoint: Checkpoint, strike: Strike) -> Result<()> {
+    fn save(
+        &mut self,
+        measurement: &mut Measurement,
+        checkpoint: Checkpoint,
+        fault_to_inject: TimedFault,
+    ) -> Result<()> {
         if let Some(observer) = &self.observer {
             if checkpoint.0 == 1 || self.args.remove_between {
                 observer.remove(&self.args.file)?;
             }
-            turn.attempts.iter_mut().try_for_each(|all| all.open(observer, checkpoint))?;
+            measurement.attempts.iter_mut().try_for_each(|all| all.open(observer, checkpoint))?;
         }
-        self.time(turn, Call::Save(checkpoint), strike)
+        self.time(measurement, Call::Save(checkpoint), fault_to_inject)
     }
 
-    fn restart(&mut self, turn: &mut Turn, checkpoint: Checkpoint) -> Result<()> {
+    fn restart(&mut self, measurement: &mut Measurement, checkpoint: Checkpoint) -> Result<()> {
         if let Some(command) = &self.args.before_restart {
             let status = Command::new("sh").args(["-c", command]).stdout(io::stderr()).status()?;
             ensure!(status.success(), "--before-restart ended with {status}");
         }
-        self.time(turn, Call::Restart(checkpoint), None)?;
-        turn.crew.order(Order::Check(checkpoint))?;
+        self.time(measurement, Call::Restart(checkpoint), None)?;
+        measurement.rank_processes.order(Order::Check(checkpoint))?;
         // A machine that found a wrong byte does not come, and so fails the others.
         self.machines.meet()?;
-        if let (Some(observer), Some(timing)) = (&self.observer, turn.calls.last_mut()) {
+        if let (Some(observer), Some(timing)) = (&self.observer, measurement.calls.last_mut()) {
             timing.stored = observer.stored();
         }
         Ok(())
     }
 
-    fn time(&mut self, turn: &mut Turn, call: Call, strike: Strike) -> Result<()> {
-        turn.crew.order(Order::Prepare(call))?;
+    fn time(
+        &mut self,
+        measurement: &mut Measurement,
+        call: Call,
+        fault_to_inject: TimedFault,
+    ) -> Result<()> {
+        measurement.rank_processes.order(Order::Prepare(call))?;
         self.observer.iter_mut().for_each(|observer| _ = observer.look());
         self.machines.meet()?;
-        let tally = match strike {
+        let tally = match fault_to_inject {
             Some((victim, after)) => {
-                let (tally, struck) = victim.strike_during(after, || turn.crew.enter(call))?;
-                ensure!(struck, "{call} was over before the fault: lower --fault-after");
+                let (tally, was_injected) =
+                    victim.inject_during(after, || measurement.rank_processes.enter(call))?;
+                ensure!(was_injected, "{call} was over before the fault: lower --fault-after");
                 tally?
             }
-            None => turn.crew.enter(call)?,
+            None => measurement.rank_processes.enter(call)?,
         };
         let tally = self.machines.gather(tally)?.into_iter().reduce(Tally::merge);
         if let (Some(observer), Some(mut tally)) = (&mut self.observer, tally) {
-            if let (Some(attempts), Call::Save(_)) = (&turn.attempts, call) {
+            if let (Some(attempts), Call::Save(_)) = (&measurement.attempts, call) {
                 tally.prolong(attempts.sync(observer)?);
             }
             let timing = Timing::new(call, tally, observer.look());
-            eprintln!("{}: {call} took {:.3} s", turn.method, timing.seconds);
-            turn.calls.push(timing);
+            eprintln!("{}: {call} took {:.3} s", measurement.method, timing.seconds);
+            measurement.calls.push(timing);
         }
         Ok(())
     }
@@ -190,7 +211,7 @@ impl<'a> Driver<'a> {
         let node_resident = calls.iter().filter_map(|call| call.node_resident).max();
         Series {
             method: method.to_string(),
-            note: yardstick::note(method, self.format().is_some()),
+            note: baseline::note(method, self.format().is_some()),
             format: self.format(),
             load: self.load.name(),
             update,
@@ -210,5 +231,5 @@ impl<'a> Driver<'a> {
     }
 }
 
-/// Whom to strike, and how long into the call.
-type Strike<'a> = Option<(&'a Victim<'a>, Duration)>;
+/// The process to kill or pause, and how long into the call.
+type TimedFault<'a> = Option<(&'a Victim<'a>, Duration)>;

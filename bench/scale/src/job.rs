@@ -148,15 +148,21 @@ impl Job {
         merge: impl Fn(T, T) -> T + Sync,
     ) -> Vec<T> {
         let parts = self.children(0).map(|child| {
-            let branches =
-                in_parallel(self.children(child), |node| self.fold(node, &of_node, &merge));
+            let branches = in_parallel(self.children(child), |node| {
+                self.merge_subtree(node, &of_node, &merge)
+            });
             branches.into_iter().fold(of_node(child), &merge)
         });
         [of_node(0)].into_iter().chain(parts).collect()
     }
 
-    fn fold<T>(&self, node: u32, of_node: &impl Fn(u32) -> T, merge: &impl Fn(T, T) -> T) -> T {
-        let below = self.children(node).map(|child| self.fold(child, of_node, merge));
+    fn merge_subtree<T>(
+        &self,
+        node: u32,
+        of_node: &impl Fn(u32) -> T,
+        merge: &impl Fn(T, T) -> T,
+    ) -> T {
+        let below = self.children(node).map(|child| self.merge_subtree(child, of_node, merge));
         below.fold(of_node(node), merge)
     }
 

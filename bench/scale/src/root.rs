@@ -96,7 +96,7 @@ impl Plan {
                 None => cells.into_iter().map(|(range, stats)| (range, stats, None)).collect(),
             };
             let manifest = plan.transfer(job, cluster, cells, neighbourhoods);
-            plan.secure(&manifest);
+            plan.make_durable(&manifest);
         });
         let nodes = (0..job.nodes).map(|node| job.node(NodeId(node))).collect();
         let introduction_size = encode(&Introduce(nodes)).len();
@@ -130,7 +130,7 @@ impl Plan {
         Manifest { layers: vec![written.into_values().flatten().collect()] }
     }
 
-    fn secure(&mut self, manifest: &Manifest) {
+    fn make_durable(&mut self, manifest: &Manifest) {
         self.manifest_size = manifest.stored_size();
         let parts = distinct_parts(std::slice::from_ref(manifest), &[]);
         let new = parts.clone();

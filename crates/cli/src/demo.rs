@@ -1,4 +1,4 @@
-//! `sheaf demo`: the whole story, on a cluster that is thrown away afterwards.
+//! `sheaf demo`: saving, failures and restarts, on a temporary cluster.
 //!
 //! The servers, the aggregators and the catalog are processes. The ranks are threads of this one.
 
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use sheaf::{Job, Piece, Settings};
 use sheaf_core::codec::scramble;
 use sheaf_core::{Checkpoint, Rank};
-use sheaf_local::{Client, LocalCluster, NodeRanks, Role, Shape, Throwaway};
+use sheaf_local::{ClusterShape, CommandClient, LocalCluster, NodeRanks, Role, TemporaryCluster};
 
 use crate::show::{self, Size};
 
@@ -18,7 +18,7 @@ const FILE_SIZE: u64 = 96_000_000;
 const NODES: u32 = 4;
 const REPAIR_LIMIT: Duration = Duration::from_secs(120);
 
-/// Save checkpoints on a throwaway cluster, break it, and get every byte back
+/// Save checkpoints on a temporary cluster, break it, and get every byte back
 #[derive(clap::Args)]
 #[command(after_help = "It needs about 500 MB in TMPDIR, and leaves nothing there.")]
 pub struct Args {}
@@ -35,15 +35,17 @@ const READERS: Deal = Deal { ranks: 6, record: 47_008 };
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let shape @ Shape { servers, aggregators, .. } = Shape::default();
+        let shape @ ClusterShape { servers, aggregators, .. } = ClusterShape::default();
         let cluster =
             step(&format!("Start {servers} servers and {aggregators} aggregators"), || {
-                Throwaway::start(&env::temp_dir(), &env::current_exe()?, shape)
+                TemporaryCluster::start(&env::temp_dir(), &env::current_exe()?, shape)
             })?;
         cluster.clean_up_on_signal()?;
         save(&cluster, Checkpoint(1))?;
         save(&cluster, Checkpoint(2))?;
-        step("Kill an aggregator, and a server together with its disk", || wreck(&cluster))?;
+        step("Kill an aggregator, and a server together with its disk", || {
+            inject_faults(&cluster)
+        })?;
         restart(&cluster, Checkpoint(2))?;
         save(&cluster, Checkpoint(3))?;
         step("Replace them, and wait until redundancy is whole again", || repair(&cluster))?;
@@ -92,7 +94,7 @@ fn restart(cluster: &LocalCluster, newest: Checkpoint) -> Result<()> {
     )
 }
 
-fn wreck(cluster: &LocalCluster) -> Result<()> {
+fn inject_faults(cluster: &LocalCluster) -> Result<()> {
     let server = Role::Server.number(3);
     cluster.kill(Role::Aggregator.number(1))?;
     cluster.kill(server)?;
@@ -101,7 +103,7 @@ fn wreck(cluster: &LocalCluster) -> Result<()> {
 
 fn repair(cluster: &LocalCluster) -> Result<()> {
     cluster.up()?;
-    let (client, started) = (Client::new(cluster.site().clone(), 1)?, Instant::now());
+    let (client, started) = (CommandClient::new(cluster.site().clone(), 1)?, Instant::now());
     while client.runtime.block_on(client.store.degraded_bytes())? > 0 {
         ensure!(started.elapsed() < REPAIR_LIMIT, "repair has not finished in {REPAIR_LIMIT:?}");
         thread::sleep(Duration::from_millis(100));

@@ -15,7 +15,7 @@ use serde::Serialize;
 use sheaf::{Job, Piece};
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{ByteRange, Checkpoint, FileName, SheafError, Status};
-use sheaf_local::Client;
+use sheaf_local::CommandClient;
 use sheaf_local::options::LocationOption;
 
 use crate::files::file_name;
@@ -86,12 +86,12 @@ impl Args {
         self.output.print(&copied, format_args!("Exported {copied} to {}.", self.out.display()))
     }
 
-    fn find(&self, client: &Client, wanted: Option<Checkpoint>) -> Result<KeptCheckpoint> {
+    fn find(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<KeptCheckpoint> {
         Ok(client.file(&self.file)?.begin(&self.file, Purpose::Load(wanted))?.remove(0))
     }
 
-    /// Says how many bytes of data there were.
-    fn copy(&self, client: &Client, kept: &KeptCheckpoint, out: &File) -> Result<u64> {
+    /// Copies the checkpoint, and returns how many bytes of data it had.
+    fn copy(&self, client: &CommandClient, kept: &KeptCheckpoint, out: &File) -> Result<u64> {
         let (job, file, out) = (client.join_alone()?, self.file.clone(), out.try_clone()?);
         let copier = Copier { job, file, number: kept.number, out, buffer: Vec::new() };
         let (copier, host) = (Arc::new(Mutex::new(copier)), client.runtime.host());
@@ -135,7 +135,7 @@ struct Batch {
 }
 
 impl Batch {
-    /// Takes as much of `range` as there is room for. If that fills it, it is given out.
+    /// Takes as much of `range` as there is room for. Returns the batch if that has filled it.
     fn fill_from(&mut self, range: &mut ByteRange) -> Option<Self> {
         let taken = ByteRange::at(range.start, range.len().min(BATCH_BYTES - self.bytes));
         let is_near = |last: &mut Piece| taken.start < last.offset + last.length + BLOCK;

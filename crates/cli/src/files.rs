@@ -22,7 +22,7 @@ pub fn file_name(name: &str) -> Result<FileName, SheafError> {
 /// List files, their checkpoints, and the arrays in those
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  sheaf ls\n  sheaf ls ocean --json")]
-pub struct List {
+pub struct ListArgs {
     /// Only this file, and where the time of each save went
     #[arg(value_parser = file_name)]
     file: Option<FileName>,
@@ -32,7 +32,7 @@ pub struct List {
     output: Output,
 }
 
-impl List {
+impl ListArgs {
     pub fn run(self) -> Result<()> {
         let client = self.location.connect()?.or_read_only();
         let files = match &self.file {

@@ -106,7 +106,8 @@ impl Image {
         Ok(Self { size, pieces, data })
     }
 
-    /// Lends out the data, and meanwhile keeps giving back the pages that have been touched.
+    /// Calls `borrow` with the data, and meanwhile keeps giving back the pages that have been
+    /// touched.
     fn lend<T>(&self, borrow: impl FnOnce(&[u8]) -> T) -> T {
         thread::scope(|scope| {
             let (_lent, returned) = mpsc::channel::<()>();

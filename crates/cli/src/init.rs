@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use sheaf_core::Cluster;
 use sheaf_core::cluster::CatalogKind;
-use sheaf_local::{CLUSTER_FILE, Process, Role, Shape, describe, write_site};
+use sheaf_local::{CLUSTER_FILE, ClusterShape, Process, Role, describe, write_site};
 
 use crate::show;
 
@@ -80,7 +80,7 @@ impl Args {
         Ok(cluster)
     }
 
-    fn shape(&self) -> Result<Shape> {
+    fn shape(&self) -> Result<ClusterShape> {
         let catalog = match self.catalog.len() {
             1 => CatalogKind::Embedded,
             3 => CatalogKind::Etcd,
@@ -89,13 +89,13 @@ impl Args {
         let (servers, aggregators) =
             (self.servers.len().try_into()?, self.aggregators.len().try_into()?);
         let hosts: BTreeSet<_> = self.servers.iter().collect();
-        let shape = Shape {
+        let shape = ClusterShape {
             servers,
             aggregators,
             catalog,
             keep: self.keep,
             parity: self.parity.unwrap_or(Cluster::default_parity(hosts.len())),
-            ..Shape::default()
+            ..ClusterShape::default()
         };
         shape.check().map(|()| shape)
     }

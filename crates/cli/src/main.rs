@@ -59,7 +59,7 @@ enum Command {
     Run(run::Args),
     Status(status::Args),
     Top(top::Args),
-    Ls(files::List),
+    Ls(files::ListArgs),
     Rm(files::Remove),
     Verify(files::Verify),
     Recover(recover::Recover),
@@ -76,7 +76,7 @@ enum Command {
     /// Run one aggregator in the foreground
     #[command(after_help = "Example:\n  sheaf aggregator --cluster /etc/sheaf/cluster.toml")]
     Aggregator(role::Args),
-    Catalog(role::Catalog),
+    Catalog(role::CatalogArgs),
 }
 
 impl Command {

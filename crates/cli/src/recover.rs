@@ -1,4 +1,5 @@
-//! `sheaf recover` and `sheaf keep`: what is the whole cluster's, and no copy of its file's.
+//! `sheaf recover` and `sheaf keep`: commands on the state of the whole cluster, which is in its
+//! catalog and not in any copy of the cluster file.
 
 use std::num::NonZero;
 

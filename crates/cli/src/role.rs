@@ -52,7 +52,7 @@ impl Args {
 /// Run one member of the catalog in the foreground
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  sheaf catalog --cluster /etc/sheaf/cluster.toml --id 0")]
-pub struct Catalog {
+pub struct CatalogArgs {
     #[command(flatten)]
     member: Args,
     /// First make its folder: for a new cluster, or before `sheaf recover`. Never for one of three
@@ -60,7 +60,7 @@ pub struct Catalog {
     format: bool,
 }
 
-impl Catalog {
+impl CatalogArgs {
     pub fn run(self) -> Result<()> {
         let (site, process) = self.member.find(Role::Catalog)?;
         if self.format {
@@ -91,7 +91,7 @@ fn play(site: &Site, process: Process, metrics: Option<String>) -> Result<()> {
         runtime.block_on(metrics::start(&runtime.host(), site, process, &address))?;
     }
     let Err(error) = runtime.block_on(serve(&runtime.host(), site, process));
-    // Dropping the runtime would wait for a disk that may be the very thing that has failed.
+    // Dropping the runtime would wait for the disk, which may be what has failed.
     std::mem::forget(runtime);
     Err(error)
 }

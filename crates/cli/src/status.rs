@@ -12,7 +12,7 @@ use sheaf_core::Status::{Denied, Unavailable};
 use sheaf_core::message::server::Health;
 use sheaf_core::{ServerId, SheafError, timeouts};
 use sheaf_local::options::ClusterOption;
-use sheaf_local::{Client, Life, LocalCluster, Process, Role};
+use sheaf_local::{CommandClient, Instance, LocalCluster, Process, Role};
 use sheaf_net::os::Site;
 use sheaf_net::{Host, LinkError};
 
@@ -75,16 +75,17 @@ impl Args {
         }
         ensure!(!is_key_refused(&processes, &degraded), key_refused(&client.site));
         let degraded_bytes = *degraded.as_ref().unwrap_or(&UNKNOWN_BYTES);
-        let degraded_unknown = degraded.err().map(|failure| failure.message);
+        let degraded_unknown = degraded.err().map(|error| error.message);
         let status = Status { processes, degraded_bytes, degraded_unknown };
         self.output.print(&status, &status)
     }
 }
 
-/// Whether the fault is with this key, and not with that of a process or two.
+/// Whether the cluster refuses this process's key, as opposed to one or two of its processes having
+/// a wrong one.
 fn is_key_refused(processes: &[Entry], degraded: &Result<u64, SheafError>) -> bool {
     let count = |is: fn(&Entry) -> bool| processes.iter().filter(|entry| is(entry)).count();
-    degraded.as_ref().is_err_and(|failure| failure.status == Denied)
+    degraded.as_ref().is_err_and(|error| error.status == Denied)
         || count(|entry| entry.refuses_key) > count(|entry| entry.up)
 }
 
@@ -94,8 +95,10 @@ pub fn key_refused(site: &Site) -> String {
     format!("the cluster refuses the key in {}: copy that folder from a server", secret.display())
 }
 
-/// How each server is, and the degraded bytes. Those on a disk that is found hung count too.
-async fn ask_servers(client: &Client) -> (BTreeMap<ServerId, Health>, Result<u64, SheafError>) {
+/// Each server's health, and the degraded bytes. Bytes on a disk that is found hung count too.
+async fn ask_servers(
+    client: &CommandClient,
+) -> (BTreeMap<ServerId, Health>, Result<u64, SheafError>) {
     let (limit, mut healths) =
         (timeouts::link_silence(&client.site.cluster) + COUNTING_LIMIT, BTreeMap::new());
     let count = async {
@@ -116,7 +119,7 @@ impl Entry {
         let said = identity.as_ref().map(|identity| identity.pid);
         Self {
             process,
-            pid: said.or_else(|| cluster.life(process).map(Life::pid)),
+            pid: said.or_else(|| cluster.instance(process).map(Instance::pid)),
             dir: process.dir(site),
             up: identity.is_some(),
             disk_hung: false,

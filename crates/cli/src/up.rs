@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use sheaf_core::Cluster;
 use sheaf_core::cluster::{CatalogKind, Model};
-use sheaf_local::{Client, LocalCluster, Shape, options};
+use sheaf_local::{ClusterShape, CommandClient, LocalCluster, options};
 
 use crate::show;
 
@@ -46,14 +46,17 @@ pub struct Up {
 
 impl Up {
     pub fn run(self) -> Result<()> {
-        let servers = self.servers.unwrap_or(Shape::default().servers);
-        let new = Shape { parity: Cluster::default_parity(servers.into()), ..Shape::default() };
+        let servers = self.servers.unwrap_or(ClusterShape::default().servers);
+        let new = ClusterShape {
+            parity: Cluster::default_parity(servers.into()),
+            ..ClusterShape::default()
+        };
         let describe = || self.applied_to(new).on_loopback(&self.dir);
         let mut cluster = LocalCluster::open_or_make(&self.dir, describe)?;
-        cluster.reshape(self.applied_to(Shape::of(&cluster.site().cluster)))?;
+        cluster.reshape(self.applied_to(ClusterShape::of(&cluster.site().cluster)))?;
         let (started, all) = (cluster.up()?.len(), cluster.processes().len());
         if let Some(keep) = self.keep.and_then(NonZero::new) {
-            let client = Client::new(cluster.site().clone(), 1)?;
+            let client = CommandClient::new(cluster.site().clone(), 1)?;
             match client.runtime.block_on(client.store.policy(Some(keep))) {
                 Ok(_) => {}
                 // The command that made the cluster must also work for starting its recovery.
@@ -67,8 +70,8 @@ impl Up {
         show::line(format_args!("  export SHEAF_CLUSTER={}", cluster.site().path.display()))
     }
 
-    fn applied_to(&self, shape: Shape) -> Shape {
-        Shape {
+    fn applied_to(&self, shape: ClusterShape) -> ClusterShape {
+        ClusterShape {
             servers: self.servers.unwrap_or(shape.servers),
             aggregators: self.aggregators.unwrap_or(shape.aggregators),
             catalog: self.catalog.unwrap_or(shape.catalog),

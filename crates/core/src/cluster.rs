@@ -42,7 +42,7 @@ pub struct Cluster {
     /// The aggregators. If there are none, each job runs one on each of its nodes.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub aggregators: Vec<AggregatorConfig>,
-    /// Whether those are the nodes of a run, in order. See [`Self::with_aggregators_on`].
+    /// Whether the aggregators are the nodes of a run, in order. See [`Self::with_aggregators_on`].
     #[serde(skip)]
     pub aggregators_in_job: bool,
     /// Set if there is no cluster file, and jobs save to a folder. Nothing is listed above then.
@@ -189,7 +189,8 @@ impl Cluster {
     pub const MAX_STRIPE: u64 = 1 << 20;
     /// The most data stripes that a group has.
     pub const MAX_WIDTH: usize = 16;
-    /// The most that it has with one parity stripe, or in a cluster too small for the widest.
+    /// The most data stripes with one parity stripe, or in a cluster too small for the widest
+    /// groups.
     pub const NARROW_WIDTH: usize = 8;
 
     /// The parity of a new cluster with this many failure domains, unless its maker chooses one.
@@ -200,9 +201,10 @@ impl Cluster {
 
     /// Reads and checks the text of a cluster file.
     pub fn parse(text: &str) -> Result<Self, SheafError> {
-        let invalid = |flaw: &str| Status::Invalid.because(format!("bad cluster file: {flaw}"));
+        let invalid =
+            |problem: &str| Status::Invalid.because(format!("bad cluster file: {problem}"));
         let cluster: Self = toml::from_str(text).map_err(|error| invalid(&error.to_string()))?;
-        cluster.flaw().map_or(Ok(cluster), |flaw| Err(invalid(flaw)))
+        cluster.problem().map_or(Ok(cluster), |problem| Err(invalid(problem)))
     }
 
     /// The text of the cluster file.
@@ -210,7 +212,7 @@ impl Cluster {
         toml::to_string(self).expect("a cluster is made of tables, numbers and text")
     }
 
-    fn flaw(&self) -> Option<&'static str> {
+    fn problem(&self) -> Option<&'static str> {
         fn distinct<T: Ord>(mut ids: impl Iterator<Item = T>) -> bool {
             let mut seen = BTreeSet::new();
             ids.all(|id| seen.insert(id))
@@ -231,7 +233,7 @@ impl Cluster {
             (distinct(self.aggregators.iter().map(|a| a.id)), "aggregators share an id"),
             (self.aggregators.iter().all(|a| a.memory_mb >= 128), "an aggregator needs 128 MB"),
         ];
-        rules.into_iter().find_map(|(holds, flaw)| (!holds).then_some(flaw))
+        rules.into_iter().find_map(|(holds, problem)| (!holds).then_some(problem))
     }
 
     /// The server with this number.
@@ -249,8 +251,9 @@ impl Cluster {
         self.aggregators.iter().find(|aggregator| aggregator.id == id)
     }
 
-    /// The cluster as the coordinator of a run on `nodes` plans for it, if the file lists no
-    /// aggregator: with one in each node's leader. Their numbers are only ever shown.
+    /// The cluster with an aggregator in the leader of each of `nodes`, given by name and address.
+    /// A coordinator plans for this if the file lists no aggregator. The aggregators' numbers are
+    /// only shown.
     pub fn with_aggregators_on<'a>(&self, nodes: impl Iterator<Item = (&'a str, &'a str)>) -> Self {
         let in_leader =
             |(number, (name, address))| AggregatorConfig::hosted(number as u16, address, name);

@@ -1,4 +1,5 @@
-//! Sorted, disjoint ranges in about two to five bytes each: how piece lists travel and rest.
+//! Sorted, disjoint ranges in about two to five bytes each: the form in which piece lists are sent
+//! and stored.
 //!
 //! Each range is two varints: its gap from the previous range's end, and its length. Ranges are
 //! never empty, and never end past [`MAX_FILE_SIZE`]. Both hold for decoded lists too.

@@ -35,13 +35,14 @@ numbers! {
     AggregatorId(u16);
     /// The application's number for a checkpoint, from one.
     Checkpoint(u64);
-    /// One life of a job, from joining to leaving. Random, so that a name can be used again.
+    /// One run of a job, from joining to leaving. It is random, so that a job's name can be used
+    /// again.
     RunId(u64);
     /// Counts the collective calls of a run, from one.
     Call(u64);
-    /// One grant of work within an attempt. Every grant has a higher epoch than the last.
+    /// Numbers the grants within an attempt. Every grant has a higher epoch than the last.
     Epoch(u32);
-    /// One life of a server process. What it had not synced dies with it.
+    /// One start of a server process. What the process had not synced is lost when it ends.
     Boot(u64);
 }
 
@@ -91,7 +92,7 @@ impl FileName {
 
     /// Accepts any text that is safe to print and could not be taken for a way out of a folder.
     pub fn new(name: &str) -> Result<Self, SheafError> {
-        let flaw = if name.is_empty() {
+        let problem = if name.is_empty() {
             "is empty"
         } else if name.len() > Self::MAX_LENGTH {
             "is longer than 1024 bytes"
@@ -103,7 +104,7 @@ impl FileName {
             return Ok(Self(name.to_owned()));
         };
         let shown: String = name.chars().take(64).collect();
-        Err(Status::Invalid.because(format!("the file name {shown:?} {flaw}")))
+        Err(Status::Invalid.because(format!("the file name {shown:?} {problem}")))
     }
 
     /// The name of the draft that `owner` keeps. [`Self::new`] refuses it, so no application can.

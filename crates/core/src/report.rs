@@ -29,7 +29,7 @@ pub struct Report {
     pub phases: Phases,
     /// Bytes on the wire.
     pub traffic: Traffic,
-    /// Grants of work that were revoked, because an aggregator failed or was overtaken.
+    /// Grants that were revoked, because an aggregator failed or was overtaken.
     pub revoked: u32,
     /// Segments that were rebuilt, because a server had lost a part of them.
     pub rebuilt: u32,
@@ -44,7 +44,7 @@ pub struct Phases {
     pub plan: Duration,
     /// The exchange, and the writing or reading that overlaps it.
     pub transfer: Duration,
-    /// Writing the manifest, syncing, mending and confirming.
+    /// Writing the manifest, syncing, rebuilding and confirming.
     pub sync: Duration,
 }
 

@@ -10,19 +10,19 @@ use sheaf_net::os::{Runtime, Site};
 
 use crate::fresh_job_name;
 
-/// The means to ask about a cluster, and to look after it.
-pub struct Client {
+/// A connection for listing, removing, verifying and recovering.
+pub struct CommandClient {
     /// The cluster file and the key.
     pub site: Site,
     /// The catalog's records.
     pub ledger: Ledger,
     /// Lists, verifies and removes files.
     pub store: StoreClient,
-    /// What the others run on. It comes last, so that it outlives them.
+    /// The runtime of the other fields. It comes last, so that it is dropped after them.
     pub runtime: Runtime,
 }
 
-impl Client {
+impl CommandClient {
     /// Nothing is dialled until it is needed.
     pub fn new(site: Site, threads: usize) -> Result<Self> {
         let runtime = Runtime::new(&site, threads)?;

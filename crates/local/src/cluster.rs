@@ -13,7 +13,7 @@ use sheaf_core::Cluster;
 use sheaf_core::cluster::CatalogKind;
 use sheaf_net::os::{Keys, Site};
 
-use crate::{Life, Process, Shape, State};
+use crate::{ClusterShape, Instance, Process, ProcessState};
 
 /// The name of the cluster file in a cluster's folder.
 pub const CLUSTER_FILE: &str = "cluster.toml";
@@ -87,14 +87,15 @@ impl LocalCluster {
         self.dir().join(format!("run/{process}.pid"))
     }
 
-    /// The life of a process that is running or paused.
-    pub fn life(&self, process: Process) -> Option<Life> {
-        Life::recorded(&self.pid_file(process)).filter(|life| life.state() != State::Dead)
+    /// The current instance of a process that is running or paused.
+    pub fn instance(&self, process: Process) -> Option<Instance> {
+        Instance::recorded(&self.pid_file(process))
+            .filter(|instance| instance.state() != ProcessState::Dead)
     }
 
     /// Kills a process, and waits until it is dead.
     pub fn kill(&self, process: Process) -> Result<()> {
-        Life::end_all(self.life(process).as_slice())
+        Instance::end_all(self.instance(process).as_slice())
     }
 
     /// Stops whatever was started in `dir`, even if its cluster file or key is gone, and says how
@@ -102,25 +103,26 @@ impl LocalCluster {
     pub fn down(dir: &Path) -> Result<usize> {
         let _lock = lock(dir)?;
         let pid_files = fs::read_dir(dir.join("run")).into_iter().flatten().flatten();
-        let mut lives: Vec<_> = pid_files.filter_map(|file| Life::recorded(&file.path())).collect();
-        lives.retain(|life| life.state() != State::Dead);
-        Life::end_all(&lives)?;
-        Ok(lives.len())
+        let mut instances: Vec<_> =
+            pid_files.filter_map(|file| Instance::recorded(&file.path())).collect();
+        instances.retain(|instance| instance.state() != ProcessState::Dead);
+        Instance::end_all(&instances)?;
+        Ok(instances.len())
     }
 
     /// Gives the cluster another shape, or says why that cannot be done.
     ///
     /// Servers read `model` when they start. The `keep` that counts is the catalog's.
-    pub fn reshape(&mut self, wanted: Shape) -> Result<()> {
+    pub fn reshape(&mut self, wanted: ClusterShape) -> Result<()> {
         let _lock = lock(self.dir())?;
-        let shape = Shape::of(&self.site.cluster);
+        let shape = ClusterShape::of(&self.site.cluster);
         if wanted == shape {
             return Ok(());
         }
         wanted.check()?;
-        let Shape { model, keep, .. } = wanted;
+        let ClusterShape { model, keep, .. } = wanted;
         ensure!(
-            wanted == Shape { model, keep, ..shape },
+            wanted == ClusterShape { model, keep, ..shape },
             "this cluster was made with {} servers, {} aggregators, parity {} and an {} catalog. \
              Leave those options out, or edit {}",
             shape.servers,
@@ -130,7 +132,8 @@ impl LocalCluster {
             self.site.path.display(),
         );
         ensure!(
-            model == shape.model || self.processes().iter().all(|one| self.life(*one).is_none()),
+            model == shape.model
+                || self.processes().iter().all(|one| self.instance(*one).is_none()),
             "the model cannot change while the cluster runs: first run `sheaf down`"
         );
         let cluster = Cluster { model, keep, ..Cluster::clone(&self.site.cluster) };

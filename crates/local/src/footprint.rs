@@ -38,7 +38,7 @@ pub struct Sizes {
     peak: u64,
     /// How much of the resident size is now in files.
     files: u64,
-    /// And how much is in shared memory.
+    /// How much of the resident size is now in shared memory.
     shared: u64,
     mappings: Mappings,
     /// The unshared peak just before each window that the process has mapped so far.
@@ -46,7 +46,8 @@ pub struct Sizes {
 }
 
 impl Sizes {
-    /// Of this process, whose windows are watched from the first call of this on.
+    /// The sizes of this process. From the first call on, its peak is also read before it maps each
+    /// window.
     pub fn now() -> Result<Self> {
         sheaf_net::before_sharing(note_peak);
         let read = |file| fs::read_to_string(file).with_context(|| format!("cannot read {file}"));
@@ -55,17 +56,19 @@ impl Sizes {
         Ok(Self { earlier_peaks, ..sizes })
     }
 
-    /// The same, in a process that had these sizes just before it mapped each of its windows.
+    /// These sizes, for a process that had the sizes `before_windows` just before it mapped each
+    /// window.
     pub fn after(self, before_windows: impl Iterator<Item = Self>) -> Self {
         Self { earlier_peaks: before_windows.map(|sizes| sizes.unshared_peak()).collect(), ..self }
     }
 
-    /// At least the peak of the pages that are not in shared memory, since that last grew.
+    /// An upper bound on the peak of the pages that are not in shared memory, since shared memory
+    /// last grew.
     fn unshared_peak(&self) -> u64 {
         self.peak.saturating_sub(self.shared)
     }
 
-    /// The same, with the peak that the process had reached `later`. The kernel's figure is
+    /// These sizes, with the peak that the process had reached `later`. The kernel's figure is
     /// approximate, and can fall a little when memory is unmapped.
     pub fn with_peak_of(self, later: &Self) -> Self {
         Self { peak: self.peak.max(later.peak), ..self }
@@ -101,9 +104,9 @@ fn mapping(line: &str) -> Option<(String, u64)> {
 /// The most that the library took in one rank.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct RankFootprint {
-    /// What no other rank shares.
+    /// The memory that no other rank shares.
     pub private: u64,
-    /// The same, with the pages that are shared.
+    /// The private memory together with the shared pages.
     pub resident: u64,
     /// The bytes that it maps of each file or shared segment.
     pub mappings: Mappings,
@@ -115,7 +118,7 @@ pub struct RankFootprint {
 }
 
 impl RankFootprint {
-    /// Over the time from `start` to `end`, in which the application held `own` bytes.
+    /// The footprint from `start` to `end`, a time in which the application held `own` bytes.
     ///
     /// Code that was first run in that time counts as private. It may have been mapped after the
     /// peak, and subtracting it would then hide that much of the peak. Each peak is reduced only by
@@ -128,12 +131,12 @@ impl RankFootprint {
         Self { private, resident, mappings: end.mappings.clone(), pieces, has_aggregators: false }
     }
 
-    /// Over this process's life up to `sizes`, which was taken just after joining.
+    /// The footprint from this process's start up to `sizes`, which was taken just after joining.
     pub fn of_joining(sizes: &Sizes) -> Self {
         Self::between(sizes, sizes, 0, 0)
     }
 
-    /// The same, in a job that uses `cluster`.
+    /// This footprint, in a job that uses `cluster`.
     pub fn using(self, cluster: &Cluster) -> Self {
         Self { has_aggregators: cluster.aggregators.is_empty(), ..self }
     }
@@ -167,7 +170,7 @@ pub struct NodeFootprint {
 }
 
 impl NodeFootprint {
-    /// Of the node that has these `ranks`.
+    /// The footprint of the node that has these `ranks`.
     pub fn of<'a>(ranks: impl Iterator<Item = &'a RankFootprint> + Clone) -> Self {
         let mut mappings = Mappings::new();
         ranks.clone().for_each(|rank| unite(&mut mappings, &rank.mappings));

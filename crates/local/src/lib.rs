@@ -7,16 +7,16 @@
 //! | --- | --- |
 //! | `cluster.toml`, `secret/` | all that a client needs |
 //! | `data/server-0/` | a process's disk; removing it is the loss of that disk and nothing else |
-//! | `log/server-0.log` | what every life of that process has printed |
-//! | `run/server-0.pid` | its latest life |
+//! | `log/server-0.log` | what every instance of that process has printed |
+//! | `run/server-0.pid` | its latest instance |
 //!
-//! The command, the benchmark and the fault runs also share from here a [`Client`] of any cluster,
+//! The command, the benchmark and the fault runs also share from here a [`CommandClient`] of any cluster,
 //! some [`options`], the [`limits`] on memory, and how the library's [`footprint`] is counted.
 
 mod client;
 mod cluster;
 pub mod footprint;
-mod life;
+mod instance;
 pub mod limits;
 pub mod options;
 mod ports;
@@ -25,13 +25,13 @@ mod ranks;
 mod shape;
 mod start;
 mod sys;
-mod throwaway;
+mod temporary;
 
-pub use client::Client;
+pub use client::CommandClient;
 pub use cluster::{CLUSTER_FILE, LocalCluster, write_site};
-pub use life::{Life, State};
+pub use instance::{Instance, ProcessState};
 pub use nix::sys::signal::Signal;
 pub use process::{Process, Role};
 pub use ranks::{NodeRanks, Ranks, fresh_job_name};
-pub use shape::{Shape, describe};
-pub use throwaway::Throwaway;
+pub use shape::{ClusterShape, describe};
+pub use temporary::TemporaryCluster;

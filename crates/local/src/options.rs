@@ -8,7 +8,7 @@ use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use sheaf_core::cluster::{CatalogKind, Model};
 use sheaf_net::os::{Location, Site, environment};
 
-use crate::{CLUSTER_FILE, Client};
+use crate::{CLUSTER_FILE, CommandClient};
 
 const CLIENT_THREADS: usize = 4;
 
@@ -33,8 +33,8 @@ impl ClusterOption {
     }
 
     /// A client of the cluster that was named.
-    pub fn connect(&self) -> Result<Client> {
-        Client::new(self.load()?, CLIENT_THREADS)
+    pub fn connect(&self) -> Result<CommandClient> {
+        CommandClient::new(self.load()?, CLIENT_THREADS)
     }
 }
 
@@ -66,10 +66,10 @@ impl LocationOption {
     }
 
     /// A client of the folder or the cluster that was named.
-    pub fn connect(&self) -> Result<Client> {
+    pub fn connect(&self) -> Result<CommandClient> {
         let advice = "name a folder with --store or SHEAF_STORE, or a cluster file with --cluster \
                       or SHEAF_CLUSTER";
-        Client::new(Site::open(&self.location()?.context(advice)?)?, CLIENT_THREADS)
+        CommandClient::new(Site::open(&self.location()?.context(advice)?)?, CLIENT_THREADS)
     }
 }
 

@@ -31,7 +31,7 @@ fn claim_in(claims: &Path, owner: &Path, count: usize) -> Result<Vec<u16>> {
     // In random order, to keep out of the way of other users, whose claims are not here.
     let mut blocks: Vec<u16> = PORTS.step_by(BLOCK.into()).collect();
     fastrand::shuffle(&mut blocks);
-    // When all are claimed, those of a cluster that is down are better than none.
+    // When all blocks are claimed, the ports of a cluster that is down are better than none.
     blocks.sort_by_cached_key(|&block| link(block).exists());
     let mut free = blocks.into_iter().filter(|&block| (block..block + BLOCK).all(is_free));
 

@@ -181,7 +181,7 @@ impl Ranks {
     ) -> Result<()> {
         while let Some(zombie) = next_zombie() {
             let Some(rank) = living.remove(&zombie) else {
-                // Left to this process by the program that it replaced.
+                // This child was left to this process by the program that it replaced.
                 waitpid(zombie, None)?;
                 continue;
             };

@@ -12,7 +12,7 @@ use crate::{Process, Role, ports};
 
 /// How large a cluster is, and of what kind.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Shape {
+pub struct ClusterShape {
     /// How many storage servers.
     pub servers: u16,
     /// How many aggregators. With none, jobs run their own.
@@ -27,14 +27,14 @@ pub struct Shape {
     pub parity: u8,
 }
 
-impl Default for Shape {
+impl Default for ClusterShape {
     fn default() -> Self {
         let Cluster { catalog, model, keep, parity, .. } = Cluster::default();
         Self { servers: 10, aggregators: 4, catalog: catalog.kind, model, keep, parity }
     }
 }
 
-impl Shape {
+impl ClusterShape {
     /// The shape of a cluster that exists.
     pub fn of(cluster: &Cluster) -> Self {
         Self {
@@ -80,7 +80,11 @@ impl Shape {
 /// A new cluster whose folders are under `data`, with aggregator `i` on node `n<i>`.
 ///
 /// `address` is asked once for each process, and for an etcd member again, for its peer address.
-pub fn describe(shape: Shape, data: &Path, mut address: impl FnMut(Process) -> String) -> Cluster {
+pub fn describe(
+    shape: ClusterShape,
+    data: &Path,
+    mut address: impl FnMut(Process) -> String,
+) -> Cluster {
     let dir = |process: Process| -> PathBuf { data.join(process.to_string()) };
     let all = |role: Role, count| (0..count).map(move |id| role.number(id));
     let member = |process: Process| CatalogMember {

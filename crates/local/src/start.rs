@@ -13,7 +13,7 @@ use sheaf_net::os::Runtime;
 use sheaf_net::{Backoff, Host};
 
 use crate::cluster::lock;
-use crate::{Client, Life, LocalCluster, Process, Role, State, sys};
+use crate::{CommandClient, Instance, LocalCluster, Process, ProcessState, Role, sys};
 
 const START_LIMIT: Duration = Duration::from_secs(60);
 /// How long a process that was already there may be silent before it is left as it is.
@@ -30,7 +30,7 @@ impl LocalCluster {
         self.replace_lost_catalog()?;
         let started = self.revive(&self.processes())?;
         if !started.is_empty() {
-            let Client { store, runtime, .. } = &Client::new(self.site().clone(), 1)?;
+            let CommandClient { store, runtime, .. } = &CommandClient::new(self.site().clone(), 1)?;
             let (host, caught_up) = (runtime.host(), store.until_servers_have_caught_up());
             runtime.block_on(host.timeout(CATCH_UP_LIMIT, caught_up));
         }
@@ -41,12 +41,12 @@ impl LocalCluster {
     pub fn revive(&self, processes: &[Process]) -> Result<Vec<Process>> {
         let _lock = lock(self.dir())?;
         processes.iter().try_for_each(|&process| self.check_folder(process))?;
-        let dead: Vec<_> = processes.iter().filter(|&&one| self.life(one).is_none()).collect();
+        let dead: Vec<_> = processes.iter().filter(|&&one| self.instance(one).is_none()).collect();
         dead.iter().try_for_each(|&&process| self.start(process))?;
 
         let runtime = Runtime::new(self.site(), 2)?;
         let host = runtime.host();
-        let revive = |process| self.see_through(&host, process, dead.contains(&&process));
+        let revive = |process| self.wait_or_restart(&host, process, dead.contains(&&process));
         let started = runtime.block_on(join_all(processes.iter().copied().map(revive)));
         started.into_iter().filter_map(Result::transpose).collect()
     }
@@ -105,8 +105,9 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Waits for a process as the rules above say. Gives it back if it had to be started.
-    async fn see_through(
+    /// Waits for a process by the rules at the top of this file. Returns it if it had to be
+    /// started.
+    async fn wait_or_restart(
         &self,
         host: &Host,
         process: Process,
@@ -114,41 +115,41 @@ impl LocalCluster {
     ) -> Result<Option<Process>> {
         if !started {
             match host.timeout(SILENCE_LIMIT, self.settled(host, process)).await {
-                Some(State::Dead) => self.start(process)?,
-                Some(State::Running) => return Ok(None),
-                Some(State::Paused) | None => {
+                Some(ProcessState::Dead) => self.start(process)?,
+                Some(ProcessState::Running) => return Ok(None),
+                Some(ProcessState::Paused) | None => {
                     tracing::warn!("{process} is alive but does not answer, and is left as it is");
                     return Ok(None);
                 }
             }
         }
         match host.timeout(START_LIMIT, self.settled(host, process)).await {
-            Some(State::Running | State::Paused) => Ok(Some(process)),
-            Some(State::Dead) => {
-                bail!("{process} ended as it started. {}", self.last_words(process))
+            Some(ProcessState::Running | ProcessState::Paused) => Ok(Some(process)),
+            Some(ProcessState::Dead) => {
+                bail!("{process} ended as it started. {}", self.log_tail(process))
             }
-            None => bail!("{process} is not ready after a minute. {}", self.last_words(process)),
+            None => bail!("{process} is not ready after a minute. {}", self.log_tail(process)),
         }
     }
 
     /// Waits until the process is dead, is paused, or runs and answers.
-    async fn settled(&self, host: &Host, process: Process) -> State {
+    async fn settled(&self, host: &Host, process: Process) -> ProcessState {
         let mut backoff = Backoff::up_to(LONGEST_PAUSE);
         loop {
-            let life = self.life(process);
-            let state = life.map_or(State::Dead, Life::state);
-            if state != State::Running {
+            let instance = self.instance(process);
+            let state = instance.map_or(ProcessState::Dead, Instance::state);
+            if state != ProcessState::Running {
                 return state;
             }
             let answerer = process.identify(host, self.site()).await.map(|identity| identity.pid);
-            if answerer == life.map(Life::pid) {
+            if answerer == instance.map(Instance::pid) {
                 return state;
             }
             backoff.wait(host).await;
         }
     }
 
-    fn last_words(&self, process: Process) -> String {
+    fn log_tail(&self, process: Process) -> String {
         let log_file = self.log_file(process);
         let log = fs::read_to_string(&log_file).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();

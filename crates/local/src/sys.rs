@@ -11,12 +11,12 @@ use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::{SigSet, Signal};
 use nix::unistd::setsid;
 
-use crate::Life;
+use crate::Instance;
 
 /// Has the child write `pid_file`, and keep nothing of its parent's: no terminal, no blocked
 /// signal, and no pipe on whose end someone may be waiting.
 pub fn detach(command: &mut Command, pid_file: &Path) -> io::Result<()> {
-    let mut record = Life::recorder(pid_file)?;
+    let mut record = Instance::recorder(pid_file)?;
     let prepare = move || {
         setsid()?;
         SigSet::empty().thread_set_mask()?;

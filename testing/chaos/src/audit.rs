@@ -12,14 +12,14 @@ use sheaf_core::message::server::{Inventory, Scrub, ServerError, Write};
 use sheaf_core::records::Purpose;
 use sheaf_core::{AttemptId, Boot, Call, Checkpoint, Epoch, FileName, ObjectId, RunId, ServerId};
 use sheaf_local::options::ClusterOption;
-use sheaf_local::{Client, Process, Role, limits};
+use sheaf_local::{CommandClient, Process, Role, limits};
 use sheaf_net::os::{Runtime, Site};
 use sheaf_store::{Reader, SegmentReader};
 
 use crate::record::{Event, Promise, Recorder, now};
 
-/// Only there so that what would hang fails instead.
-const PATIENCE: Duration = Duration::from_secs(180);
+/// This is only there so that what would hang fails instead.
+const TIMEOUT: Duration = Duration::from_secs(180);
 const POLL: Duration = Duration::from_millis(100);
 const PROBE: &str = "fence probe";
 const FENCED: Epoch = Epoch(1);
@@ -49,9 +49,9 @@ impl Args {
         crate::invariants::record_in(self.records.clone());
         let recorder = Recorder::create(&self.records, &format!("audit-{:.0}", now()))?;
         let mut auditor = Auditor::new(self.cluster.load()?, recorder)?;
-        self.gone.iter().try_for_each(|id| auditor.write_off(ServerId(*id)))?;
+        self.gone.iter().try_for_each(|id| auditor.leave_out(ServerId(*id)))?;
         auditor.recorder.count("writes refused as fenced", auditor.fenced_writes())?;
-        let audited = auditor.try_fences(|| Ok(())).and_then(|()| auditor.close_the_books());
+        let audited = auditor.try_fences(|| Ok(())).and_then(|()| auditor.final_audit());
         let violation = audited.as_ref().err().and_then(|error| error.downcast_ref()).cloned();
         violation.map_or(Ok(()), |violation| auditor.recorder.note(Event::Found(violation)))?;
         audited
@@ -63,7 +63,7 @@ pub fn eventually(promise: Promise, what: &str, mut holds: impl FnMut() -> bool)
     let started = Instant::now();
     while !holds() {
         ensure!(
-            started.elapsed() < PATIENCE,
+            started.elapsed() < TIMEOUT,
             promise.broken(format!("waited in vain until {what}"))
         );
         thread::sleep(POLL);
@@ -78,7 +78,7 @@ pub struct Auditor {
     store: StoreClient,
     /// The servers that must answer.
     servers: BTreeSet<ServerId>,
-    /// For each life of a server, as last seen.
+    /// The refused writes of each boot of a server, as last seen.
     fenced_writes: Mutex<BTreeMap<Boot, u64>>,
     peaks: Mutex<BTreeMap<Process, u64>>,
     runtime: Runtime,
@@ -86,15 +86,16 @@ pub struct Auditor {
 
 impl Auditor {
     pub fn new(site: Site, recorder: Recorder) -> Result<Self> {
-        let Client { site, ledger, store, runtime } = Client::new(site, 2)?;
+        let CommandClient { site, ledger, store, runtime } = CommandClient::new(site, 2)?;
         let context = Context::new(&runtime.host(), site.cluster.clone(), ledger);
         let servers = site.cluster.servers.iter().map(|server| server.id).collect();
         let (fenced_writes, peaks) = Default::default();
         Ok(Self { recorder, site, context, store, servers, fenced_writes, peaks, runtime })
     }
 
-    /// Asks nothing more of a server. It must really be gone: no other escapes the audit.
-    fn write_off(&mut self, server: ServerId) -> Result<()> {
+    /// Leaves a server out of the audit. Fails if it answers, since only a destroyed server may be
+    /// left out.
+    fn leave_out(&mut self, server: ServerId) -> Result<()> {
         ensure!(self.servers.remove(&server), "there is no server {server} to be gone");
         let is_silent = self.identify(Role::Server.number(server.0)).is_none();
         ensure!(is_silent, "server {server} is not gone: it answers");
@@ -112,8 +113,8 @@ impl Auditor {
         })
     }
 
-    /// Records a process's peak resident size, if it has a limit and the peak is news.
-    pub fn weigh(&self, process: Process, bytes: u64) -> Result<()> {
+    /// Records a process's peak resident size, if it has a limit and the peak is a new one.
+    pub fn note_memory(&self, process: Process, bytes: u64) -> Result<()> {
         let Some(limit) = limits::of_process(process, &self.site.cluster) else { return Ok(()) };
         if bytes <= *self.peaks.lock().entry(process).or_default() {
             return Ok(());
@@ -122,7 +123,8 @@ impl Auditor {
         self.recorder.note(Event::Peak { role: process.role.to_string(), bytes, limit })
     }
 
-    /// How many writes the servers have refused, in all their lives that this has seen.
+    /// How many writes the servers have refused as fenced, in all their boots that the auditor has
+    /// seen.
     pub fn fenced_writes(&self) -> u64 {
         let healths = self.runtime.block_on(self.context.servers.health());
         let mut counts = self.fenced_writes.lock();
@@ -136,12 +138,12 @@ impl Auditor {
         files.values().filter_map(|file| file.checkpoints.last()).map(|kept| kept.number.0).sum()
     }
 
-    /// Has a server read all that it holds, as its patrol would within a day.
+    /// Has a server read all that it holds, as its own scrub would within a day.
     pub fn scrub(&self, server: ServerId) -> Result<()> {
         eventually(Promise::Durable, &format!("server {server} was scrubbed"), || {
-            let ask =
+            let request =
                 |objects| self.runtime.block_on(self.context.servers.ask(server, Scrub(objects)));
-            self.inventory(server).and_then(ask).is_some()
+            self.inventory(server).and_then(request).is_some()
         })
     }
 
@@ -174,7 +176,7 @@ impl Auditor {
         self.runtime.block_on(async {
             ledger.retry_forever(|| ledger.start_run(PROBE, attempt.run, None)).await;
             let (file, purpose) = (FileName::new(PROBE)?, Purpose::Save(Checkpoint(1)));
-            ledger.open(attempt, &file, purpose, PATIENCE).await
+            ledger.open(attempt, &file, purpose, TIMEOUT).await
         })?;
         let write = |epoch, serial| self.write_everywhere(ObjectId { attempt, epoch, serial });
         let challenge = |serial| {
@@ -213,10 +215,11 @@ impl Auditor {
         Ok(takers)
     }
 
-    /// With no job and no fault left: all is redundant and intact, and nothing else is stored.
-    pub fn close_the_books(&self) -> Result<()> {
+    /// Checks a cluster that has no job and no fault left: all is redundant and intact, and nothing
+    /// else is stored.
+    pub fn final_audit(&self) -> Result<()> {
         for process in Process::all(&self.site.cluster) {
-            self.weigh(process, self.identify(process).unwrap_or(0))?;
+            self.note_memory(process, self.identify(process).unwrap_or(0))?;
         }
         self.await_redundancy()?;
         self.recorder

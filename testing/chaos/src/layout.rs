@@ -30,7 +30,7 @@ pub enum Pattern {
     /// Pieces of at most 16 bytes, in one stretch.
     Tiny,
     /// The signature alone.
-    Glance,
+    SignatureOnly,
 }
 
 impl Pattern {
@@ -41,7 +41,7 @@ impl Pattern {
         Self::Sprinkled,
         Self::Patch,
         Self::Tiny,
-        Self::Glance,
+        Self::SignatureOnly,
     ];
 
     pub fn is_whole(self) -> bool {
@@ -57,7 +57,7 @@ impl Pattern {
             Self::Sprinkled => (span, 1..=4 * KIB, 200 * KIB),
             Self::Patch => (span / 3, 64 * KIB..=512 * KIB, 0),
             Self::Tiny => (span.min(256 * KIB), 0..=16, 4),
-            Self::Glance => (0, 1..=1, 0),
+            Self::SignatureOnly => (0, 1..=1, 0),
         }
     }
 }

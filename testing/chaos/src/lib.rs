@@ -29,7 +29,7 @@ pub use self::invariants::record_broken_invariants;
     after_help = "\
 Examples:
   sheaf chaos
-  sheaf chaos --catalog etcd --clusters 3 --haste 2 --checkpoints 1000 --faults 1000
+  sheaf chaos --catalog etcd --clusters 3 --speed-up 2 --checkpoints 1000 --faults 1000
   sheaf chaos --folder flat --faults 68 --scratch /scratch/me
 
 On a cluster of your own, with faults of your own:
@@ -55,7 +55,7 @@ enum Part {
     Audit(audit::Args),
     Check(check::Args),
     #[command(hide = true)]
-    Stage(campaign::StageArgs),
+    Child(campaign::ChildArgs),
 }
 
 /// Runs the command, in a program that is `sheaf`. Fails if a promise was broken.
@@ -65,6 +65,6 @@ pub fn run(args: Args) -> Result<()> {
         Some(Part::Work(args)) => args.run(),
         Some(Part::Audit(args)) => args.run(),
         Some(Part::Check(args)) => args.run(),
-        Some(Part::Stage(args)) => args.run(),
+        Some(Part::Child(args)) => args.run(),
     }
 }

@@ -16,8 +16,8 @@ use sheaf_local::footprint::RankFootprint;
 
 use crate::layout::Layout;
 
-/// The node of the one who reads flat files without Sheaf.
-pub const ONLOOKER: &str = "onlooker";
+/// The node name of the reader that opens flat files without Sheaf.
+pub const PLAIN_READER: &str = "plain-reader";
 
 /// Seconds since 1970, on the clock of whoever writes it down.
 pub type Time = f64;
@@ -37,7 +37,7 @@ pub struct Line {
 pub enum Event {
     /// A rank's first line.
     Started(Who),
-    Entered(Ask),
+    Entered(Request),
     Returned(Result<Answer, SheafError>),
     /// What the library has taken at most, and the most pieces that it has been given.
     Library(RankFootprint),
@@ -56,13 +56,13 @@ pub enum Event {
         what: String,
         count: u64,
     },
-    /// Something that was wrong on the face of it.
+    /// A broken promise that the writer of the line has seen for itself.
     Found(Violation),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Who {
-    /// Names one life of a job. The job's own name is used again.
+    /// Names one run of a job. The job's own name is used again.
     pub run: u64,
     pub rank: Rank,
     pub size: u32,
@@ -74,12 +74,12 @@ pub struct Who {
 /// A collective call. It is the same on every rank, and each rank's pieces follow from it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Ask {
+pub enum Request {
     Join,
     Save {
         file: String,
         number: Checkpoint,
-        /// Its span is the file's size, and its seed makes the content.
+        /// The layout's span is the file's size, and its seed makes the content.
         layout: Layout,
         /// A rank that adds a piece past the end.
         spoiler: Option<Rank>,
@@ -98,7 +98,7 @@ pub struct Answer {
     pub size: u64,
     /// After a load, the file's first bytes, which tell what save they came from.
     pub signature: u64,
-    /// Of the whole buffer.
+    /// A hash of the whole buffer.
     pub digest: u64,
 }
 
@@ -114,22 +114,24 @@ pub struct Fault {
     pub since: Time,
     /// The run whose rank it hit.
     pub run: Option<u64>,
-    pub harm: Harm,
+    pub effect: Effect,
 }
 
-/// What the contract lets a fault do to a call.
+/// What the promises let a fault do to a call.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Harm {
+pub enum Effect {
     /// Cost time.
     Delay,
     /// Lose the run, since a rank may have been silent or late for too long.
     Silence,
-    /// That, or have its join refused, since a node has had no catalog for as long.
+    /// Lose the run or have its join refused, since a node has had no catalog for as long as a rank
+    /// may be silent.
     Disconnection,
-    /// Have only a join fail, since a node has had no catalog for as long, but reaches all else.
+    /// Have only a join fail, since a node has had no catalog for that long, but reaches all else.
     NoCatalog,
-    /// Have a call refused meanwhile, since a node has reached no process of some role for as long.
+    /// Have a call refused meanwhile, since a node has reached no process of some role for that
+    /// long.
     Isolation,
     /// Lose the run, which the other ranks must learn in time.
     Death,
@@ -139,13 +141,13 @@ pub enum Harm {
     FullDisks,
     /// Hold up every call, since the catalog is away for less than a rank may be silent.
     ShortCatalogOutage,
-    /// That, or have a join fail, since the catalog is away for longer.
+    /// Hold up every call or have a join fail, since the catalog is away for longer.
     LongCatalogOutage,
     /// Hold up every call or have a join fail, since a client of the folder is paused or unmounted.
     FileSystemClient,
 }
 
-/// The contract's promises, by their numbers.
+/// The promises of `docs/guarantees.md`, by their numbers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     Durable = 1,

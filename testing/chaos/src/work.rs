@@ -19,7 +19,7 @@ use sheaf_net::os::{Location, Site};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::layout::{Layout, Pattern};
-use crate::record::{Answer, Ask, Event, Promise, Recorder, Who};
+use crate::record::{Answer, Event, Promise, Recorder, Request, Who};
 
 /// Checkpoints are numbered in steps of this, so that some numbers are never committed.
 pub const STRIDE: u64 = 2;
@@ -43,7 +43,8 @@ pub struct Args {
     /// Read and never save. The first two calls read all of the newest checkpoint
     #[arg(long)]
     read: bool,
-    /// How many calls to make. A writer's first is a glance at the newest, its second a whole save
+    /// How many calls to make. A writer's first reads a few bytes of the newest, and its second
+    /// saves all
     #[arg(long, value_name = "N", default_value_t = 20)]
     calls: u32,
     /// Checkpoints are between half this size and this size. The same for all runs on a file
@@ -70,7 +71,7 @@ impl Args {
         let recorder = Recorder::create(&self.records, &format!("run-{}-rank-{rank}", self.run))?;
         recorder.note(Event::Started(Who { run: self.run, rank, size, node, keep }))?;
 
-        recorder.note(Event::Entered(Ask::Join))?;
+        recorder.note(Event::Entered(Request::Join))?;
         let joined = Job::join_with(&settings);
         let answer = joined.as_ref().map(|_| Answer::default()).map_err(SheafError::clone);
         recorder.note(Event::Returned(answer))?;
@@ -90,7 +91,7 @@ struct Script<'a> {
     args: &'a Args,
     ranks: u32,
     random: Rng,
-    /// The number and size of the newest checkpoint that it has heard of, unless it has to look.
+    /// The number and size of the newest checkpoint that the job knows of. `None` makes it look.
     newest: Option<(u64, u64)>,
     calls: u32,
 }
@@ -100,17 +101,17 @@ impl<'a> Script<'a> {
         Self { args, ranks, random: Rng::with_seed(scramble(args.run)), newest: None, calls: 0 }
     }
 
-    fn next(&mut self) -> Option<Ask> {
+    fn next(&mut self) -> Option<Request> {
         self.calls += 1;
-        let (is_opening, dice) = (self.calls == 2, self.random.u8(..12));
+        let (is_opening, choice) = (self.calls == 2, self.random.u8(..12));
         let (largest, least) = (self.args.megabytes * 1_000_000, self.args.megabytes * 500_000);
         let any = self.random.choice(Pattern::ALL)?;
-        let ask = match (self.newest, self.args.read) {
-            (None, _) | (Some((0, _)), true) => self.load(None, Pattern::Glance, least),
-            (Some((number, size)), true) if is_opening || dice < 5 => {
+        let request = match (self.newest, self.args.read) {
+            (None, _) | (Some((0, _)), true) => self.load(None, Pattern::SignatureOnly, least),
+            (Some((number, size)), true) if is_opening || choice < 5 => {
                 self.load(Some(number), Pattern::Scattered, size)
             }
-            (Some(_), true) if dice < 10 => self.load(None, any, least),
+            (Some(_), true) if choice < 10 => self.load(None, any, least),
             (Some((number, _)), true) => {
                 let near = self.random.u64(number.saturating_sub(2 * STRIDE)..=number + STRIDE);
                 self.load(Some(near.max(1)), any, least)
@@ -118,19 +119,24 @@ impl<'a> Script<'a> {
             (Some((number, _)), false) if is_opening => {
                 self.save(number, Pattern::Scattered, largest, false)
             }
-            (Some((number @ 1.., size)), false) if dice < 2 => {
+            (Some((number @ 1.., size)), false) if choice < 2 => {
                 self.load(Some(number), Pattern::Blocks, size)
             }
             (Some((number, size)), false) => {
                 let resized = self.random.u64(least..=largest);
-                self.save(number, any, if dice < 6 { resized } else { size.max(least) }, dice == 2)
+                self.save(
+                    number,
+                    any,
+                    if choice < 6 { resized } else { size.max(least) },
+                    choice == 2,
+                )
             }
         };
-        (self.calls <= self.args.calls).then_some(ask)
+        (self.calls <= self.args.calls).then_some(request)
     }
 
-    fn save(&mut self, after: u64, pattern: Pattern, span: u64, spoil: bool) -> Ask {
-        Ask::Save {
+    fn save(&mut self, after: u64, pattern: Pattern, span: u64, spoil: bool) -> Request {
+        Request::Save {
             file: self.args.file.clone(),
             number: Checkpoint(after + STRIDE),
             layout: Layout { pattern, span, seed: self.random.u64(..) },
@@ -138,15 +144,15 @@ impl<'a> Script<'a> {
         }
     }
 
-    fn load(&mut self, number: Option<u64>, pattern: Pattern, span: u64) -> Ask {
+    fn load(&mut self, number: Option<u64>, pattern: Pattern, span: u64) -> Request {
         let layout = Layout { pattern, span, seed: self.random.u64(..) };
-        Ask::Load { file: self.args.file.clone(), number: number.map(Checkpoint), layout }
+        Request::Load { file: self.args.file.clone(), number: number.map(Checkpoint), layout }
     }
 
-    fn learn(&mut self, ask: &Ask, answer: &Result<Answer, SheafError>) {
-        self.newest = match (ask, answer.as_ref().map_err(|failure| failure.status)) {
+    fn learn(&mut self, request: &Request, answer: &Result<Answer, SheafError>) {
+        self.newest = match (request, answer.as_ref().map_err(|error| error.status)) {
             (_, Ok(answer)) => self.newest.max(Some((answer.number.0, answer.size))),
-            (Ask::Load { number: None, .. }, Err(Status::NotCommitted)) => Some((0, 0)),
+            (Request::Load { number: None, .. }, Err(Status::NotCommitted)) => Some((0, 0)),
             (_, Err(Status::Conflict | Status::Expired)) => None,
             _ => self.newest,
         };
@@ -160,43 +166,43 @@ impl<'a> Script<'a> {
 struct Worker<'a> {
     job: Job,
     recorder: &'a Recorder,
-    /// Used in turn, and full of poison otherwise. So each lies idle through the next call, and
-    /// a late write shows here, and a late read in some checkpoint.
+    /// The buffers are used in turn, and are full of poison otherwise. So each lies idle through
+    /// the next call, and a late write shows here, and a late read in some checkpoint.
     buffers: [Vec<u8>; 2],
     /// This process's memory before the call.
     sizes: Sizes,
-    /// The most that a call has had.
+    /// The most pieces that a call has had.
     pieces: u64,
 }
 
 impl Worker<'_> {
     fn follow(&mut self, mut script: Script) -> Result<()> {
-        while let Some(ask) = script.next() {
+        while let Some(request) = script.next() {
             thread::sleep(script.rest());
-            self.recorder.note(Event::Entered(ask.clone()))?;
-            let answer = self.call(&ask);
+            self.recorder.note(Event::Entered(request.clone()))?;
+            let answer = self.call(&request);
             self.recorder.note(Event::Returned(answer.clone()))?;
             self.buffers.swap(0, 1);
             self.inspect_memory()?;
-            if answer.as_ref().is_err_and(|failure| failure.status == Status::PeerLost) {
+            if answer.as_ref().is_err_and(|error| error.status == Status::PeerLost) {
                 break;
             }
-            script.learn(&ask, &answer);
+            script.learn(&request, &answer);
         }
         Ok(())
     }
 
-    fn call(&mut self, ask: &Ask) -> Result<Answer, SheafError> {
-        let pieces = pieces(ask, self.job.rank(), self.job.size());
+    fn call(&mut self, request: &Request) -> Result<Answer, SheafError> {
+        let pieces = pieces(request, self.job.rank(), self.job.size());
         self.pieces = self.pieces.max(pieces.len() as u64);
         let length = pieces.iter().map(|piece| piece.length as usize).sum();
         let [buffer, _] = &mut self.buffers;
         buffer.resize(buffer.len().max(length), POISON);
         let buffer = &mut buffer[..length];
-        let outcome = match ask {
-            Ask::Join => unreachable!("a script is for a job that has joined"),
-            Ask::Load { file, number, .. } => self.job.read_all(file, *number, &pieces, buffer),
-            Ask::Save { file, number, layout, .. } => {
+        let outcome = match request {
+            Request::Join => unreachable!("a script is for a job that has joined"),
+            Request::Load { file, number, .. } => self.job.read_all(file, *number, &pieces, buffer),
+            Request::Save { file, number, layout, .. } => {
                 fill(*layout, &pieces, buffer);
                 self.job.write_all(file, *number, layout.span, &pieces, buffer)
             }
@@ -228,11 +234,11 @@ impl Answer {
     }
 }
 
-fn pieces(ask: &Ask, rank: Rank, size: u32) -> Vec<Piece> {
-    match ask {
-        Ask::Join => Vec::new(),
-        Ask::Load { layout, .. } => layout.to_load(rank, size),
-        Ask::Save { layout, spoiler, .. } => {
+fn pieces(request: &Request, rank: Rank, size: u32) -> Vec<Piece> {
+    match request {
+        Request::Join => Vec::new(),
+        Request::Load { layout, .. } => layout.to_load(rank, size),
+        Request::Save { layout, spoiler, .. } => {
             let mut pieces = layout.to_save(rank, size);
             pieces.extend(
                 (*spoiler == Some(rank)).then_some(Piece { offset: layout.span, length: 1 }),

@@ -19,7 +19,7 @@ use sheaf_net::os::{FrameReader, Protection, Unseal};
 use sheaf_net::{MAX_BULK, MAX_HEAD, Receiver};
 use sheaf_server::format::{Kind, Stamp, Trailer};
 
-use crate::dice::Dice;
+use crate::choices::Choices;
 use crate::machine::small_cluster;
 
 /// TLS without the cipher.
@@ -39,24 +39,26 @@ impl Unseal for Plain {
 }
 
 /// A connection's bytes: a few frames as a writer might cut them into records, and then anything.
-pub fn frames(dice: &mut Dice) {
-    let protection = [Protection::Bare, Protection::Checksummed, Protection::Sealed][dice.below(3)];
+pub fn frames(choices: &mut Choices) {
+    let protection =
+        [Protection::Bare, Protection::Checksummed, Protection::Sealed][choices.below(3)];
     let mut wire = Vec::new();
-    for _ in 0..dice.below(4) {
-        let (head, bulk) = (vec![1; dice.below(20_000)], vec![2; dice.below(3000)]);
+    for _ in 0..choices.below(4) {
+        let (head, bulk) = (vec![1; choices.below(20_000)], vec![2; choices.below(3000)]);
         let words = [head.len() as u32, bulk.len() as u32, checksum(&bulk)];
-        let words = words.map(|word| if dice.below(16) == 1 { dice.edge() as u32 } else { word });
+        let words =
+            words.map(|word| if choices.below(16) == 1 { choices.edge() as u32 } else { word });
         let (sealed, clear) =
             bulk.split_at(if protection == Protection::Sealed { bulk.len() } else { 0 });
         let text = [words.map(u32::to_le_bytes).as_flattened(), &head, sealed].concat();
-        for record in text.chunks(1 + dice.below(17_000)) {
+        for record in text.chunks(1 + choices.below(17_000)) {
             wire.extend(
                 [23, 3, 3].iter().chain(&(record.len() as u16).to_be_bytes()).chain(record),
             );
         }
         wire.extend((!clear.is_empty()).then_some(0).iter().chain(clear));
     }
-    wire.extend(dice.take(usize::MAX));
+    wire.extend(choices.take(usize::MAX));
     let mut reader = FrameReader::new(&wire[..], Plain::default(), protection);
     let read_all = async {
         while let Ok((head, length)) = reader.head().await {
@@ -120,8 +122,8 @@ const STORED: &[fn(&[u8])] = &[
 ];
 
 /// Every message, reply and record, and the names of a server's files.
-pub fn messages(dice: &mut Dice) {
-    let bytes = dice.take(usize::MAX);
+pub fn messages(choices: &mut Choices) {
+    let bytes = choices.take(usize::MAX);
     DECODERS.iter().chain(STORED).for_each(|decode| decode(&bytes));
     Stamp::from_file(&bytes).ok();
     let name = String::from_utf8_lossy(&bytes);
@@ -130,10 +132,10 @@ pub fn messages(dice: &mut Dice) {
 
 /// The longest head that there can be, filled with one list of the shortest items. These take more
 /// room once they are decoded, and that must stay within bounds.
-pub fn floods(dice: &mut Dice) {
-    let decode = DECODERS[dice.below(DECODERS.len())];
+pub fn floods(choices: &mut Choices) {
+    let decode = DECODERS[choices.below(DECODERS.len())];
     let mut bits = |longest| {
-        let (length, bits) = (dice.below(longest), dice.byte() & dice.byte());
+        let (length, bits) = (choices.below(longest), choices.byte() & choices.byte());
         (0..length).map(|at| bits >> (at % 8) & 1).collect::<Vec<_>>()
     };
     let (before, item) = (bits(10), [bits(4), vec![0]].concat());
@@ -142,32 +144,32 @@ pub fn floods(dice: &mut Dice) {
 }
 
 /// etcd's replies, and its write-ahead log.
-pub fn etcd(dice: &mut Dice) {
+pub fn etcd(choices: &mut Choices) {
     let mut log = Vec::new();
-    for _ in 0..dice.below(4) {
-        let record = [8, dice.byte() % 8, 26, 4, 16, dice.byte(), 24, dice.byte()];
-        let length = if dice.below(8) == 1 { dice.edge() } else { 8 };
-        log.extend(length.to_le_bytes().into_iter().chain(dice.mangle(&record)));
+    for _ in 0..choices.below(4) {
+        let record = [8, choices.byte() % 8, 26, 4, 16, choices.byte(), 24, choices.byte()];
+        let length = if choices.below(8) == 1 { choices.edge() } else { 8 };
+        log.extend(length.to_le_bytes().into_iter().chain(choices.mangle(&record)));
     }
-    log.extend(dice.take(usize::MAX));
+    log.extend(choices.take(usize::MAX));
     sheaf_catalog::decode_as_etcd(&log);
 }
 
 /// A cluster file, and what is worked out from one that is accepted.
-pub fn cluster_file(dice: &mut Dice) {
+pub fn cluster_file(choices: &mut Choices) {
     let honest = Cluster { node_ports: Some(1..=2), ..small_cluster(1) }.to_toml();
     let mut lines: Vec<_> = honest.lines().map(str::to_owned).collect();
-    for _ in 0..dice.below(4) {
-        let at = dice.below(lines.len());
+    for _ in 0..choices.below(4) {
+        let at = choices.below(lines.len());
         let key = lines[at].split('=').next().unwrap_or_default();
-        lines[at] = match dice.below(4) {
+        lines[at] = match choices.below(4) {
             0 => String::new(),
-            1 => format!("{key}= {}", dice.edge()),
+            1 => format!("{key}= {}", choices.edge()),
             2 => format!(
                 "{key}= {}",
-                ["nan", "inf", "-1", "1e-9", "9e8", "\"\"", "[]"][dice.below(7)]
+                ["nan", "inf", "-1", "1e-9", "9e8", "\"\"", "[]"][choices.below(7)]
             ),
-            _ => String::from_utf8_lossy(&dice.split(32).take(usize::MAX)).into(),
+            _ => String::from_utf8_lossy(&choices.split(32).take(usize::MAX)).into(),
         };
     }
     let Ok(cluster) = Cluster::parse(&lines.join("\n")) else { return };

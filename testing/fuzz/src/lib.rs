@@ -7,7 +7,7 @@
 //! `cargo test` runs each target on random input. `make fuzz` has libFuzzer steer them, from `libfuzzer/`.
 
 mod bytes;
-mod dice;
+mod choices;
 mod live;
 mod machine;
 mod plans;
@@ -17,13 +17,13 @@ mod tamper;
 use std::cell::Cell;
 use std::sync::Once;
 
-use crate::dice::Dice;
+use crate::choices::Choices;
 
 /// One way of being hostile.
 pub struct Target {
     /// Its name, here and in `libfuzzer/`.
     pub name: &'static str,
-    body: fn(&mut Dice),
+    body: fn(&mut Choices),
     /// The most that it may allocate at once. Inputs are small, and so is the cluster.
     megabytes: u64,
 }
@@ -70,7 +70,7 @@ pub fn run(name: &str, input: &[u8]) {
     });
     let target = TARGETS.iter().find(|target| target.name == name).expect("there is such a target");
     PANICKED.set(false);
-    let peak = allocation_counter::measure(|| (target.body)(&mut Dice::new(input))).bytes_max;
+    let peak = allocation_counter::measure(|| (target.body)(&mut Choices::new(input))).bytes_max;
     assert!(!PANICKED.get(), "a task panicked");
     assert!(peak <= target.megabytes * 1_000_000, "{peak} bytes were allocated");
 }

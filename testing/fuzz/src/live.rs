@@ -1,8 +1,8 @@
-//! Every real handler, and every real asker, in the middle of real calls.
+//! Every real handler, and every real caller, in the middle of real calls.
 //!
 //! Three ranks on two nodes save a checkpoint, save another over parts of it, and read that back.
-//! Then the keeper verifies and reclaims. Each target strikes the requests and replies of one
-//! protocol. Where it strikes nothing, the ranks must read what they wrote.
+//! Then maintenance verifies and reclaims. Each target tampers with the requests and replies of one
+//! protocol. Where it changes nothing, the ranks must read what they wrote.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -18,38 +18,39 @@ use sheaf_core::{Checkpoint, Cluster, FileName, Piece, Rank, SheafError};
 use sheaf_net::{Host, JoinHandle};
 use sheaf_server::MemoryDisk;
 
-use crate::dice::Dice;
+use crate::choices::Choices;
 use crate::machine::{simulate, small_cluster};
-use crate::tamper::Strike;
+use crate::tamper::Tampering;
 
 const RANKS: usize = 3;
 const SIZE: u64 = 6000;
 
-pub fn server(dice: &mut Dice) {
-    live(dice, server::Write::KIND..=server::Probe::KIND);
+pub fn server(choices: &mut Choices) {
+    live(choices, server::Write::KIND..=server::Probe::KIND);
 }
 
-pub fn tree(dice: &mut Dice) {
-    live(dice, job::Greet::KIND..=job::Leave::KIND);
+pub fn tree(choices: &mut Choices) {
+    live(choices, job::Greet::KIND..=job::Leave::KIND);
 }
 
-pub fn exchange(dice: &mut Dice) {
-    live(dice, job::List::KIND..=job::CopyShared::KIND);
+pub fn exchange(choices: &mut Choices) {
+    live(choices, job::List::KIND..=job::CopyShared::KIND);
 }
 
-pub fn aggregator(dice: &mut Dice) {
-    live(dice, aggregator::Introduce::KIND..=aggregator::RunTask::KIND);
+pub fn aggregator(choices: &mut Choices) {
+    live(choices, aggregator::Introduce::KIND..=aggregator::RunTask::KIND);
 }
 
-pub fn catalog(dice: &mut Dice) {
-    // Its two kinds of read are private, and come just before the swap.
-    live(dice, Swap::KIND - 2..=Swap::KIND);
+pub fn catalog(choices: &mut Choices) {
+    // The catalog's two kinds of read are private, and come just before the swap.
+    live(choices, Swap::KIND - 2..=Swap::KIND);
 }
 
-fn live(dice: &mut Dice, kinds: RangeInclusive<u8>) {
-    let strikes = if dice.below(16) == 0 { Vec::new() } else { Strike::plan(dice, kinds) };
-    let is_honest = strikes.is_empty();
-    let is_right = simulate(strikes, async |host| story(host, dice).await);
+fn live(choices: &mut Choices, kinds: RangeInclusive<u8>) {
+    let tamperings =
+        if choices.below(16) == 0 { Vec::new() } else { Tampering::plan(choices, kinds) };
+    let is_honest = tamperings.is_empty();
+    let is_right = simulate(tamperings, async |host| scenario(host, choices).await);
     assert!(!is_honest || is_right == Some(Ok(true)), "an honest run ended with {is_right:?}");
 }
 
@@ -82,17 +83,17 @@ fn start_catalog_and_aggregators(host: &Host, cluster: Cluster) -> Context {
 }
 
 /// Says whether the ranks read what they had written.
-async fn story(host: &Host, dice: &mut Dice) -> Result<bool, SheafError> {
-    let context = start_catalog_and_aggregators(host, small_cluster(1 + dice.byte() % 2));
+async fn scenario(host: &Host, choices: &mut Choices) -> Result<bool, SheafError> {
+    let context = start_catalog_and_aggregators(host, small_cluster(1 + choices.byte() % 2));
     let disks: [MemoryDisk; 5] = Default::default();
     let mut servers = start_servers(&context, &disks);
     settle(host).await;
     let mut ranks = try_join_all((0..RANKS as u32).map(|rank| join(&context, Rank(rank)))).await?;
     let mut image = vec![0; SIZE as usize];
     for number in [1, 2] {
-        save(&mut ranks, Checkpoint(number), &mut image, dice).await?;
-        // What the second save inherits must then be mended, or read from parity.
-        if number == 1 && dice.flip() {
+        save(&mut ranks, Checkpoint(number), &mut image, choices).await?;
+        // What the second save inherits must then be rebuilt, or read from parity.
+        if number == 1 && choices.flip() {
             drop(servers.pop());
         }
     }
@@ -139,12 +140,12 @@ async fn save(
     ranks: &mut [Member],
     number: Checkpoint,
     image: &mut [u8],
-    dice: &mut Dice,
+    choices: &mut Choices,
 ) -> Result<(), SheafError> {
     let mut shares: [(Vec<Piece>, Vec<u8>); RANKS] = Default::default();
-    let extents = dice.extents(40, 256 / number.0 as usize);
+    let extents = choices.extents(40, 256 / number.0 as usize);
     for range in extents.iter().take_while(|range| range.end <= SIZE) {
-        let (pieces, bytes) = &mut shares[dice.below(RANKS)];
+        let (pieces, bytes) = &mut shares[choices.below(RANKS)];
         range.indices().for_each(|at| image[at] = (at as u64 % 251 + number.0) as u8);
         pieces.push(Piece { offset: range.start, length: range.len() });
         bytes.extend(&image[range.indices()]);

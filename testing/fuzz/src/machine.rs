@@ -1,4 +1,5 @@
-//! One thread and a paused clock for a whole cluster, on a network whose frames can be struck.
+//! One thread and a paused clock for a whole cluster, on a network whose frames can be tampered
+//! with.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -20,7 +21,7 @@ use sheaf_core::{AggregatorId, AttemptId, Call, Cluster, Epoch, ObjectId, RunId,
 use sheaf_net::{Address, Frame, Host, Listener, Machine, Pipe, Receiver, Sender};
 use tokio::time::Instant;
 
-use crate::tamper::{LABEL, Strike};
+use crate::tamper::{LABEL, Tampering};
 
 /// A hostile peer may keep others waiting, or working, for ever. These limits end the run instead.
 const TIME_LIMIT: Duration = Duration::from_secs(30);
@@ -57,45 +58,50 @@ pub fn object(serial: u32) -> ObjectId {
     ObjectId { attempt: AttemptId { run: RunId(1), call: Call(1) }, epoch: Epoch(1), serial }
 }
 
-/// Runs `story` on a new machine, and gives its result unless it ran out of time.
-pub fn simulate<T>(strikes: Vec<Strike>, story: impl AsyncFnOnce(&Host) -> T) -> Option<T> {
+/// Runs `scenario` on a new machine, and gives its result unless it ran out of time.
+pub fn simulate<T>(
+    tamperings: Vec<Tampering>,
+    scenario: impl AsyncFnOnce(&Host) -> T,
+) -> Option<T> {
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     runtime.expect("a runtime without I/O always starts").block_on(async {
-        let network = Arc::new(Network { strikes: Mutex::new(strikes), frames: 0.into() });
-        let (doors, draws) = Default::default();
-        let host = Host::new(Arc::new(Stage { started: Instant::now(), network, doors, draws }));
-        host.timeout(TIME_LIMIT, story(&host)).await
+        let network = Arc::new(Network { tamperings: Mutex::new(tamperings), frames: 0.into() });
+        let (listeners, draws) = Default::default();
+        let host =
+            Host::new(Arc::new(FuzzMachine { started: Instant::now(), network, listeners, draws }));
+        host.timeout(TIME_LIMIT, scenario(&host)).await
     })
 }
 
-struct Stage {
+struct FuzzMachine {
     started: Instant,
     network: Arc<Network>,
-    doors: Mutex<BTreeMap<Address, UnboundedSender<Pipe>>>,
+    listeners: Mutex<BTreeMap<Address, UnboundedSender<Pipe>>>,
     draws: AtomicU64,
 }
 
 struct Network {
-    strikes: Mutex<Vec<Strike>>,
+    tamperings: Mutex<Vec<Tampering>>,
     frames: AtomicU64,
 }
 
-impl Machine for Stage {
+impl Machine for FuzzMachine {
     fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>> {
         let [near, far] = self.network.connect();
-        let door = self.doors.lock().get(address).cloned();
-        let dialled = door.and_then(|door| door.unbounded_send(far).ok()).map(|()| near);
+        let listener = self.listeners.lock().get(address).cloned();
+        let dialled =
+            listener.and_then(|listener| listener.unbounded_send(far).ok()).map(|()| near);
         async { dialled.ok_or(ErrorKind::ConnectionRefused.into()) }.boxed()
     }
 
     fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
-        let (mut doors, (door, knocks)) = (self.doors.lock(), unbounded());
-        if doors.get(address).is_some_and(|taken| !taken.is_closed()) {
+        let (mut listeners, (listener, incoming)) = (self.listeners.lock(), unbounded());
+        if listeners.get(address).is_some_and(|taken| !taken.is_closed()) {
             return Err(ErrorKind::AddrInUse.into());
         }
-        doors.insert(address.clone(), door);
-        Ok(Box::new(Door(address.clone(), knocks)))
+        listeners.insert(address.clone(), listener);
+        Ok(Box::new(FuzzListener(address.clone(), incoming)))
     }
 
     fn listen_anywhere(&self) -> io::Result<Box<dyn Listener>> {
@@ -135,10 +141,10 @@ impl Machine for Stage {
     }
 }
 
-struct Door(Address, UnboundedReceiver<Pipe>);
+struct FuzzListener(Address, UnboundedReceiver<Pipe>);
 
 #[async_trait]
-impl Listener for Door {
+impl Listener for FuzzListener {
     fn address(&self) -> Address {
         self.0.clone()
     }
@@ -185,20 +191,25 @@ struct Tap {
 }
 
 impl Tap {
-    fn strike(&self, frame: &Frame) -> Option<Vec<Frame>> {
+    fn tampering(&self, frame: &Frame) -> Option<Vec<Frame>> {
         let (kind, is_reply) = match *frame.head.last_chunk::<LABEL>()? {
             [0, kind, number @ ..] => (*self.ours.lock().entry(number).or_insert(kind), false),
             [1, _, number @ ..] => (self.theirs.lock().remove(&number)?, true),
             _ => return None,
         };
-        self.network.strikes.lock().iter_mut().find_map(|strike| strike.hit(frame, kind, is_reply))
+        self.network
+            .tamperings
+            .lock()
+            .iter_mut()
+            .find_map(|tampering| tampering.hit(frame, kind, is_reply))
     }
 }
 
 #[async_trait]
 impl Sender for Tap {
     async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
-        for frame in frames.into_iter().flat_map(|frame| self.strike(&frame).unwrap_or(vec![frame]))
+        for frame in
+            frames.into_iter().flat_map(|frame| self.tampering(&frame).unwrap_or(vec![frame]))
         {
             let is_spent = self.network.frames.fetch_add(1, Relaxed) > FRAME_LIMIT;
             if is_spent || self.wire.unbounded_send(frame).is_err() {

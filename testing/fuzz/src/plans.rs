@@ -14,15 +14,15 @@ use sheaf_core::window::{Limits, Next, Walk, Window};
 use sheaf_core::{ByteRange, Checkpoint, Epoch, FileName, NodeId, Rank};
 use sheaf_format::Stored;
 
-use crate::dice::Dice;
+use crate::choices::Choices;
 use crate::machine::{object, small_cluster};
 
-fn node(dice: &mut Dice) -> NodeLists {
+fn node(choices: &mut Choices) -> NodeLists {
     let mut lists = NodeLists::default();
     for rank in (0..2).map(Rank) {
-        for _ in 0..=dice.below(2) {
-            let honest = dice.extents(6, 200);
-            _ = lists.describe(rank, false, dice.corrupt(&honest));
+        for _ in 0..=choices.below(2) {
+            let honest = choices.extents(6, 200);
+            _ = lists.describe(rank, false, choices.corrupt(&honest));
         }
     }
     lists
@@ -39,21 +39,22 @@ fn segment(serial: u32, hull: ByteRange) -> Arc<Segment> {
     })
 }
 
-fn manifest(dice: &mut Dice) -> Manifest {
+fn manifest(choices: &mut Choices) -> Manifest {
     let mut layer = |_| {
-        dice.extents(3, 2000)
+        choices
+            .extents(3, 2000)
             .iter()
             .map(|hull| Slice::whole(segment(hull.end as u32, hull)))
             .collect()
     };
     let honest = Manifest { layers: (0..3).map(&mut layer).collect() };
-    let mut hostile = dice.corrupt(&honest);
+    let mut hostile = choices.corrupt(&honest);
     // Sums overflow only where there are many of something.
-    hostile.layers = vec![hostile.layers; 1 + dice.below(24)].concat();
+    hostile.layers = vec![hostile.layers; 1 + choices.below(24)].concat();
     hostile
 }
 
-fn demand(dice: &mut Dice) -> Option<CallSummary> {
+fn demand(choices: &mut Choices) -> Option<CallSummary> {
     let file = FileName::new("f").ok()?;
     let intent = Intent::Save {
         replicated: 0,
@@ -64,27 +65,28 @@ fn demand(dice: &mut Dice) -> Option<CallSummary> {
         arrays: Default::default(),
     };
     // A long sketch is what makes a merge thin it out.
-    let point = (dice.edge(), dice.edge());
-    let points = vec![point; if dice.below(64) == 1 { 40_000 } else { 1 }];
-    let ranges = dice.extents(8, 900);
+    let point = (choices.edge(), choices.edge());
+    let points = vec![point; if choices.below(64) == 1 { 40_000 } else { 1 }];
+    let ranges = choices.extents(8, 900);
     let mut sketch = Sketch::of(ranges.iter(), cost(ranges.bytes(), ranges.count() as u64), 64, 0);
     sketch.merge(decode(&encode(&points)).ok()?);
     let honest = CallSummary { rank: Rank(0), intent, furthest: None, bytes: 1, pieces: 1, sketch };
-    let hostile = dice.corrupt(&honest);
+    let hostile = choices.corrupt(&honest);
     hostile.clone().merge(hostile).ok()
 }
 
 /// A coordinator's planning: from demands, a manifest and censuses to a schedule and a new manifest.
-pub fn plans(dice: &mut Dice) {
-    let Some(CallSummary { intent: Intent::Save { size, .. }, sketch, .. }) = demand(dice) else {
+pub fn plans(choices: &mut Choices) {
+    let Some(CallSummary { intent: Intent::Save { size, .. }, sketch, .. }) = demand(choices)
+    else {
         return;
     };
-    let old = manifest(dice);
+    let old = manifest(choices);
     let cells = cut(&small_cluster(1), sketch, &old, size);
     let mut census = Census::default();
     for id in 0..3 {
-        let (asked, lists) = (dice.corrupt(&cells), node(dice));
-        census.merge(dice.corrupt(&lists.census(NodeId(id), &asked, 0)));
+        let (asked, lists) = (choices.corrupt(&cells), node(choices));
+        census.merge(choices.corrupt(&lists.census(NodeId(id), &asked, 0)));
     }
     gather::mirror(&old, &cells, census.clone());
     let cell_stats: Vec<_> =
@@ -93,29 +95,30 @@ pub fn plans(dice: &mut Dice) {
     gather::gather(&small_cluster(1), Domains::Gather, &declared, &census.holdings);
     gather::checks(&small_cluster(1), &declared);
     gather::coarsen(&small_cluster(1), &declared);
-    let folds = plan_compactions(&small_cluster(1), &old, &declared);
-    let new = stack(&old, &folds, cells.iter().map(|cell| Slice::whole(segment(0, *cell))));
+    let compactions = plan_compactions(&small_cluster(1), &old, &declared);
+    let new = stack(&old, &compactions, cells.iter().map(|cell| Slice::whole(segment(0, *cell))));
     assert!(Manifest::decode(&new.encode()).is_ok(), "a save would commit {new:?}");
 
-    let domains = if dice.flip() { Domains::Local } else { Domains::Contiguous };
+    let domains = if choices.flip() { Domains::Local } else { Domains::Contiguous };
     let queues =
         assign_domains(domains, &cell_stats.iter().collect::<Vec<_>>(), &[Some(NodeId(0)), None]);
     let cost: Vec<_> = cell_stats.iter().map(|stats| stats.cost()).collect();
     let (mut schedule, mut now) = (Schedule::new(&cost, queues, 2, Epoch(0)), Duration::ZERO);
     while let Some(grant) = schedule.grant(now) {
         schedule.next_wake(now);
-        now += Duration::from_secs(dice.byte().into());
+        now += Duration::from_secs(choices.byte().into());
         schedule.finished(grant.epoch, now);
     }
     assert!(schedule.is_done());
 }
 
 /// An aggregator's walk through a cell, on listings that need not be what it asked for.
-pub fn walks(dice: &mut Dice) {
-    let [extents, pieces, lookahead] = [8; 3].map(|most| 1 + dice.below(most));
+pub fn walks(choices: &mut Choices) {
+    let [extents, pieces, lookahead] = [8; 3].map(|most| 1 + choices.below(most));
     let limits = Limits { bytes: 300, extents, pieces, lookahead };
-    let overlaps = if dice.flip() { Overlaps::Refuse } else { Overlaps::Allow };
-    let (cell, nodes) = (dice.corrupt(&ByteRange::new(10, 3000)), [node(dice), node(dice)]);
+    let overlaps = if choices.flip() { Overlaps::Refuse } else { Overlaps::Allow };
+    let (cell, nodes) =
+        (choices.corrupt(&ByteRange::new(10, 3000)), [node(choices), node(choices)]);
     let mut walk = Walk::new(cell, nodes.len(), overlaps, limits);
     for _ in 0..200 {
         match walk.step() {
@@ -124,7 +127,7 @@ pub fn walks(dice: &mut Dice) {
                 for (source, range) in sources {
                     let honest = nodes[source].list(range, limit);
                     assert!(honest.answers(range, limit));
-                    walk.listed(source, Arc::new(dice.corrupt(&honest)));
+                    walk.listed(source, Arc::new(choices.corrupt(&honest)));
                 }
             }
             Ok(Next::Window(window)) => move_parcels(&window, limits),

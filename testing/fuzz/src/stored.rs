@@ -18,7 +18,7 @@ use sheaf_server::format::record::{self, FOOTER, FORMAT_VERSION};
 use sheaf_server::{Disk, MemoryDisk};
 use sheaf_store::{Image, Reader, SegmentReader, SegmentWriter, Writer, rebuild_segment};
 
-use crate::dice::Dice;
+use crate::choices::Choices;
 use crate::live::{settle, start_servers};
 use crate::machine::{object, simulate, small_cluster};
 
@@ -32,12 +32,12 @@ struct Store {
 }
 
 impl Store {
-    async fn start(host: &Host, dice: &mut Dice) -> Result<Self, SheafError> {
+    async fn start(host: &Host, choices: &mut Choices) -> Result<Self, SheafError> {
         let (ledger, id) =
             (Ledger::new(host, Arc::new(MemoryCatalog::default())), object(0).attempt);
         ledger.start_run("job", id.run, None).await?;
         ledger.open(id, &FileName::new("f")?, Purpose::Save(Checkpoint(1)), LEASE).await?;
-        let context = Context::new(host, Arc::new(small_cluster(1 + dice.byte() % 2)), ledger);
+        let context = Context::new(host, Arc::new(small_cluster(1 + choices.byte() % 2)), ledger);
         let disks: [MemoryDisk; 5] = Default::default();
         let servers = start_servers(&context, &disks);
         settle(host).await;
@@ -56,9 +56,9 @@ impl Store {
     async fn write(
         &self,
         serial: u32,
-        dice: &mut Dice,
+        choices: &mut Choices,
     ) -> Result<(Arc<Segment>, Vec<Entry>), SheafError> {
-        let (writer, all, mut entries) = (self.writer(serial), dice.extents(6, 250), Vec::new());
+        let (writer, all, mut entries) = (self.writer(serial), choices.extents(6, 250), Vec::new());
         for half in [ByteRange::new(0, 400), ByteRange::new(400, 4000)] {
             let extents: Extents = all.within(half).collect();
             let data = writer.put(vec![7; extents.bytes() as usize].into()).await?;
@@ -67,7 +67,7 @@ impl Store {
         Ok((writer.finish(&entries, &[]).await?, entries))
     }
 
-    /// Does all that an aggregator or the keeper does with an image. Any of it may fail.
+    /// Does all that an aggregator or maintenance does with an image. Any of it may fail.
     async fn consume(&self, manifest: Manifest, lost: &LostParts) {
         let (memory, reader) = (Budget::new(1 << 14), Arc::new(self.reader()));
         let image = Image::new(reader.clone(), manifest.clone());
@@ -89,47 +89,48 @@ impl Store {
     }
 }
 
-/// Runs a story in which only honest steps may give an error.
-fn tell(story: impl AsyncFnOnce(&Host) -> Result<(), SheafError>) {
-    simulate(Vec::new(), story).transpose().expect("what is honest succeeds");
+/// Runs a scenario in which the steps that were not tampered with must succeed.
+fn run_scenario(scenario: impl AsyncFnOnce(&Host) -> Result<(), SheafError>) {
+    simulate(Vec::new(), scenario).transpose().expect("what is honest succeeds");
 }
 
 /// Hostile manifests, indexes and groups, over stripes that are really there.
-pub fn images(dice: &mut Dice) {
-    tell(async |host| {
-        let mut store = Store::start(host, dice).await?;
+pub fn images(choices: &mut Choices) {
+    run_scenario(async |host| {
+        let mut store = Store::start(host, choices).await?;
         let (mut layers, mut lost) = (Vec::new(), LostParts::new());
         for serial in 0..2 {
-            let (segment, entries) = store.write(serial, dice).await?;
+            let (segment, entries) = store.write(serial, choices).await?;
             let mut segment = Arc::unwrap_or_clone(segment);
-            if dice.flip() {
-                segment.index = Index::Inline(dice.mangle(&entries.encode()).into());
+            if choices.flip() {
+                segment.index = Index::Inline(choices.mangle(&entries.encode()).into());
             }
-            lost.insert((ServerId(dice.below(5) as u16), segment.id));
+            lost.insert((ServerId(choices.below(5) as u16), segment.id));
             layers.push(vec![Slice::whole(segment.into())]);
         }
         let manifest = Manifest { layers };
         let root = store.writer(2).root(&manifest).await?;
-        store.servers.truncate(5 - dice.below(3));
-        store.reader().manifest(&dice.corrupt(&root)).await.ok();
-        let stored = Manifest::decode(&dice.mangle(&manifest.encode())).ok();
-        store.consume(stored.unwrap_or_else(|| dice.corrupt(&manifest)), &lost).await;
+        store.servers.truncate(5 - choices.below(3));
+        store.reader().manifest(&choices.corrupt(&root)).await.ok();
+        let stored = Manifest::decode(&choices.mangle(&manifest.encode())).ok();
+        store.consume(stored.unwrap_or_else(|| choices.corrupt(&manifest)), &lost).await;
         Ok(())
     });
 }
 
 /// A server that starts on a folder whose stamp, trailer or copy of the catalog has been changed.
-pub fn folders(dice: &mut Dice) {
-    tell(async |host| {
-        let mut store = Store::start(host, dice).await?;
-        let (segment, _) = store.write(0, dice).await?;
+pub fn folders(choices: &mut Choices) {
+    run_scenario(async |host| {
+        let mut store = Store::start(host, choices).await?;
+        let (segment, _) = store.write(0, choices).await?;
         let (servers, parts) = (store.context.servers.clone(), segment.parts.clone());
         assert!(servers.seal(parts.iter().copied()).await.is_empty());
         store.servers.clear();
         settle(host).await;
         for disk in &store.disks {
             let names = disk.names();
-            forge(&*disk.mount(), &names[dice.below(names.len())], dice).expect("the disk works");
+            forge(&*disk.mount(), &names[choices.below(names.len())], choices)
+                .expect("the disk works");
         }
         store.servers = start_servers(&store.context, &store.disks);
         settle(host).await;
@@ -145,27 +146,28 @@ pub fn folders(dice: &mut Dice) {
 }
 
 /// Mangles a file, or else the record at its end and gives that a checksum that fits.
-fn forge(disk: &dyn Disk, name: &str, dice: &mut Dice) -> std::io::Result<()> {
+fn forge(disk: &dyn Disk, name: &str, choices: &mut Choices) -> std::io::Result<()> {
     let file = disk.read(name, 0, disk.stat(name)?.length)?;
     if name.starts_with("catalog") {
         let length = u32::from_le_bytes(file[4..8].try_into().expect("it has four bytes")) as usize;
-        let value = dice.mangle(&file[8..8 + length]);
+        let value = choices.mangle(&file[8..8 + length]);
         let covered = [&(value.len() as u32).to_le_bytes()[..], &value].concat();
         return disk.write(name, 0, &[&checksum(&covered).to_le_bytes()[..], &covered].concat());
     }
     let (before, last) = file.split_at(file.len() - record::length(&file, 1)? as usize);
-    let mut record = dice.mangle(&last[..last.len() - FOOTER as usize]);
+    let mut record = choices.mangle(&last[..last.len() - FOOTER as usize]);
     record.extend([record.len() as u32, FORMAT_VERSION].map(u32::to_le_bytes).as_flattened());
     record.extend(checksum(&record).to_le_bytes());
     let before = if name == "stamp" { &record } else { before };
-    let forged = if dice.below(4) == 1 { dice.mangle(&file) } else { [before, &record].concat() };
+    let forged =
+        if choices.below(4) == 1 { choices.mangle(&file) } else { [before, &record].concat() };
     disk.create(name)?;
     disk.write(name, 0, &forged)
 }
 
 /// The ledger's rules, on records that have been changed between one call and the next.
-pub fn records(dice: &mut Dice) {
-    tell(async |host| {
+pub fn records(choices: &mut Choices) {
+    run_scenario(async |host| {
         let catalog = Arc::new(MemoryCatalog::default());
         let (ledger, name, run) =
             (Ledger::new(host, catalog.clone()), FileName::new("f")?, object(0).attempt.run);
@@ -175,13 +177,13 @@ pub fn records(dice: &mut Dice) {
             ledger.claim_maintenance(ServerId(0), None).await.ok();
             let holds = ledger.open(id, &name, Purpose::Save(number), LEASE).await;
             let items = catalog.read(&[Selector::Prefix(String::new())]).await?;
-            let item = &items[dice.below(items.len())];
-            let write = vec![(item.key.clone(), Some(dice.mangle(&item.value)))];
+            let item = &items[choices.below(items.len())];
+            let write = vec![(item.key.clone(), Some(choices.mangle(&item.value)))];
             catalog.swap(&Swap { expect: Vec::new(), write }).await?;
 
             let Ok(snapshot) = ledger.snapshot().await else { break };
             for file in snapshot.files.values() {
-                file.begin(&name, Purpose::Load(Some(Checkpoint(dice.below(12) as u64)))).ok();
+                file.begin(&name, Purpose::Load(Some(Checkpoint(choices.below(12) as u64)))).ok();
             }
             ledger.renew(id, &[].into()).await;
             let base =

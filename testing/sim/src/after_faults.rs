@@ -19,44 +19,44 @@ use crate::operator::{recover, while_outdated};
 use crate::pattern::{File, Plan, Verb};
 use crate::world::World;
 
-/// How long the cluster has to put itself right.
-const CONVALESCENCE: Duration = Duration::from_secs(150);
+/// How long the cluster has to restore its redundancy and reclaim all leftovers.
+const HEALING_TIMEOUT: Duration = Duration::from_secs(150);
 /// The lane of the jobs that are started here.
 pub const LANE: usize = 9;
 
-pub async fn check_aftermath(world: &Arc<World>, host: &Host, files: &[File]) {
-    let is_ruined = world.harms.is_ruinous();
+pub async fn check_after_faults(world: &Arc<World>, host: &Host, files: &[File]) {
+    let exceeds_parity = world.fault_log.exceeds_parity();
     let images: Vec<_> = files.iter().flat_map(|file| world.history.kept(&file.name)).collect();
-    if is_ruined {
+    if exceeds_parity {
         world.count("more lost than parity covers");
     } else {
-        convalesce(world, host).await;
-        world.harms.forget();
+        wait_until_healthy(world, host).await;
+        world.fault_log.forget();
         if let Some(oldest) = images.first() {
             check_durability(world, host, &oldest.file, oldest.attempt, world.now());
         }
     }
     let read = |image: &Arc<Image>| {
-        Plan::whole(&world.dice, &image.file, Verb::Load(Some(image.number)), image.size())
+        Plan::whole(&world.rng, &image.file, Verb::Load(Some(image.number)), image.size())
     };
     Job::start(world, LANE, Script::Fixed(images.iter().map(read).collect())).ended().await;
-    if !is_ruined && world.dice.one_in(16) {
+    if !exceeds_parity && world.rng.one_in(16) {
         roll_back(world, host, &files[0]).await;
     }
 }
 
-async fn convalesce(world: &World, host: &Host) {
+async fn wait_until_healthy(world: &World, host: &Host) {
     let client = StoreClient::new(host, world.cluster.clone(), world.ledger(host));
-    let (deadline, mut rest) = (world.now() + CONVALESCENCE, Duration::from_secs(1));
+    let (deadline, mut rest) = (world.now() + HEALING_TIMEOUT, Duration::from_secs(1));
     loop {
         host.sleep(rest).await;
         rest += rest / 4;
         match examine(world, host, &client).await {
             Ok(()) => return,
-            Err(ailment) if world.now() > deadline => {
-                return world.violate(Promise::Healing, ailment.to_string());
+            Err(problem) if world.now() > deadline => {
+                return world.violate(Promise::Healing, problem.to_string());
             }
-            Err(ailment) => tracing::info!("not well yet: {ailment}"),
+            Err(problem) => tracing::info!("not healthy yet: {problem}"),
         }
     }
 }
@@ -84,8 +84,8 @@ async fn examine(
             return Err(format!("server {id} still has {} {:?}", leftover.0, leftover.1).into());
         }
     }
-    // Rot is found only by reading, and the servers' own patrols take a day.
-    let has_rot = world.servers().into_iter().any(|site| world.harms.has_rotted(site));
+    // Rot is found only by reading, and the servers' own scrubs take a day.
+    let has_rot = world.servers().into_iter().any(|site| world.fault_log.has_rotted(site));
     for name in snapshot.files.keys().filter(|_| has_rot) {
         let verdicts = client.verify(name, |_, _| {}).await?;
         if !verdicts.iter().all(VerifyReport::is_intact) {
@@ -109,13 +109,13 @@ pub fn require_nothing_open(snapshot: &Snapshot) -> Result<(), String> {
     Ok(())
 }
 
-/// A catalog that has forgotten a commit lets no job join, and does no harm while it is there.
+/// A catalog that has forgotten a commit lets no job join, and changes nothing while it is there.
 async fn roll_back(world: &Arc<World>, host: &Host, file: &File) {
     let newest = world.history.kept(&file.name).pop().map_or(0, |image| image.number.0);
     let save = Verb::Save { number: Checkpoint(newest + 1), inherit: true };
     let run = async |verbs: &[Verb]| {
         let plans =
-            verbs.iter().map(|verb| Plan::whole(&world.dice, file, *verb, file.limit)).collect();
+            verbs.iter().map(|verb| Plan::whole(&world.rng, file, *verb, file.limit)).collect();
         let job = Job::start(world, LANE, Script::Fixed(plans));
         job.ended().await;
         job.statuses()
@@ -125,7 +125,7 @@ async fn roll_back(world: &Arc<World>, host: &Host, file: &File) {
     let new = world.records.back_up();
     tracing::info!("FAULT: the catalog is rolled back");
     world.count("fault Rollback");
-    world.history.blind(true);
+    world.history.ignore_catalog(true);
     world.records.restore(&old);
     while_outdated(world, async {
         let statuses = run(&[save, Verb::Load(None)]).await;
@@ -133,14 +133,15 @@ async fn roll_back(world: &Arc<World>, host: &Host, file: &File) {
             world.violate(Promise::NoMixing, format!("a rolled-back catalog gave {statuses:?}"));
         }
         world.sleep(2 * timeouts::suspect_after(&world.cluster)).await;
-        // No recovery follows the right catalog's return: it would hide a wrong refusal.
-        match world.dice.one_in(2) {
+        // If the right catalog comes back, nothing is recovered: that would hide a wrong refusal of
+        // it.
+        match world.rng.one_in(2) {
             true => world.records.restore(&new),
             false => recover(world, host).await,
         }
     })
     .await;
-    world.history.blind(false);
+    world.history.ignore_catalog(false);
     world.sleep(timeouts::suspect_after(&world.cluster)).await;
     world.history.require_reported(world, &world.snapshot(host));
     run(&[Verb::Load(None)]).await;

@@ -1,4 +1,4 @@
-//! What goes wrong, where, when and for how long.
+//! The random faults on a cluster: what goes wrong, where, when and for how long.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,10 +7,10 @@ use futures::future::join_all;
 use sheaf_core::ServerId;
 use sheaf_net::{DiskAccess, Step};
 
-use crate::harm::Effect;
+use crate::fault_log::Effect;
 use crate::phase::{CurrentPhase, FAULT_COUNTS, Phase};
 use crate::times::{SECOND, SILENCE};
-use crate::world::{Condition, Cue, Death, Process, Site, World};
+use crate::world::{Condition, Death, Process, Site, Trigger, World};
 
 /// Longer than any call may wait, so in effect until the jobs are over.
 const FOR_GOOD: Duration = Duration::from_secs(400);
@@ -28,10 +28,10 @@ enum Fault {
     /// Between a compute node and every server, or every aggregator.
     CutFromRole,
     Reset,
-    Dithering,
+    UnreliableCatalog,
     Disk(DiskFault),
-    /// The same, on most of the servers.
-    Epidemic(DiskFault),
+    /// A disk fault on most of the servers at once.
+    ManyDisks(DiskFault),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -58,113 +58,122 @@ const OF_DISKS: [DiskFault; 10] = {
 
 /// How far a simulation's faults go.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Temper {
-    /// They spare the ranks, one aggregator and all servers but one, so every call must succeed.
-    Gentle,
-    /// They strike anywhere, but destroy no more than parity is there for.
-    Rough,
-    Reckless,
+enum Severity {
+    /// Faults spare the ranks, one aggregator and all servers but one, so every call must succeed.
+    Mild,
+    /// Faults hit anywhere, but destroy no more than parity covers.
+    WithinParity,
+    Unlimited,
 }
 
-pub struct Nemesis {
+pub struct FaultInjector {
     world: Arc<World>,
-    temper: Temper,
-    /// The one server that gentle faults strike.
-    scapegoat: Site,
+    severity: Severity,
+    /// The only server that mild faults may hit.
+    target_server: Site,
     pub phase: CurrentPhase,
 }
 
-impl Nemesis {
+impl FaultInjector {
     pub fn new(world: &Arc<World>) -> Self {
-        use Temper::*;
-        let temper =
-            world.dice.pick(&[Gentle, Gentle, Gentle, Rough, Rough, Rough, Rough, Reckless]);
-        Self::with(world, temper)
+        use Severity::*;
+        let severity = world.rng.pick(&[
+            Mild,
+            Mild,
+            Mild,
+            WithinParity,
+            WithinParity,
+            WithinParity,
+            WithinParity,
+            Unlimited,
+        ]);
+        Self::with(world, severity)
     }
 
-    /// One whose faults spare the ranks, and all servers but one.
-    pub fn gentle(world: &Arc<World>) -> Self {
-        Self::with(world, Temper::Gentle)
+    /// An injector whose faults spare the ranks, and all servers but one.
+    pub fn mild(world: &Arc<World>) -> Self {
+        Self::with(world, Severity::Mild)
     }
 
-    fn with(world: &Arc<World>, temper: Temper) -> Self {
-        tracing::info!("the faults are {temper:?}");
-        let (scapegoat, phase) = (world.dice.pick(&world.servers()), CurrentPhase::new());
-        Self { world: world.clone(), temper, scapegoat, phase }
+    fn with(world: &Arc<World>, severity: Severity) -> Self {
+        tracing::info!("the faults are {severity:?}");
+        let (target_server, phase) = (world.rng.pick(&world.servers()), CurrentPhase::new());
+        Self { world: world.clone(), severity, target_server, phase }
     }
 
     /// Ends when the last fault has healed.
     pub async fn run(&self) {
-        let count = self.world.dice.pick(&FAULT_COUNTS);
-        join_all((0..count).map(|_| self.ambush())).await;
+        let count = self.world.rng.pick(&FAULT_COUNTS);
+        join_all((0..count).map(|_| self.inject_on_trigger())).await;
     }
 
-    /// Waits for a cue and strikes, perhaps again while the cluster is recovering.
-    async fn ambush(&self) {
-        let World { dice, cues, .. } = &*self.world;
-        let (cue, skip) = self.draw_cue();
-        let Some(Some(culprit)) =
-            self.phase.before(Phase::Relenting, cues.wait_for(cue, skip)).await
+    /// Waits for a trigger and injects a fault, and perhaps more while the cluster is recovering.
+    async fn inject_on_trigger(&self) {
+        let World { rng, triggers, .. } = &*self.world;
+        let (trigger, skip) = self.draw_trigger();
+        let Some(Some(triggering)) =
+            self.phase.before(Phase::Ending, triggers.wait_for(trigger, skip)).await
         else {
             return;
         };
-        self.world.count(format!("struck at {cue:?}"));
+        self.world.count(format!("injected at {trigger:?}"));
         let follow_up = async |delay| {
-            if self.phase.before(Phase::Relenting, self.world.sleep(delay)).await.is_some() {
-                self.strike(None).await;
+            if self.phase.before(Phase::Ending, self.world.sleep(delay)).await.is_some() {
+                self.inject(None).await;
             }
         };
-        let later = (0..dice.pick(&[0, 0, 0, 1, 1, 2])).map(|_| follow_up(dice.time(8 * SECOND)));
-        tokio::join!(biased; self.strike(Some(culprit)), join_all(later));
+        let later = (0..rng.pick(&[0, 0, 0, 1, 1, 2])).map(|_| follow_up(rng.time(8 * SECOND)));
+        tokio::join!(biased; self.inject(Some(triggering)), join_all(later));
     }
 
-    fn draw_cue(&self) -> (Cue, u64) {
-        let dice = &self.world.dice;
-        match (dice.below(8), dice.pick(&Step::ALL)) {
-            (0, _) => (Cue::Success, dice.skewed(2)),
-            (1 | 2, _) => (Cue::Frame, dice.skewed(4000)),
+    fn draw_trigger(&self) -> (Trigger, u64) {
+        let rng = &self.world.rng;
+        match (rng.below(8), rng.pick(&Step::ALL)) {
+            (0, _) => (Trigger::Success, rng.skewed(2)),
+            (1 | 2, _) => (Trigger::Frame, rng.skewed(4000)),
             (_, step @ (Step::RankCopying | Step::ServerWriting)) => {
-                (Cue::Step(step), dice.skewed(200))
+                (Trigger::Step(step), rng.skewed(200))
             }
             (_, step @ (Step::Written | Step::Sealed | Step::Confirmed | Step::Reclaiming)) => {
-                (Cue::Step(step), dice.skewed(2))
+                (Trigger::Step(step), rng.skewed(2))
             }
-            (_, step @ (Step::Opened | Step::Decided)) => (Cue::Step(step), dice.skewed(4)),
-            (_, step) => (Cue::Step(step), dice.skewed(24)),
+            (_, step @ (Step::Opened | Step::Decided)) => (Trigger::Step(step), rng.skewed(4)),
+            (_, step) => (Trigger::Step(step), rng.skewed(24)),
         }
     }
 
-    async fn strike(&self, culprit: Option<Arc<Process>>) {
-        let dice = &self.world.dice;
-        let culprit = culprit.filter(|one| self.may_strike(one.site) && !dice.one_in(3));
-        let site = culprit.as_ref().map_or_else(|| self.draw_site(), |culprit| culprit.site);
-        let residents = self.world.executor.living(|other| other == site);
-        let process = culprit.or_else(|| (!residents.is_empty()).then(|| dice.pick(&residents)));
+    async fn inject(&self, triggering: Option<Arc<Process>>) {
+        let rng = &self.world.rng;
+        let triggering = triggering.filter(|one| self.may_hit(one.site) && !rng.one_in(3));
+        let site =
+            triggering.as_ref().map_or_else(|| self.draw_site(), |triggering| triggering.site);
+        let at_site = self.world.executor.living(|other| other == site);
+        let process = triggering.or_else(|| (!at_site.is_empty()).then(|| rng.pick(&at_site)));
         let fault = self.draw_fault(site);
-        let length = match (self.temper, site) {
-            (Temper::Gentle, Site::Catalog) => dice.time(SECOND),
-            _ if dice.one_in(6) && self.is_expendable(site) => FOR_GOOD,
-            (_, Site::Node { .. }) if dice.one_in(4) => SILENCE - dice.time(8 * SECOND),
-            _ if dice.one_in(3) => Duration::from_millis(dice.within(1000..=40_000)),
-            _ => dice.time(SECOND * dice.pick(&[1, 10, 100])),
+        let length = match (self.severity, site) {
+            (Severity::Mild, Site::Catalog) => rng.time(SECOND),
+            _ if rng.one_in(6) && self.is_expendable(site) => FOR_GOOD,
+            (_, Site::Node { .. }) if rng.one_in(4) => SILENCE - rng.time(8 * SECOND),
+            _ if rng.one_in(3) => Duration::from_millis(rng.within(1000..=40_000)),
+            _ => rng.time(SECOND * rng.pick(&[1, 10, 100])),
         };
         let length = if fault == Fault::Blackout { length.min(40 * SECOND) } else { length };
         tracing::info!("FAULT: {fault:?} at {site}, for {length:?}");
         self.world.count(format!("fault {fault:?}"));
-        self.inflict(fault, site, process, length).await;
+        self.apply(fault, site, process, length).await;
         tracing::info!("HEALED: {fault:?} at {site}");
     }
 
-    fn may_strike(&self, site: Site) -> bool {
+    fn may_hit(&self, site: Site) -> bool {
         match site {
-            Site::Director => false,
-            _ if self.temper != Temper::Gentle => true,
+            Site::Driver => false,
+            _ if self.severity != Severity::Mild => true,
             Site::Aggregator(id) => id.0 > 0,
-            _ => site == self.scapegoat || site == Site::Catalog,
+            _ => site == self.target_server || site == Site::Catalog,
         }
     }
 
-    /// Whether calls come to an end without it.
+    /// Whether calls can end while `site` is away.
     fn is_expendable(&self, site: Site) -> bool {
         matches!(site, Site::Server(_) | Site::Aggregator(_))
     }
@@ -176,35 +185,35 @@ impl Nemesis {
 
     /// Any machine at all, with each role about as likely as any other.
     fn any_site(&self) -> Site {
-        let World { dice, .. } = &*self.world;
+        let World { rng, .. } = &*self.world;
         let (servers, aggregators) = (self.world.servers(), self.world.aggregators());
-        let sites = dice.pick(&[servers.clone(), servers, aggregators, self.nodes(), Vec::new()]);
-        if sites.is_empty() { Site::Catalog } else { dice.pick(&sites) }
+        let sites = rng.pick(&[servers.clone(), servers, aggregators, self.nodes(), Vec::new()]);
+        if sites.is_empty() { Site::Catalog } else { rng.pick(&sites) }
     }
 
     fn draw_site(&self) -> Site {
         match self.any_site() {
-            site if self.may_strike(site) => site,
-            Site::Server(_) => self.scapegoat,
+            site if self.may_hit(site) => site,
+            Site::Server(_) => self.target_server,
             _ => self.draw_site(),
         }
     }
 
     fn draw_fault(&self, site: Site) -> Fault {
-        let dice = &self.world.dice;
+        let rng = &self.world.rng;
         match site {
-            _ if self.temper != Temper::Gentle && dice.one_in(16) => Fault::Blackout,
-            Site::Server(_) if self.temper != Temper::Gentle && dice.one_in(12) => {
-                Fault::Epidemic(dice.pick(&OF_DISKS))
+            _ if self.severity != Severity::Mild && rng.one_in(16) => Fault::Blackout,
+            Site::Server(_) if self.severity != Severity::Mild && rng.one_in(12) => {
+                Fault::ManyDisks(rng.pick(&OF_DISKS))
             }
-            Site::Server(_) if dice.one_in(2) => Fault::Disk(dice.pick(&OF_DISKS)),
-            Site::Catalog if dice.one_in(2) => Fault::Dithering,
-            Site::Node { .. } if dice.one_in(10) => Fault::CutFromRole,
-            _ => dice.pick(&ANYWHERE),
+            Site::Server(_) if rng.one_in(2) => Fault::Disk(rng.pick(&OF_DISKS)),
+            Site::Catalog if rng.one_in(2) => Fault::UnreliableCatalog,
+            Site::Node { .. } if rng.one_in(10) => Fault::CutFromRole,
+            _ => rng.pick(&ANYWHERE),
         }
     }
 
-    async fn inflict(
+    async fn apply(
         &self,
         fault: Fault,
         site: Site,
@@ -217,7 +226,7 @@ impl Nemesis {
             (Fault::Kill, Some(process), _) => self.kill(&process, length).await,
             (Fault::Pause, Some(process), _) => {
                 process.pause();
-                self.suffer(site, Effect::Paused, &[], length).await;
+                self.log_and_impose(site, Effect::Paused, &[], length).await;
                 process.resume();
             }
             (Fault::PowerLoss, ..) => self.cut_power(site, length).await,
@@ -227,35 +236,45 @@ impl Nemesis {
                 join_all(sites.concat().into_iter().map(|site| self.cut_power(site, length))).await;
             }
             (Fault::Slow, ..) => {
-                let delay = world.dice.time(3 * SECOND).min(length);
+                let delay = world.rng.time(3 * SECOND).min(length);
                 let slow = Condition::Slow(site, delay);
-                self.suffer(site, Effect::Slowed(delay), &[slow], length).await;
+                self.log_and_impose(site, Effect::Slowed(delay), &[slow], length).await;
             }
             (Fault::Isolation, ..) => self.impair(site, &[outward, inward], length).await,
             (Fault::OneWayIsolation, ..) => {
-                self.impair(site, &[world.dice.pick(&[outward, inward])], length).await;
+                self.impair(site, &[world.rng.pick(&[outward, inward])], length).await;
             }
             (Fault::Cut, ..) => self.cut([site, self.any_site()], length).await,
             (Fault::CutFromRole, ..) => {
-                let role = world.dice.pick(&[world.servers(), world.aggregators()]);
+                let role = world.rng.pick(&[world.servers(), world.aggregators()]);
                 join_all(role.into_iter().map(|other| self.cut([site, other], length))).await;
             }
             (Fault::Reset, ..) => {
                 world.reset(site);
                 self.impair(site, &[], Duration::ZERO).await;
             }
-            (Fault::Dithering, ..) => self.impair(site, &[Condition::Dithering], length).await,
-            (Fault::Disk(fault), _, Site::Server(id)) => self.harm_disk(fault, id, length).await,
-            (Fault::Epidemic(fault), ..) => {
-                let struck = world.cluster.servers.iter().filter(|_| !world.dice.one_in(4));
-                join_all(struck.map(|server| self.harm_disk(fault, server.id, length))).await;
+            (Fault::UnreliableCatalog, ..) => {
+                self.impair(site, &[Condition::UnreliableCatalog], length).await
+            }
+            (Fault::Disk(fault), _, Site::Server(id)) => {
+                self.inject_disk_fault(fault, id, length).await
+            }
+            (Fault::ManyDisks(fault), ..) => {
+                let hit = world.cluster.servers.iter().filter(|_| !world.rng.one_in(4));
+                join_all(hit.map(|server| self.inject_disk_fault(fault, server.id, length))).await;
             }
             (Fault::Kill | Fault::Pause | Fault::Disk(_), ..) => {}
         }
     }
 
-    async fn suffer(&self, site: Site, effect: Effect, conditions: &[Condition], length: Duration) {
-        self.world.harms.add(site, effect, self.world.now(), length);
+    async fn log_and_impose(
+        &self,
+        site: Site,
+        effect: Effect,
+        conditions: &[Condition],
+        length: Duration,
+    ) {
+        self.world.fault_log.add(site, effect, self.world.now(), length);
         self.impose(conditions, length).await;
     }
 
@@ -265,22 +284,24 @@ impl Nemesis {
     }
 
     async fn impair(&self, site: Site, conditions: &[Condition], length: Duration) {
-        self.suffer(site, Effect::Impaired, conditions, length).await;
+        self.log_and_impose(site, Effect::Impaired, conditions, length).await;
     }
 
     /// Cuts two sites off from each other, in one direction or both.
     async fn cut(&self, ends: [Site; 2], length: Duration) {
         let [here, there] = ends.map(Some);
         let cuts = [Condition::Cut(here, there), Condition::Cut(there, here)];
-        let ways = self.world.dice.pick(&[0..1, 1..2, 0..2]);
-        self.world.harms.add_cut(ends, self.world.now(), length);
+        let ways = self.world.rng.pick(&[0..1, 1..2, 0..2]);
+        self.world.fault_log.add_cut(ends, self.world.now(), length);
         self.impose(&cuts[ways], length).await;
     }
 
     async fn kill(&self, process: &Process, length: Duration) {
         process.kill(Death::Killed);
         match process.site {
-            site @ Site::Node { .. } => self.suffer(site, Effect::Fatal, &[], Duration::ZERO).await,
+            site @ Site::Node { .. } => {
+                self.log_and_impose(site, Effect::Fatal, &[], Duration::ZERO).await
+            }
             site => self.impair(site, &[Condition::Down(site)], length).await,
         }
     }
@@ -289,24 +310,31 @@ impl Nemesis {
         self.world.switch_off(site);
         let dark = [Condition::Down(site), Condition::Cut(Some(site), None)];
         let is_node = matches!(site, Site::Node { .. });
-        self.suffer(site, if is_node { Effect::Fatal } else { Effect::Impaired }, &dark, length)
-            .await;
+        self.log_and_impose(
+            site,
+            if is_node { Effect::Fatal } else { Effect::Impaired },
+            &dark,
+            length,
+        )
+        .await;
     }
 
-    async fn harm_disk(&self, fault: DiskFault, id: ServerId, length: Duration) {
-        let (World { dice, cues, .. }, site) = (&*self.world, Site::Server(id));
+    async fn inject_disk_fault(&self, fault: DiskFault, id: ServerId, length: Duration) {
+        let (World { rng, triggers, .. }, site) = (&*self.world, Site::Server(id));
         let (disk, old) = (self.world.disk(id), self.world.disk(id).snapshot());
         if fault == DiskFault::Old {
-            self.phase.before(Phase::Relenting, cues.wait_for(Cue::Success, dice.skewed(1))).await;
+            self.phase
+                .before(Phase::Ending, triggers.wait_for(Trigger::Success, rng.skewed(1)))
+                .await;
         }
-        let count = dice.pick(&[1, 2, u32::MAX]);
+        let count = rng.pick(&[1, 2, u32::MAX]);
         match fault {
-            DiskFault::Wiped | DiskFault::Old if self.spend(site, Effect::Lost) => {
+            DiskFault::Wiped | DiskFault::Old if self.log_loss(site, Effect::Lost) => {
                 disk.restore(&if fault == DiskFault::Old { old } else { Default::default() });
                 return self.cut_power(site, length).await;
             }
-            DiskFault::Rot if self.spend(site, Effect::Rotted) => {
-                return (0..=dice.skewed(16)).for_each(|_| _ = disk.rot(dice.any()));
+            DiskFault::Rot if self.log_loss(site, Effect::Rotted) => {
+                return (0..=rng.skewed(16)).for_each(|_| _ = disk.rot(rng.any()));
             }
             DiskFault::Wiped | DiskFault::Old | DiskFault::Rot => return,
             DiskFault::Hung => return self.hang(site, None, length).await,
@@ -314,26 +342,27 @@ impl Nemesis {
             DiskFault::HungReads => return self.hang(site, Some(DiskAccess::Read), length).await,
             DiskFault::FailingSyncs => disk.fail_syncs(count),
             DiskFault::FailingWrites => disk.fail_writes(count),
-            DiskFault::Full => disk.limit(Some(disk.used() + dice.skewed(4096))),
+            DiskFault::Full => disk.limit(Some(disk.used() + rng.skewed(4096))),
         }
         let effect = if fault == DiskFault::Full { Effect::Full } else { Effect::Impaired };
-        self.suffer(site, effect, &[], length).await;
+        self.log_and_impose(site, effect, &[], length).await;
         disk.fail_syncs(0);
         disk.fail_writes(0);
         disk.limit(None);
     }
 
-    /// The contract counts a server whose disk hangs as paused.
+    /// Promise 7 counts a server whose disk hangs as paused.
     async fn hang(&self, site: Site, access: Option<DiskAccess>, length: Duration) {
-        self.suffer(site, Effect::Paused, &[Condition::Hung(site, access)], length).await;
+        self.log_and_impose(site, Effect::Paused, &[Condition::Hung(site, access)], length).await;
     }
 
-    /// Records a loss of data, unless the temper does not run to it.
-    fn spend(&self, site: Site, effect: Effect) -> bool {
-        let World { harms, cluster, .. } = &*self.world;
-        let mut losses = harms.losses(Duration::ZERO);
-        losses.extend(harms.domain(site));
-        let is_allowed = losses.len() <= cluster.parity.into() || self.temper == Temper::Reckless;
-        is_allowed.then(|| harms.add(site, effect, self.world.now(), Duration::ZERO)).is_some()
+    /// Records a loss of data and returns true, unless the severity allows no further loss.
+    fn log_loss(&self, site: Site, effect: Effect) -> bool {
+        let World { fault_log, cluster, .. } = &*self.world;
+        let mut losses = fault_log.losses(Duration::ZERO);
+        losses.extend(fault_log.domain(site));
+        let is_allowed =
+            losses.len() <= cluster.parity.into() || self.severity == Severity::Unlimited;
+        is_allowed.then(|| fault_log.add(site, effect, self.world.now(), Duration::ZERO)).is_some()
     }
 }

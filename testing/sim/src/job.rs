@@ -13,19 +13,21 @@ use sheaf_net::{Host, Watched};
 
 use crate::Promise;
 use crate::check::{Call, Loan, check_durability, check_promptness};
-use crate::harm::{Effect, Span};
+use crate::fault_log::{Effect, Span};
 use crate::pattern::{Defect, File, Plan, Verb, add_overlaps, draw_layout};
 use crate::times::{OUTCOME_AFTER_DEATH, SILENCE};
-use crate::world::{Cue, Process, Site, World};
+use crate::world::{Process, Site, Trigger, World};
 
-/// Shorter than the contract's, which would only make more virtual time pass.
+/// How long ranks wait for a late one. The default of 10 minutes would only make more virtual time
+/// pass.
 const LATENESS: Duration = Duration::from_secs(60);
 
 /// Where a job's calls come from.
 pub enum Script {
-    /// This many, each drawn when its time comes. The second number is how many in eight are saves.
+    /// Calls on these files, each drawn when its time comes. The numbers are how many calls there
+    /// are, and how many in eight are saves.
     Drawn(Vec<File>, usize, usize),
-    /// These, on as many ranks as the first has, two to a node.
+    /// These calls, on as many ranks as the first has, with two ranks on each node.
     Fixed(Vec<Plan>),
 }
 
@@ -33,47 +35,47 @@ pub struct Job {
     world: Arc<World>,
     lane: usize,
     began: Duration,
-    /// Each rank's.
+    /// The node of each rank.
     nodes: Vec<usize>,
     domains: Domains,
     script: Script,
     calls: Mutex<Vec<Arc<Call>>>,
     processes: Mutex<Vec<Arc<Process>>>,
-    roll: Watched<Roll>,
+    counts: Watched<RankCounts>,
 }
 
 #[derive(Default)]
-struct Roll {
+struct RankCounts {
     joined: usize,
     refused: usize,
-    /// Those that have returned from their last call, or died.
+    /// The ranks that have returned from their last call, or died.
     returned: usize,
     ended: usize,
     first_death: Option<Duration>,
 }
 
 /// Counts a rank as ended, however it ends.
-struct Presence {
+struct RankGuard {
     job: Arc<Job>,
     has_calls_left: bool,
 }
 
-impl Presence {
+impl RankGuard {
     async fn run(mut self, host: Host, rank: usize) {
         let member = self.job.run(host, rank).await;
         self.has_calls_left = false;
-        self.job.roll.update(|roll| roll.returned += 1);
+        self.job.counts.update(|counts| counts.returned += 1);
         OptionFuture::from(member.map(Member::leave)).await;
     }
 }
 
-impl Drop for Presence {
+impl Drop for RankGuard {
     fn drop(&mut self) {
         let death = self.has_calls_left.then(|| self.job.world.now());
-        self.job.roll.update(|roll| {
-            roll.ended += 1;
-            roll.returned += usize::from(death.is_some());
-            roll.first_death = roll.first_death.or(death);
+        self.job.counts.update(|counts| {
+            counts.ended += 1;
+            counts.returned += usize::from(death.is_some());
+            counts.first_death = counts.first_death.or(death);
         });
     }
 }
@@ -81,25 +83,25 @@ impl Drop for Presence {
 impl Job {
     /// Starts a job. All jobs of a lane have the same name, and run on the same nodes.
     pub fn start(world: &Arc<World>, lane: usize, script: Script) -> Arc<Self> {
-        let dice = &world.dice;
+        let rng = &world.rng;
         let nodes = match &script {
             Script::Fixed(plans) => {
                 let ranks = plans.first().map_or(1, |plan| plan.layout.len());
                 (0..ranks).map(|rank| rank / 2).collect()
             }
-            Script::Drawn(..) if dice.one_in(150) => {
+            Script::Drawn(..) if rng.one_in(150) => {
                 world.count("trees of two levels");
                 (0..36).collect()
             }
             Script::Drawn(..) => {
-                let nodes = 1 + dice.below(4);
-                (0..=dice.below(8)).map(|_| dice.below(nodes)).collect()
+                let nodes = 1 + rng.below(4);
+                (0..=rng.below(8)).map(|_| rng.below(nodes)).collect()
             }
         };
-        let (calls, processes, roll) = Default::default();
+        let (calls, processes, counts) = Default::default();
         let (began, domains) = (
             world.now(),
-            dice.pick(&[
+            rng.pick(&[
                 Domains::Contiguous,
                 Domains::Local,
                 Domains::Exchange,
@@ -110,39 +112,41 @@ impl Job {
         tracing::info!("lane {lane} starts a job, with ranks on nodes {nodes:?}");
         let world = world.clone();
         let job =
-            Arc::new(Self { world, lane, began, nodes, domains, script, calls, processes, roll });
+            Arc::new(Self { world, lane, began, nodes, domains, script, calls, processes, counts });
         for rank in 0..job.nodes.len() {
             let name = format!("rank{rank}@{}", job.site(rank));
-            let presence = Presence { job: job.clone(), has_calls_left: true };
-            let main = |host| presence.run(host, rank);
+            let guard = RankGuard { job: job.clone(), has_calls_left: true };
+            let main = |host| guard.run(host, rank);
             job.processes.lock().push(job.world.launch(name, job.site(rank), main));
         }
         job
     }
 
     pub async fn ended(&self) {
-        self.roll.wait_until(|roll| roll.ended == self.nodes.len()).await;
+        self.counts.wait_until(|counts| counts.ended == self.nodes.len()).await;
     }
 
     /// Waits until no rank is in a call or will make one, although some may yet have to leave.
     pub async fn has_returned(&self) {
-        self.roll.wait_until(|roll| roll.returned == self.nodes.len()).await;
+        self.counts.wait_until(|counts| counts.returned == self.nodes.len()).await;
     }
 
     /// Waits until its name may be used again, although some of its ranks may be lingering.
     pub async fn is_ending(&self) {
         let size = self.nodes.len();
-        self.roll
-            .wait_until(|roll| roll.ended == size || (roll.joined == size && roll.ended > 0))
+        self.counts
+            .wait_until(|counts| {
+                counts.ended == size || (counts.joined == size && counts.ended > 0)
+            })
             .await;
     }
 
-    /// What each call came to, if any rank knows.
+    /// The status of each call, if any rank knows it.
     pub fn statuses(&self) -> Vec<Option<Result<(), Status>>> {
         self.calls.lock().iter().map(|call| call.status()).collect()
     }
 
-    /// In a folder it is the contract's, since a join may have to wait for a client or its cache.
+    /// In a folder this is the default, since a join may have to wait for a client or its cache.
     fn lateness(&self) -> Duration {
         if self.world.cluster.folder.is_some() { 10 * LATENESS } else { LATENESS }
     }
@@ -156,7 +160,7 @@ impl Job {
     }
 
     async fn run(&self, host: Host, rank: usize) -> Option<Member> {
-        self.dawdle(rank).await;
+        self.delay_at_random(rank).await;
         let context = Context::new(&host, self.world.cluster.clone(), self.world.ledger(&host));
         let settings = Settings {
             memory_group: (self.lane % 2 == 1).then_some(0),
@@ -179,42 +183,47 @@ impl Job {
             Script::Fixed(plans) => plans.len(),
         };
         for index in 0..count {
-            self.dawdle(rank).await;
+            self.delay_at_random(rank).await;
             self.make_call(&host, &mut member, rank, index).await;
         }
         Some(member)
     }
 
-    /// Ranks are out of step: mostly a little, now and then by longer than they may be silent.
-    async fn dawdle(&self, rank: usize) {
-        let World { dice, harms, .. } = &*self.world;
-        let time = match (&self.script, dice.below(2000)) {
+    /// Puts the ranks out of step: mostly a little, now and then by longer than they may be silent.
+    async fn delay_at_random(&self, rank: usize) {
+        let World { rng, fault_log, .. } = &*self.world;
+        let time = match (&self.script, rng.below(2000)) {
             (Script::Fixed(_), _) => Duration::ZERO,
             (_, 0) => {
-                harms.add(self.site(rank), Effect::Severed, self.world.now(), 2 * self.lateness());
+                fault_log.add(
+                    self.site(rank),
+                    Effect::TooLate,
+                    self.world.now(),
+                    2 * self.lateness(),
+                );
                 self.lateness() + SILENCE / 2
             }
             (_, 1..8) => SILENCE * 5 / 4,
-            (_, 8..100) => dice.time(SILENCE / 8),
-            _ => dice.time(Duration::from_millis(10)),
+            (_, 8..100) => rng.time(SILENCE / 8),
+            _ => rng.time(Duration::from_millis(10)),
         };
         self.world.sleep(time).await;
     }
 
-    fn check_joining(&self, failure: Option<&SheafError>) {
-        tracing::info!("joins: {failure:?}");
-        let is_split = self.roll.update(|roll| {
-            *(if failure.is_some() { &mut roll.refused } else { &mut roll.joined }) += 1;
-            roll.joined > 0 && roll.refused > 0
+    fn check_joining(&self, error: Option<&SheafError>) {
+        tracing::info!("joins: {error:?}");
+        let is_split = self.counts.update(|counts| {
+            *(if error.is_some() { &mut counts.refused } else { &mut counts.joined }) += 1;
+            counts.joined > 0 && counts.refused > 0
         });
         if is_split {
             self.world.violate(Promise::SameOutcome, "some ranks have joined, and some have not");
         }
         let span = Span { is_join: true, ..self.span(self.began) };
-        if let Some(failure) = failure
-            && !self.world.harms.excuse(failure.status, span)
+        if let Some(error) = error
+            && !self.world.fault_log.excuse(error.status, span)
         {
-            self.world.violate(Promise::Progress, format!("joining failed: {failure:?}"));
+            self.world.violate(Promise::Progress, format!("joining failed: {error:?}"));
         }
     }
 
@@ -241,20 +250,21 @@ impl Job {
             let processes = self.processes.lock().clone();
             let sealed = processes.iter().map(|process| *process.sealed_at.lock()).max();
             check_durability(world, host, &plan.file, call.attempt, sealed.unwrap_or_default());
-            world.cues.give(Cue::Success, &processes[rank]);
+            world.triggers.fire(Trigger::Success, &processes[rank]);
         }
     }
 
     /// Judges how long a rank that `entered` a call has had to wait. If the call `has_saved`,
     /// promise 8 forbids saying so without a quorum of servers, and no other answer would be true.
-    /// That holds only until the commit is on record as durable.
+    /// So time without a quorum is not counted, until the catalog records that the commit is
+    /// durable.
     fn check_time(&self, call: &Call, entered: Duration, has_saved: bool) {
         let (world, now, span) = (&self.world, self.world.now(), call.span);
-        let death = self.roll.read(|roll| roll.first_death);
-        if let Some(death) = death.filter(|_| world.harms.has_only_deaths(span)) {
+        let death = self.counts.read(|counts| counts.first_death);
+        if let Some(death) = death.filter(|_| world.fault_log.has_only_deaths(span)) {
             world.count("deaths timed");
             let in_doubt_until = world.history.known_durable_at(call.attempt).unwrap_or(now);
-            let quorum = world.harms.last_without_quorum(in_doubt_until).filter(|_| has_saved);
+            let quorum = world.fault_log.last_without_quorum(in_doubt_until).filter(|_| has_saved);
             if now > death.max(entered).max(quorum.unwrap_or_default()) + OUTCOME_AFTER_DEATH {
                 world.violate(
                     Promise::Progress,
@@ -289,34 +299,34 @@ impl Job {
             Script::Drawn(files, _, saves) => (files, *saves),
             Script::Fixed(plans) => return plans[index].clone(),
         };
-        let World { dice, history, .. } = &*self.world;
-        let file = dice.pick(files);
+        let World { rng, history, .. } = &*self.world;
+        let file = rng.pick(files);
         let newest = history.kept(&file.name).pop();
         let (last, old_size) =
             newest.map_or((0, None), |image| (image.number.0, Some(image.size())));
-        let is_save = dice.below(8) < saves || (last == 0 && !dice.one_in(8));
-        let resized = || dice.within(0..=file.limit);
-        let size = old_size.filter(|_| !is_save || !dice.one_in(3)).unwrap_or_else(resized);
-        let mut layout = draw_layout(dice, self.nodes.len(), size);
+        let is_save = rng.below(8) < saves || (last == 0 && !rng.one_in(8));
+        let resized = || rng.within(0..=file.limit);
+        let size = old_size.filter(|_| !is_save || !rng.one_in(3)).unwrap_or_else(resized);
+        let mut layout = draw_layout(rng, self.nodes.len(), size);
         let verb = if is_save {
             let number =
-                Checkpoint((last + dice.pick(&[0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 10])).max(1));
-            Verb::Save { number, inherit: !dice.one_in(8) }
+                Checkpoint((last + rng.pick(&[0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 10])).max(1));
+            Verb::Save { number, inherit: !rng.one_in(8) }
         } else {
-            add_overlaps(dice, &mut layout, size);
-            let number = (last + 1).saturating_sub(dice.pick(&[0, 1, 1, 2, 2, 3])).max(1);
-            Verb::Load(dice.one_in(2).then_some(Checkpoint(number)))
+            add_overlaps(rng, &mut layout, size);
+            let number = (last + 1).saturating_sub(rng.pick(&[0, 1, 1, 2, 2, 3])).max(1);
+            Verb::Load(rng.one_in(2).then_some(Checkpoint(number)))
         };
-        let mut plan = Plan { file, verb, size, layout, defect: None, salt: dice.any() };
-        match dice.below(16) {
-            0 if is_save => plan.spoil(dice),
+        let mut plan = Plan { file, verb, size, layout, defect: None, salt: rng.any() };
+        match rng.below(16) {
+            0 if is_save => plan.spoil(rng),
             1..5 => self.repeat_layout(&mut plan),
             _ => {}
         }
         plan
     }
 
-    /// A model asks for the same pieces call after call.
+    /// Applications often ask for the same pieces call after call.
     fn repeat_layout(&self, plan: &mut Plan) {
         let Some(last) = self.calls.lock().last().cloned() else { return };
         let last = &last.plan;

@@ -14,15 +14,15 @@ use crate::owner::{Ending, Owner};
 use crate::pattern::File;
 use crate::world::World;
 
-/// The most lanes that an act has. Each may have a second beside it, for a draft's second writer.
+/// The most lanes that run at once. Each may have another beside it, for a draft's second writer.
 pub const LANES: usize = 3;
 
-/// One job after another, all with one name. Lanes run side by side, on the same files.
+/// Runs one job after another.
 pub async fn run_lane(world: &Arc<World>, lane: usize, files: &[File]) {
-    let (dice, mut jobs) = (&world.dice, Vec::new());
-    let saves = if lane == 0 { 6 } else { dice.pick(&[0, 4, 7]) };
-    for _ in 0..dice.pick(&[1, 1, 2]) {
-        let calls = if dice.one_in(100) { 20 } else { 1 + dice.below(4) };
+    let (rng, mut jobs) = (&world.rng, Vec::new());
+    let saves = if lane == 0 { 6 } else { rng.pick(&[0, 4, 7]) };
+    for _ in 0..rng.pick(&[1, 1, 2]) {
+        let calls = if rng.one_in(100) { 20 } else { 1 + rng.below(4) };
         let job = Job::start(world, lane, Script::Drawn(files.to_vec(), calls, saves));
         job.is_ending().await;
         jobs.push(job);
@@ -30,24 +30,25 @@ pub async fn run_lane(world: &Arc<World>, lane: usize, files: &[File]) {
     join_all(jobs.iter().map(|job| job.ended())).await;
 }
 
-/// One draft after another. Jobs work on each, in turn or side by side, and may outlive its owner.
+/// Opens one draft after another. Jobs work on each, in turn or side by side, and may outlive its
+/// owner.
 pub async fn run_drafts(world: &Arc<World>, lane: usize, files: &[File]) {
-    let dice = &world.dice;
-    for _ in 0..dice.pick(&[1, 2, 2, 3]) {
-        let (create, exclusive, truncate) = (!dice.one_in(8), dice.one_in(12), dice.one_in(5));
+    let rng = &world.rng;
+    for _ in 0..rng.pick(&[1, 2, 2, 3]) {
+        let (create, exclusive, truncate) = (!rng.one_in(8), rng.one_in(12), rng.one_in(5));
         let opening = OpenFlags { create, exclusive, truncate };
-        let Some(owner) = Owner::begin(world, lane, dice.pick(files), opening).await else {
+        let Some(owner) = Owner::begin(world, lane, rng.pick(files), opening).await else {
             continue;
         };
         let start = |lane: &usize| {
-            Job::start(world, *lane, Script::Drawn(vec![owner.draft.clone()], 1 + dice.below(3), 6))
+            Job::start(world, *lane, Script::Drawn(vec![owner.draft.clone()], 1 + rng.below(3), 6))
         };
-        let lanes = &[lane, lane + LANES][..dice.pick(&[0, 1, 1, 1, 1, 2, 2])];
+        let lanes = &[lane, lane + LANES][..rng.pick(&[0, 1, 1, 1, 1, 2, 2])];
         let jobs: Vec<_> = lanes.iter().map(start).collect();
         let work = || join_all(jobs.iter().map(|job| job.ended()));
-        if dice.one_in(8) {
-            world.sleep(dice.time(Duration::from_secs(1))).await;
-            owner.end(dice.pick(&[Ending::Discard, Ending::Abandon])).await;
+        if rng.one_in(8) {
+            world.sleep(rng.time(Duration::from_secs(1))).await;
+            owner.end(rng.pick(&[Ending::Discard, Ending::Abandon])).await;
         } else {
             work().await;
             let all_have_returned = jobs.iter().all(|job| !job.statuses().contains(&None));

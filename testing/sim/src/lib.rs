@@ -1,30 +1,31 @@
 //! A seeded simulator that runs Sheaf's own code under faults, and checks its promises.
 //!
-//! Ranks, node leaders, coordinators, aggregators, servers, keepers and the ledger are the ones
+//! Ranks, node leaders, coordinators, aggregators, servers, maintenance and the ledger are the ones
 //! that ship. Only the machine under them is made up, and with stripes of a few hundred bytes a
 //! small file has many windows, cells and segments. A seed decides everything, so it replays.
 //!
-//! - `world`: processes, virtual time, the network, the disks and the catalog.
-//! - `story`, `job`, `owner` and `pattern`: what the applications do.
-//! - `faults` and `scripted`: what is done to them, and `harm`: which failures that excuses.
-//! - `folder`: the same for jobs that save to a shared folder.
-//! - `check`: the promises.
+//! - `world`: processes, virtual time, the network, the disks, the catalog and the shared folder.
+//! - `scenario`: the course of a simulation. `scripted` has the scenarios with fixed faults.
+//! - `lanes`, `job`, `owner` and `pattern`: what the applications do.
+//! - `faults`: the random faults. `fault_log` says which errors they excuse.
+//! - `folder`: the scenario and the faults for jobs that save to a shared folder.
+//! - `check`: the promises, at every moment. `after_faults` checks what must hold at the end.
 
 mod after_faults;
 mod check;
-mod dice;
+mod fault_log;
 mod faults;
 mod folder;
-mod harm;
 mod job;
 mod lanes;
 mod operator;
 mod owner;
 mod pattern;
 mod phase;
+mod rng;
+mod scenario;
 mod scripted;
 mod site;
-mod story;
 mod sweep;
 mod times;
 mod world;
@@ -42,34 +43,35 @@ use tracing::Level;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
 
-use crate::dice::Dice;
+use crate::rng::SharedRng;
 pub use crate::sweep::{Sweep, sweep};
 use crate::world::World;
 
-/// What kind of story a seed is made into.
+/// What the jobs and the faults of a simulation are like.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
     /// Jobs save and load, under all manner of faults.
     Jobs,
-    /// The same, but most of them work on drafts, as MPI-IO does.
+    /// As `Jobs`, but most jobs work on drafts, as MPI-IO does.
     Drafts,
-    /// Both, while a server is put into service and retired again.
+    /// Jobs and drafts, while a server is put into service and retired again.
     Retiring,
     /// While one call stands still, more disks are lost than parity covers, and repair keeps up.
-    Relay,
-    /// What a save has just mended is lost again.
-    Relapse,
+    DiskLosses,
+    /// What a save has just rebuilt is lost again.
+    LostRebuild,
     /// A great many aggregators die at once.
-    Stampede,
+    DeadAggregators,
     /// A job shares the aggregators with others that each have a rank stopped.
-    Bystander,
+    StalledJobs,
     /// A rank is paused while it copies, and its shared window is given up meanwhile.
-    Straggler,
+    PausedRank,
     /// The catalog is rolled back or lost under running jobs, and then recovered.
     Recovery,
-    /// The same, while first some servers are cut off, and then all the others.
+    /// As `Recovery`, while first some servers are cut off, and then all the others.
     Partition,
-    /// The same in a small cluster, in which one of those others gets an old or an empty disk instead.
+    /// As `Partition` in a small cluster, where some of the others get an old or empty disk
+    /// instead.
     OldDisk,
     /// A rank dies while most servers are down, and perhaps the catalog has restarted.
     NoQuorum,
@@ -85,11 +87,11 @@ pub enum Scenario {
     NoCatalog,
     /// Jobs, drafts and commands on a shared folder, with segments, under all manner of faults.
     Segments,
-    /// The same with flat files.
+    /// As `Segments`, with flat files.
     Flat,
 }
 
-/// What users may rely on.
+/// What users may rely on. The numbers are those in `docs/guarantees.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Promise {
     /// 1. Success means durable.
@@ -119,26 +121,26 @@ pub enum Promise {
 /// A broken promise.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Violation {
-    /// Which.
+    /// The promise that was broken.
     pub promise: Promise,
     /// When, in virtual time.
     pub at: Duration,
-    /// How.
-    pub story: String,
+    /// What went wrong.
+    pub description: String,
 }
 
 impl fmt::Display for Violation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:?} is broken at {:.3?}: {}", self.promise, self.at, self.story)
+        write!(formatter, "{:?} is broken at {:.3?}: {}", self.promise, self.at, self.description)
     }
 }
 
-/// What one simulation came to.
+/// The result of one simulation.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Record {
     /// The first promise that was broken, which ended it.
     pub violation: Option<Violation>,
-    /// The things worth reaching that it reached.
+    /// The situations that it reached, by the names given to `World::count`.
     pub reached: BTreeSet<String>,
     /// A digest of every turn that any task had, with its time, and of every message.
     pub trace: u64,
@@ -149,43 +151,45 @@ thread_local! {
     static WORLD: RefCell<Option<Arc<World>>> = const { RefCell::new(None) };
 }
 
-/// Runs one seed, perhaps with a deliberate bug. If there is a `log` level, prints what happens.
+/// Runs one seed, perhaps with an injected bug. If there is a `log` level, prints what happens.
 ///
 /// Every third seed has a cluster without aggregators, unless the scenario is about those.
 pub fn simulate(
     scenario: Scenario,
     seed: u64,
-    flaw: Option<InjectedBug>,
+    bug: Option<InjectedBug>,
     log: Option<Level>,
 ) -> Record {
     notice_panics();
     notice_broken_invariants();
-    let dice = Dice::new(seed);
-    let mut cluster = world::draw_cluster(&dice);
+    let rng = SharedRng::new(seed);
+    let mut cluster = world::draw_cluster(&rng);
     match scenario {
         Scenario::Retiring => world::add_retired_server(&mut cluster),
-        Scenario::Stampede => world::add_aggregators(&mut cluster, scripted::stampede::AGGREGATORS),
-        Scenario::Bystander => scripted::bystander::shrink(&mut cluster),
-        Scenario::Straggler if dice.one_in(3) => cluster.aggregators.clear(),
-        Scenario::Segments => cluster = folder::draw_cluster(&dice, Format::Segments),
-        Scenario::Flat => cluster = folder::draw_cluster(&dice, Format::Flat),
-        Scenario::Wide => world::widen(&mut cluster, &dice),
-        Scenario::LostServer => cluster = scripted::lost_server::cluster(&dice),
-        Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&dice, &cluster),
-        Scenario::SilentNode => cluster = scripted::silent_node::cluster(&dice),
+        Scenario::DeadAggregators => {
+            world::add_aggregators(&mut cluster, scripted::dead_aggregators::AGGREGATORS)
+        }
+        Scenario::StalledJobs => scripted::stalled_jobs::shrink(&mut cluster),
+        Scenario::PausedRank if rng.one_in(3) => cluster.aggregators.clear(),
+        Scenario::Segments => cluster = folder::draw_cluster(&rng, Format::Segments),
+        Scenario::Flat => cluster = folder::draw_cluster(&rng, Format::Flat),
+        Scenario::Wide => world::widen(&mut cluster, &rng),
+        Scenario::LostServer => cluster = scripted::lost_server::cluster(&rng),
+        Scenario::OldDisk => cluster = scripted::recovery::small_cluster(&rng, &cluster),
+        Scenario::SilentNode => cluster = scripted::silent_node::cluster(&rng),
         _ => {}
     }
-    if seed % 3 == 2 && !matches!(scenario, Scenario::Stampede | Scenario::Bystander) {
+    if seed % 3 == 2 && !matches!(scenario, Scenario::DeadAggregators | Scenario::StalledJobs) {
         cluster.aggregators.clear();
     }
-    let world = World::new(dice, Arc::new(cluster), flaw);
+    let world = World::new(rng, Arc::new(cluster), bug);
     let logger = |level| {
         let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false);
-        tracing::subscriber::set_default(logger.with_timer(Byline(world.clone())).finish())
+        tracing::subscriber::set_default(logger.with_timer(LogPrefix(world.clone())).finish())
     };
     let _logger = log.map(logger);
     WORLD.set(Some(world.clone()));
-    let run = AssertUnwindSafe(|| world.run(|host| story::direct(world.clone(), host, scenario)));
+    let run = AssertUnwindSafe(|| world.run(|host| scenario::drive(world.clone(), host, scenario)));
     let record = panic::catch_unwind(run).unwrap_or_else(|_| world.finish());
     WORLD.take();
     record
@@ -211,10 +215,10 @@ fn notice_broken_invariants() {
     });
 }
 
-/// Starts each line of the log with the virtual time, and the process that speaks.
-struct Byline(Arc<World>);
+/// Starts each line of the log with the virtual time, and the name of the running process.
+struct LogPrefix(Arc<World>);
 
-impl FormatTime for Byline {
+impl FormatTime for LogPrefix {
     fn format_time(&self, writer: &mut Writer<'_>) -> fmt::Result {
         let name = self.0.executor.running().map(|process| process.name.clone());
         write!(writer, "{:>11.6} {:<14}", self.0.now().as_secs_f64(), name.unwrap_or_default())

@@ -10,9 +10,9 @@ use sheaf_net::Host;
 
 use crate::Promise;
 use crate::check::{check_durability, check_promptness};
-use crate::harm::Span;
+use crate::fault_log::Span;
 use crate::pattern::File;
-use crate::world::{Cue, Site, World};
+use crate::world::{Site, Trigger, World};
 
 #[derive(Debug, Clone, Copy)]
 pub enum Ending {
@@ -22,17 +22,17 @@ pub enum Ending {
     Abandon,
 }
 
-/// The director's hold on an owner, which may have died.
+/// The driver's handle on an owner, which may have died.
 pub struct Owner {
     /// The file that jobs work on.
     pub draft: File,
     order: oneshot::Sender<Ending>,
-    /// Is cancelled when the process ends.
-    life: oneshot::Receiver<()>,
+    /// This is cancelled when the process ends.
+    ended: oneshot::Receiver<()>,
 }
 
 impl Owner {
-    /// Gives nothing if the draft is refused, or its owner dies first.
+    /// Returns `None` if the draft is refused, or its owner dies first.
     pub async fn begin(
         world: &Arc<World>,
         lane: usize,
@@ -40,7 +40,7 @@ impl Owner {
         opening: OpenFlags,
     ) -> Option<Self> {
         let ((announce, draft), (order, ordered)) = (oneshot::channel(), oneshot::channel());
-        let (alive, life) = oneshot::channel();
+        let (alive, ended) = oneshot::channel();
         let (site, began) = (Site::Node { lane, node: 0 }, world.now());
         let program = |host| Program { world: world.clone(), host, lane, began, file };
         world.launch(format!("owner@{site}"), site, |host| {
@@ -56,14 +56,14 @@ impl Owner {
                 }
             }
         });
-        Some(Self { draft: draft.await.ok()?, order, life })
+        Some(Self { draft: draft.await.ok()?, order, ended })
     }
 
     /// Returns when the process has ended, one way or another.
     pub async fn end(self, ending: Ending) {
         tracing::info!("{} is to end: {ending:?}", self.draft.name);
         self.order.send(ending).ok();
-        self.life.await.ok();
+        self.ended.await.ok();
     }
 }
 
@@ -86,7 +86,7 @@ impl Program {
         tracing::info!("a draft of {}, {opening:?}, begins: {owner:?}", file.name);
         let verdict = world.history.draft_began(world, (file, opening), (since, span), owner);
         self.report("begin", span, &result, verdict);
-        // It may be gone already.
+        // The draft may be gone already.
         world.history.observe(world, &world.snapshot(host));
         result.ok()
     }
@@ -103,14 +103,14 @@ impl Program {
                 let process = world.executor.running().expect("this is running");
                 let sealed = span.call_began.max(*process.sealed_at.lock());
                 check_durability(world, host, file, attempt, sealed);
-                world.cues.give(Cue::Success, &process);
+                world.triggers.fire(Trigger::Success, &process);
             }
             (Ok(()), None) => world.count("untouched drafts"),
             (Err(_), _) => {}
         }
     }
 
-    /// That of a call which begins now.
+    /// The span of a call that begins now.
     fn span(&self) -> Span {
         Span {
             lane: self.lane,
@@ -129,8 +129,11 @@ impl Program {
     ) {
         let (world, status) = (&self.world, result.as_ref().map(drop).map_err(|why| why.status));
         world.count(format!("{call} {status:?}"));
-        if let Err((promise, story)) = verdict {
-            world.violate(promise, format!("the {call} of a draft of {}: {story}", self.file.name));
+        if let Err((promise, description)) = verdict {
+            world.violate(
+                promise,
+                format!("the {call} of a draft of {}: {description}", self.file.name),
+            );
         }
         check_promptness(world, span, world.now() - span.call_began);
     }

@@ -6,7 +6,7 @@
 use sheaf_core::extents::Extents;
 use sheaf_core::{ByteRange, Checkpoint, FileName, Piece, RunId};
 
-use crate::dice::Dice;
+use crate::rng::SharedRng;
 
 #[derive(Debug, Clone)]
 pub struct File {
@@ -18,17 +18,17 @@ pub struct File {
 }
 
 impl File {
-    pub fn draw(dice: &Dice, name: &str, stripe: u64) -> Self {
-        let limit = stripe * dice.pick(&[2, 6, 12, 24]);
-        let gap = if dice.one_in(4) { dice.skewed(1 << 59) } else { 0 };
-        Self { name: name.into(), limit, gap_at: dice.within(0..=limit), gap }
+    pub fn draw(rng: &SharedRng, name: &str, stripe: u64) -> Self {
+        let limit = stripe * rng.pick(&[2, 6, 12, 24]);
+        let gap = if rng.one_in(4) { rng.skewed(1 << 59) } else { 0 };
+        Self { name: name.into(), limit, gap_at: rng.within(0..=limit), gap }
     }
 
     pub fn dense(name: &str, limit: u64) -> Self {
         Self { name: name.into(), limit, gap_at: limit, gap: 0 }
     }
 
-    /// The draft of it that `owner` keeps.
+    /// The draft of this file that `owner` keeps.
     pub fn draft(&self, owner: RunId) -> Self {
         Self { name: FileName::of_draft(owner).to_string(), ..self.clone() }
     }
@@ -94,9 +94,9 @@ pub struct Plan {
 
 impl Plan {
     /// One rank's call on the first `size` bytes of a file.
-    pub fn whole(dice: &Dice, file: &File, verb: Verb, size: u64) -> Self {
+    pub fn whole(rng: &SharedRng, file: &File, verb: Verb, size: u64) -> Self {
         let layout = vec![vec![ByteRange::new(0, size)]];
-        Self { file: file.clone(), verb, size, layout, defect: None, salt: dice.any() }
+        Self { file: file.clone(), verb, size, layout, defect: None, salt: rng.any() }
     }
 
     /// What a save puts in `range`. No byte of it is zero.
@@ -110,16 +110,16 @@ impl Plan {
     }
 
     /// Makes a save invalid.
-    pub fn spoil(&mut self, dice: &Dice) {
+    pub fn spoil(&mut self, rng: &SharedRng) {
         let ranges: Vec<_> = self.ranges().collect();
-        let rank = dice.below(self.layout.len());
-        self.defect = Some(match dice.below(4) {
+        let rank = rng.below(self.layout.len());
+        self.defect = Some(match rng.below(4) {
             0 | 1 if !ranges.is_empty() => {
-                let ByteRange { start, end } = dice.pick(&ranges);
-                self.layout[rank].push(ByteRange::at(dice.within(start..=end - 1), 1));
+                let ByteRange { start, end } = rng.pick(&ranges);
+                self.layout[rank].push(ByteRange::at(rng.within(start..=end - 1), 1));
                 Defect::Overlap
             }
-            2 if self.layout.len() > 1 => Defect::Name(dice.pick(&["other", "../up", ""])),
+            2 if self.layout.len() > 1 => Defect::Name(rng.pick(&["other", "../up", ""])),
             _ => {
                 self.layout[rank].push(ByteRange::at(self.size, 1));
                 Defect::PastTheEnd
@@ -129,26 +129,26 @@ impl Plan {
 }
 
 /// Disjoint ranges of `0..size`: from a few long ones to many short ones, with or without holes.
-pub fn draw_layout(dice: &Dice, ranks: usize, size: u64) -> Layout {
-    let (a, b) = (dice.within(0..=size), dice.within(0..=size));
-    let (mut start, end) = if dice.one_in(3) { (a.min(b), a.max(b)) } else { (0, size) };
-    let longest = (2 * (end - start) / (1 + dice.skewed(96))).max(1);
-    let (holes, stickiness) = (dice.pick(&[0, 0, 1, 4, 7]), dice.pick(&[1, 1, 4]));
-    let (mut layout, mut rank) = (vec![Vec::new(); ranks], dice.below(ranks));
+pub fn draw_layout(rng: &SharedRng, ranks: usize, size: u64) -> Layout {
+    let (a, b) = (rng.within(0..=size), rng.within(0..=size));
+    let (mut start, end) = if rng.one_in(3) { (a.min(b), a.max(b)) } else { (0, size) };
+    let longest = (2 * (end - start) / (1 + rng.skewed(96))).max(1);
+    let (holes, stickiness) = (rng.pick(&[0, 0, 1, 4, 7]), rng.pick(&[1, 1, 4]));
+    let (mut layout, mut rank) = (vec![Vec::new(); ranks], rng.below(ranks));
     while start < end {
-        let range = ByteRange::new(start, (start + dice.within(1..=longest)).min(end));
-        rank = if dice.one_in(stickiness) { dice.below(ranks) } else { rank };
-        layout[rank].extend((dice.below(8) >= holes).then_some(range));
+        let range = ByteRange::new(start, (start + rng.within(1..=longest)).min(end));
+        rank = if rng.one_in(stickiness) { rng.below(ranks) } else { rank };
+        layout[rank].extend((rng.below(8) >= holes).then_some(range));
         start = range.end;
     }
-    layout.iter_mut().filter(|_| dice.one_in(2)).for_each(|ranges| dice.shuffle(ranges));
+    layout.iter_mut().filter(|_| rng.one_in(2)).for_each(|ranges| rng.shuffle(ranges));
     layout
 }
 
 /// Adds ranges that overlap the others, as a read's may.
-pub fn add_overlaps(dice: &Dice, layout: &mut Layout, size: u64) {
-    for _ in 0..dice.skewed(6) {
-        let (start, rank) = (dice.within(0..=size), dice.below(layout.len()));
-        layout[rank].push(ByteRange::at(start, dice.skewed(size - start)));
+pub fn add_overlaps(rng: &SharedRng, layout: &mut Layout, size: u64) {
+    for _ in 0..rng.skewed(6) {
+        let (start, rank) = (rng.within(0..=size), rng.below(layout.len()));
+        layout[rank].push(ByteRange::at(start, rng.skewed(size - start)));
     }
 }

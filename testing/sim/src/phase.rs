@@ -7,10 +7,10 @@ pub const FAULT_COUNTS: [usize; 9] = [0, 1, 2, 3, 4, 6, 8, 12, 20];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
-    Striking,
+    Injecting,
     /// No new fault begins.
-    Relenting,
-    /// Those in progress end early.
+    Ending,
+    /// The faults in progress end early.
     Healing,
 }
 
@@ -18,7 +18,7 @@ pub struct CurrentPhase(Watched<Phase>);
 
 impl CurrentPhase {
     pub fn new() -> Self {
-        Self(Watched::new(Phase::Striking))
+        Self(Watched::new(Phase::Injecting))
     }
 
     pub fn enter(&self, phase: Phase) {

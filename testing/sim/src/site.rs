@@ -7,8 +7,8 @@ use sheaf_core::{AggregatorId, ServerId};
 /// A machine.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Site {
-    /// Where the simulation is run from, and where no fault strikes.
-    Director,
+    /// Where the scenario is played from. No fault hits this machine.
+    Driver,
     Catalog,
     Server(ServerId),
     Aggregator(AggregatorId),
@@ -22,7 +22,7 @@ pub enum Site {
 impl fmt::Display for Site {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Director => write!(formatter, "director"),
+            Self::Driver => write!(formatter, "driver"),
             Self::Catalog => write!(formatter, "catalog"),
             Self::Server(id) => write!(formatter, "server{id}"),
             Self::Aggregator(id) => write!(formatter, "aggregator{id}"),

@@ -9,14 +9,14 @@ use sheaf_net::InjectedBug;
 
 use crate::{Scenario, Violation, simulate};
 
-/// What a range of seeds came to.
+/// The results of a range of seeds.
 #[derive(Debug, Default)]
 pub struct Sweep {
     /// How many were run.
     pub seeds: u64,
-    /// Those that broke a promise.
+    /// The seeds that broke a promise.
     pub violations: BTreeMap<u64, Violation>,
-    /// How many reached each thing worth reaching.
+    /// How many seeds reached each situation.
     pub coverage: BTreeMap<String, u64>,
 }
 
@@ -24,14 +24,14 @@ pub struct Sweep {
 pub fn sweep(
     scenario: Scenario,
     seeds: Range<u64>,
-    flaw: Option<InjectedBug>,
+    bug: Option<InjectedBug>,
     enough: usize,
 ) -> Sweep {
     let (seeds, sweep) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
     let next = || seeds.lock().next().filter(|_| sweep.lock().violations.len() < enough);
     let work = || {
         while let Some(seed) = next() {
-            let record = simulate(scenario, seed, flaw, None);
+            let record = simulate(scenario, seed, bug, None);
             let mut sweep = sweep.lock();
             sweep.seeds += 1;
             sweep.violations.extend(record.violation.map(|violation| (seed, violation)));

@@ -14,7 +14,7 @@ const WORTH_REACHING: &str = "\
     fault CutFromNodes, fault Isolation, fault AllClients(FailingData), \
     fault Full, fault Client(Hung), fault Client(Delayed), \
     fault Client(LostReplies), fault Client(Failing(1)), fault Client(Failing(4)), \
-    fault Client(FailingSyncs), fault AllClients(Hung), struck at FileCall, struck at Success, \
+    fault Client(FailingSyncs), fault AllClients(Hung), injected at FileCall, injected at Success, \
     stale absences, stale names, stale listings, changes sent twice, \
     changes made after they failed, calls of the dead, attempts of dead jobs, \
     status Ok, status Invalid, status NotCommitted, status Expired, status PeerLost, \
@@ -23,7 +23,7 @@ const WORTH_REACHING: &str = "\
 
 fn holds(scenario: Scenario, listed: &str, unreached: &[Step]) {
     let steps = Step::of_folders().filter(|step| !unreached.contains(step));
-    let steps: Vec<_> = steps.map(|step| format!("struck at Step({step:?})")).collect();
+    let steps: Vec<_> = steps.map(|step| format!("injected at Step({step:?})")).collect();
     common::holds(scenario, SEEDS, &format!("{listed}, {}", steps.join(", ")));
 }
 
@@ -38,9 +38,9 @@ fn every_promise_holds_for_flat_files() {
 }
 
 #[test]
-fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
-    for flaw in InjectedBug::IN_FOLDER {
-        let (scenarios, promise): (&[_], _) = match flaw {
+fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
+    for bug in InjectedBug::IN_FOLDER {
+        let (scenarios, promise): (&[_], _) = match bug {
             InjectedBug::UnsyncedRename => (&[Flat], Promise::Durable),
             InjectedBug::LateRename => (&[Flat], Promise::NoMixing),
             InjectedBug::UnsyncedEntry => (&[Segments], Promise::Durable),
@@ -49,7 +49,7 @@ fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
             _ => (&[Segments, Flat], Promise::Durable),
         };
         for &scenario in scenarios {
-            common::catches(scenario, SEEDS, flaw, promise);
+            common::catches(scenario, SEEDS, bug, promise);
         }
     }
 }

@@ -5,8 +5,8 @@ mod common;
 use common::{catches, holds};
 use sheaf_net::{InjectedBug, Step};
 use sheaf_sim::Scenario::{
-    self, Bystander, Drafts, Jobs, LostServer, NoCatalog, NoQuorum, OldDisk, Outages, Partition,
-    Recovery, Relapse, Relay, Retiring, SilentNode, Stampede, Straggler, Wide,
+    self, DeadAggregators, DiskLosses, Drafts, Jobs, LostRebuild, LostServer, NoCatalog, NoQuorum,
+    OldDisk, Outages, Partition, PausedRank, Recovery, Retiring, SilentNode, StalledJobs, Wide,
 };
 use sheaf_sim::{Promise, simulate, sweep};
 
@@ -16,24 +16,24 @@ const SEEDS: u64 = 21_500;
 
 /// What the seeds must reach between them, besides a fault at every step.
 const WORTH_REACHING: &str = "\
-    fault Blackout, fault Cut, fault Dithering, fault Isolation, fault Kill, \
+    fault Blackout, fault Cut, fault UnreliableCatalog, fault Isolation, fault Kill, \
     fault CutFromRole, fault OneWayIsolation, \
     fault Pause, fault PowerLoss, fault Reset, fault Rollback, fault Slow, \
     fault Disk(FailingSyncs), fault Disk(FailingWrites), fault Disk(Full), fault Disk(Old), \
     fault Disk(Rot), fault Disk(Wiped), more lost than parity covers, swaps with unknown results, \
-    fault Disk(Hung), fault Disk(HungSyncs), fault Disk(HungReads), fault Epidemic(Hung), \
-    resets between nodes, struck at Frame, struck at Success, \
+    fault Disk(Hung), fault Disk(HungSyncs), fault Disk(HungReads), fault ManyDisks(Hung), \
+    resets between nodes, injected at Frame, injected at Success, \
     status Ok, status Invalid, status NotCommitted, status Expired, status PeerLost, \
     status Unavailable, status NoSpace, status Corrupt, status Conflict, \
     gathered, updated gathered images, checks for overlaps, \
-    folded, mended, regrouped, repaired, revoked, replaced epochs, \
+    compacted, rebuilt, regrouped, repaired, revoked, replaced epochs, \
     memory mapped, memory not mapped, memory not shared, \
     aggregated in the job, replaced in the job, rebuilt without aggregators, \
-    deaths timed, second acts, removed files, repeated layouts, trees of two levels";
+    deaths timed, second rounds, removed files, repeated layouts, trees of two levels";
 
 #[test]
 fn every_promise_holds() {
-    let steps = Step::ALL.map(|step| format!("struck at Step({step:?})")).join(", ");
+    let steps = Step::ALL.map(|step| format!("injected at Step({step:?})")).join(", ");
     holds(Jobs, SEEDS, &format!("{WORTH_REACHING}, {steps}"));
 }
 
@@ -48,7 +48,11 @@ fn every_promise_holds_for_drafts() {
 
 #[test]
 fn every_promise_holds_with_the_widest_groups() {
-    holds(Wide, SEEDS / 10, "mended, regrouped, repaired, folded, fault Disk(Wiped), status Ok");
+    holds(
+        Wide,
+        SEEDS / 10,
+        "rebuilt, regrouped, repaired, compacted, fault Disk(Wiped), status Ok",
+    );
 }
 
 #[test]
@@ -64,7 +68,7 @@ fn a_silent_node_holds_up_only_its_own_cells() {
 }
 
 #[test]
-fn a_job_survives_all_trouble_between_its_nodes_but_a_death() {
+fn a_job_survives_all_faults_between_its_nodes_but_a_death() {
     let listed = "case Overlapping, case Resets, case Stuck, case Killed, case PowerLoss";
     holds(Outages, 1500, listed);
 }
@@ -76,7 +80,11 @@ fn a_job_whose_coordinator_has_no_catalog_waits() {
 
 #[test]
 fn whatever_holds_a_checkpoint_follows_its_repairs() {
-    holds(Relay, 450, "held by Load, held by Save, held by Begin, held by Close, held by Listing");
+    holds(
+        DiskLosses,
+        450,
+        "held by Load, held by Save, held by Begin, held by Close, held by Listing",
+    );
 }
 
 #[test]
@@ -85,23 +93,23 @@ fn every_promise_holds_while_the_list_of_servers_changes() {
 }
 
 #[test]
-fn a_mend_that_is_lost_does_not_condemn_what_it_was_made_from() {
-    holds(Relapse, 450, "relapses");
+fn losing_a_rebuilt_segment_does_not_lose_the_original() {
+    holds(LostRebuild, 450, "lost rebuilds");
 }
 
 #[test]
 fn aggregators_that_die_together_are_fenced_together() {
-    holds(Stampede, 100, "revoked");
+    holds(DeadAggregators, 100, "revoked");
 }
 
 #[test]
 fn a_rank_that_is_paused_in_mid_copy_spoils_no_window() {
-    holds(Straggler, 1000, "memory mapped, memory not mapped, memory not shared, revoked");
+    holds(PausedRank, 1000, "memory mapped, memory not mapped, memory not shared, revoked");
 }
 
 #[test]
 fn jobs_with_a_stopped_rank_hold_up_no_other() {
-    holds(Bystander, 500, "revoked");
+    holds(StalledJobs, 500, "revoked");
 }
 
 #[test]
@@ -130,14 +138,14 @@ fn a_death_has_an_outcome_without_a_quorum_whenever_one_can_be_known() {
 }
 
 #[test]
-fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
-    for flaw in InjectedBug::ALL {
-        let scenario = match flaw {
+fn every_injected_bug_is_caught_by_the_promise_that_it_breaks() {
+    for bug in InjectedBug::ALL {
+        let scenario = match bug {
             InjectedBug::NoReplication => Recovery,
-            InjectedBug::EarlySlotReuse => Straggler,
+            InjectedBug::EarlySlotReuse => PausedRank,
             _ => Jobs,
         };
-        let promise = match flaw {
+        let promise = match bug {
             InjectedBug::NoReplication => Promise::Recoverable,
             InjectedBug::EarlySlotReuse => Promise::Durable,
             InjectedBug::NoFence => Promise::Fenced,
@@ -146,9 +154,9 @@ fn every_flaw_is_caught_by_the_promise_that_it_breaks() {
             | InjectedBug::NoFolderSync
             | InjectedBug::CommitBeforeSync
             | InjectedBug::NoRewrite => Promise::Durable,
-            _ => unreachable!("only a folder shows {flaw:?}"),
+            _ => unreachable!("only a folder shows {bug:?}"),
         };
-        catches(scenario, SEEDS, flaw, promise);
+        catches(scenario, SEEDS, bug, promise);
     }
 }
 

@@ -36,7 +36,7 @@ pub const HOLES: u64 = 40;
 pub const CELLS: Cuts = Cuts { mean: 8138, spread: 4042, seed: 0 };
 const TINY: Cuts = Cuts { mean: 10, spread: 6, seed: 0 };
 /// In the mixed pattern, one cell in this many is cut into tiny pieces.
-const CRUMBLED: u64 = 64;
+const TINY_CELL_EVERY: u64 = 64;
 
 /// One rank's place in one tiling.
 #[derive(Debug, Clone, Copy)]
@@ -68,11 +68,11 @@ impl Pattern {
         let even = |mean| Cuts { mean, spread: 0, seed: 0 };
         let mut pieces = match self {
             Self::Cirrus => cirrus::pieces(tile.file_size, tile.place, tile.places, tile.seed),
-            Self::Records => tile.deal(even(tile.record), Hand::even(tile), false).collect(),
-            Self::Tiny8 => tile.deal(even(8), Hand::even(tile), false).collect(),
-            Self::Tiny => tile.deal(TINY, Hand::even(tile), true).collect(),
-            Self::Holes => tile.deal(CELLS, Hand::even(tile), true).collect(),
-            Self::Skewed => tile.deal(CELLS, Hand::skewed(tile), true).collect(),
+            Self::Records => tile.deal(even(tile.record), RoundShare::even(tile), false).collect(),
+            Self::Tiny8 => tile.deal(even(8), RoundShare::even(tile), false).collect(),
+            Self::Tiny => tile.deal(TINY, RoundShare::even(tile), true).collect(),
+            Self::Holes => tile.deal(CELLS, RoundShare::even(tile), true).collect(),
+            Self::Skewed => tile.deal(CELLS, RoundShare::skewed(tile), true).collect(),
             Self::Mixed => tile.mixed(),
         };
         match self {
@@ -83,13 +83,13 @@ impl Pattern {
     }
 }
 
-/// Cells are dealt in rounds. This is which of a round's cards one rank gets.
-struct Hand {
+/// Cells are dealt out in rounds. This says which cells of each round one rank gets.
+struct RoundShare {
     cards: std::ops::Range<u64>,
     round: u64,
 }
 
-impl Hand {
+impl RoundShare {
     fn even(tile: Tile) -> Self {
         Self { cards: tile.place..tile.place + 1, round: tile.places }
     }
@@ -101,7 +101,8 @@ impl Hand {
         Self { cards: before(tile.place)..before(tile.place + 1), round: before(tile.places) }
     }
 
-    /// A step that visits every cell of a round once, and keeps neighbouring cards far apart.
+    /// A step that visits every cell of a round once, and keeps a rank's successive cells far
+    /// apart.
     fn stride(&self) -> u64 {
         fn coprime(a: u64, b: u64) -> bool {
             if b == 0 { a == 1 } else { coprime(b, a % b) }
@@ -111,24 +112,32 @@ impl Hand {
 }
 
 impl Tile {
-    /// The cells of a hand: at the same places in every round, or else `scattered`.
-    fn deal(self, cuts: Cuts, hand: Hand, scattered: bool) -> impl Iterator<Item = ByteRange> {
+    /// One rank's cells: at the same places in every round, or else `scattered`.
+    fn deal(
+        self,
+        cuts: Cuts,
+        share: RoundShare,
+        scattered: bool,
+    ) -> impl Iterator<Item = ByteRange> {
         let (cuts, file) = (Cuts { seed: self.seed, ..cuts }, ByteRange::new(0, self.file_size));
-        let stride = if scattered { hand.stride() } else { 1 };
-        (0..self.file_size.div_ceil(cuts.mean * hand.round)).flat_map(move |round| {
-            let turn = if scattered { draw(!self.seed, round, hand.round) } else { 0 };
-            let index = move |card| round * hand.round + (card * stride + turn) % hand.round;
-            hand.cards.clone().filter_map(move |card| cuts.cell(index(card)).intersect(file))
+        let stride = if scattered { share.stride() } else { 1 };
+        (0..self.file_size.div_ceil(cuts.mean * share.round)).flat_map(move |round| {
+            let measurement = if scattered { draw(!self.seed, round, share.round) } else { 0 };
+            let index =
+                move |card| round * share.round + (card * stride + measurement) % share.round;
+            share.cards.clone().filter_map(move |card| cuts.cell(index(card)).intersect(file))
         })
     }
 
-    /// As skewed, but some cells are cut into crumbs that are dealt evenly to all ranks.
+    /// As the skewed pattern, but some cells are cut into tiny pieces that are dealt evenly to all
+    /// ranks.
     fn mixed(self) -> Vec<ByteRange> {
         let (cells, crumbs) = (Cuts { seed: self.seed, ..CELLS }, Cuts { seed: self.seed, ..TINY });
-        let is_whole = |cell: &ByteRange| !(cell.start / cells.mean).is_multiple_of(CRUMBLED);
+        let is_whole =
+            |cell: &ByteRange| !(cell.start / cells.mean).is_multiple_of(TINY_CELL_EVERY);
         let mut pieces: Vec<_> =
-            self.deal(CELLS, Hand::skewed(self), true).filter(is_whole).collect();
-        for index in (0..self.file_size.div_ceil(cells.mean)).step_by(CRUMBLED as usize) {
+            self.deal(CELLS, RoundShare::skewed(self), true).filter(is_whole).collect();
+        for index in (0..self.file_size.div_ceil(cells.mean)).step_by(TINY_CELL_EVERY as usize) {
             let ByteRange { start, end } = cells.cell(index);
             let cell = ByteRange::new(start, end.min(self.file_size));
             let first = (start / crumbs.mean).saturating_sub(1) / self.places * self.places;

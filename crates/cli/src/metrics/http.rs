@@ -1,6 +1,7 @@
 //! Just enough HTTPS for a scraper: one request on each connection, after mutual TLS.
 //!
-//! Connections are few, small and short, so strangers can take nothing that the role needs.
+//! Connections are few, small and short, so a client without the key can take nothing that the role
+//! needs.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -14,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
-use super::roles::Subject;
+use super::roles::ScrapedRole;
 
 /// With one more than this, the oldest is closed.
 const MAX_CONNECTIONS: usize = 32;
@@ -28,7 +29,7 @@ pub async fn serve(
     host: Host,
     listener: TcpListener,
     tls: TlsAcceptor,
-    subject: Arc<Subject>,
+    scraped: Arc<ScrapedRole>,
 ) -> Infallible {
     let mut open = VecDeque::<JoinHandle<_>>::new();
     loop {
@@ -40,15 +41,15 @@ pub async fn serve(
         if open.len() == MAX_CONNECTIONS {
             open.pop_front();
         }
-        let (clock, answering) = (host.clone(), answer(socket, tls.clone(), subject.clone()));
+        let (clock, answering) = (host.clone(), answer(socket, tls.clone(), scraped.clone()));
         open.push_back(host.task(async move { clock.timeout(LIFETIME, answering).await }));
     }
 }
 
-async fn answer(socket: TcpStream, tls: TlsAcceptor, subject: Arc<Subject>) -> io::Result<()> {
+async fn answer(socket: TcpStream, tls: TlsAcceptor, scraped: Arc<ScrapedRole>) -> io::Result<()> {
     let mut stream = tls.accept(socket).await?;
     let (status, kind, body) = match asks_for_metrics(&mut stream).await? {
-        true => ("200 OK", OPEN_METRICS, subject.scrape().await),
+        true => ("200 OK", OPEN_METRICS, scraped.scrape().await),
         false => ("404 Not Found", "text/plain", "There is only GET /metrics.\n".into()),
     };
     let response = format!(

@@ -18,7 +18,7 @@ use sheaf_net::Host;
 use sheaf_net::os::{Site, listening_place};
 
 pub use self::events::Counting;
-use self::roles::Subject;
+use self::roles::ScrapedRole;
 
 /// Serves the metrics of `process` at `https://{address}/metrics`, for as long as it lives.
 pub async fn start(host: &Host, site: &Site, process: Process, address: &str) -> Result<()> {
@@ -29,8 +29,8 @@ pub async fn start(host: &Host, site: &Site, process: Process, address: &str) ->
     let bind = async { tokio::net::TcpListener::bind(listening_place(address)?).await };
     let listener = bind.await.with_context(|| format!("cannot serve metrics at {address}"))?;
     tracing::info!(event = "metrics", address = %listener.local_addr()?, "serving metrics");
-    let subject = Arc::new(Subject::new(host, site, process));
-    host.task(http::serve(host.clone(), listener, site.keys.server_config().into(), subject))
+    let scraped = Arc::new(ScrapedRole::new(host, site, process));
+    host.task(http::serve(host.clone(), listener, site.keys.server_config().into(), scraped))
         .detach();
     Ok(())
 }

@@ -12,9 +12,9 @@ use prometheus_client::registry::Registry;
 pub type Labels = Vec<(&'static str, String)>;
 
 /// Every name gets `sheaf_` before it, and a counter's `_total` after it.
-pub struct Page(Registry);
+pub struct MetricsPage(Registry);
 
-impl Page {
+impl MetricsPage {
     pub fn new() -> Self {
         Self(Registry::with_prefix("sheaf"))
     }

@@ -14,36 +14,37 @@ use sheaf_net::os::Site;
 use sheaf_net::{Host, Peer};
 
 use super::events;
-use super::page::Page;
+use super::page::MetricsPage;
 use crate::top::{name_of, newest, seconds_of};
 
-/// For the role to answer, and again for the catalog. Prometheus waits ten seconds in all.
-const PATIENCE: Duration = Duration::from_secs(3);
-/// The files whose newest checkpoints get series of their own.
+/// The timeout for the role's answer, and again for the catalog's. Prometheus waits ten seconds in
+/// all.
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// How many files get series of their own for their newest checkpoints.
 const MAX_FILES: usize = 100;
 
 /// The role whose metrics are served.
-pub struct Subject {
+pub struct ScrapedRole {
     host: Host,
     role: Role,
     peer: Peer,
     ledger: Ledger,
 }
 
-impl Subject {
+impl ScrapedRole {
     pub fn new(host: &Host, site: &Site, process: Process) -> Self {
         let address = process.address(&site.cluster).expect("the cluster has this process");
         let ledger = Ledger::new(host, sheaf_catalog::connect(host, site));
         Self {
             host: host.clone(),
             role: process.role,
-            peer: Peer::new(host, address, PATIENCE),
+            peer: Peer::new(host, address, TIMEOUT),
             ledger,
         }
     }
 
     pub async fn scrape(&self) -> String {
-        let mut page = Page::new();
+        let mut page = MetricsPage::new();
         let answers = self.describe(&mut page).await.is_some();
         page.gauge("up", "Whether the role answers at its address", answers.into());
         let identity = self.host.identity();
@@ -70,7 +71,7 @@ impl Subject {
         page.text()
     }
 
-    async fn describe(&self, page: &mut Page) -> Option<()> {
+    async fn describe(&self, page: &mut MetricsPage) -> Option<()> {
         match self.role {
             Role::Aggregator => aggregator(page, &self.ask(ProbeAggregator).await?),
             Role::Catalog => catalog(page, self.ask(ProbeCatalog).await?),
@@ -87,12 +88,13 @@ impl Subject {
     }
 
     async fn ask<R: Request>(&self, request: R) -> Option<R::Reply> {
-        self.host.timeout(PATIENCE, self.peer.call(&request)).await?.ok()
+        self.host.timeout(TIMEOUT, self.peer.call(&request)).await?.ok()
     }
 
-    /// Only the keeper on duty does this, so that the catalog is read once for the whole cluster.
-    async fn describe_checkpoints(&self, page: &mut Page) {
-        let Some(Ok(snapshot)) = self.host.timeout(PATIENCE, self.ledger.snapshot()).await else {
+    /// Only the maintenance server does this, so that the catalog is read once for the whole
+    /// cluster.
+    async fn describe_checkpoints(&self, page: &mut MetricsPage) {
+        let Some(Ok(snapshot)) = self.host.timeout(TIMEOUT, self.ledger.snapshot()).await else {
             return;
         };
         page.gauge("open_attempts", "Calls and repairs in progress", snapshot.open.len() as u64);
@@ -109,7 +111,7 @@ impl Subject {
     }
 }
 
-fn server(page: &mut Page, health: &Health) {
+fn server(page: &mut MetricsPage, health: &Health) {
     let counted = health.counters;
     let counters = [
         ("server_requests", "Reads and writes", counted.requests),
@@ -135,7 +137,7 @@ fn server(page: &mut Page, health: &Health) {
     );
 }
 
-fn aggregator(page: &mut Page, activity: &Activity) {
+fn aggregator(page: &mut MetricsPage, activity: &Activity) {
     let label = |kind| vec![("kind", name_of(kind).to_owned())];
     let each = || TaskKind::ALL.into_iter().map(label).zip(activity.totals);
     let bytes = each().map(|(labels, totals)| (labels, totals.bytes));
@@ -150,7 +152,7 @@ fn aggregator(page: &mut Page, activity: &Activity) {
 }
 
 fn catalog(
-    page: &mut Page,
+    page: &mut MetricsPage,
     CatalogUsage { reads, applied, conflicts, failed, swapping }: CatalogUsage,
 ) {
     page.counter("catalog_reads", "Reads", reads);

@@ -21,8 +21,8 @@ use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::Host;
 
 use super::holes::{next_data, next_hole};
-use super::inodes::{Inodes, Node};
-use super::names::{Entry, join};
+use super::inodes::{InodeTarget, Inodes};
+use super::names::{PathTarget, join};
 use super::open_files::OpenFiles;
 use super::store::{NAMES_LIFETIME, Store};
 
@@ -44,7 +44,7 @@ pub struct FileSystem {
     inodes: Arc<Inodes>,
     open_files: Arc<OpenFiles>,
     /// The entries of each open directory, as they were when it was opened.
-    listings: Mutex<HashMap<FileHandle, Vec<(String, Entry)>>>,
+    listings: Mutex<HashMap<FileHandle, Vec<(String, PathTarget)>>>,
     last_listing: AtomicU64,
     /// No error is logged before this time.
     next_log: Mutex<Duration>,
@@ -72,12 +72,12 @@ impl FileSystem {
         self.open_files.clone()
     }
 
-    fn node(&self, inode: INodeNo) -> Result<Node> {
+    fn node(&self, inode: INodeNo) -> Result<InodeTarget> {
         self.inodes.node(inode).ok_or(Errno::ESTALE)
     }
 
     fn directory(&self, inode: INodeNo) -> Result<String> {
-        let Node::Directory(path) = self.node(inode)? else { return Err(Errno::ENOTDIR) };
+        let InodeTarget::Directory(path) = self.node(inode)? else { return Err(Errno::ENOTDIR) };
         Ok(path)
     }
 
@@ -92,30 +92,31 @@ impl FileSystem {
             Some(result) => result,
             None => request.interruptible(work).await?,
         };
-        result.map_err(|failure| match failure.status {
+        result.map_err(|error| match error.status {
             // A checkpoint expired between a lookup and an open. The kernel does both again.
             Status::Expired => Errno::ESTALE,
             _ => {
-                self.log_error(request, &failure);
+                self.log_error(request, &error);
                 Errno::EIO
             }
         })
     }
 
-    fn log_error(&self, request: &RequestContext, failure: &SheafError) {
+    fn log_error(&self, request: &RequestContext, error: &SheafError) {
         let (now, mut next_log) = (self.host.now(), self.next_log.lock());
         if now >= *next_log {
             *next_log = now + LOG_EVERY;
-            tracing::error!("process {} gets an I/O error: {failure}", request.pid());
+            tracing::error!("process {} gets an I/O error: {error}", request.pid());
         }
     }
 
-    fn attributes(&self, ino: INodeNo, node: &Node) -> FileAttr {
+    fn attributes(&self, ino: INodeNo, node: &InodeTarget) -> FileAttr {
         let (kind, perm, size, data, time) = match node {
-            Node::Directory(_) => (FileType::Directory, 0o755, 0, 0, self.started),
-            Node::File(saved) => {
+            InodeTarget::Directory(_) => (FileType::Directory, 0o755, 0, 0, self.started),
+            InodeTarget::File(saved) => {
                 let time = SystemTime::UNIX_EPOCH + Duration::from_secs(saved.time);
-                // `tar` takes a file of no blocks for one hole, but a save may inherit all its data.
+                // `tar` takes a file of no blocks for one hole. A save that declared nothing may
+                // have inherited data, so at least one byte is reported.
                 let data = saved.declared.max(1).min(saved.size);
                 (FileType::RegularFile, 0o444, saved.size, data, time)
             }
@@ -152,7 +153,8 @@ impl AsyncFilesystem for FileSystem {
             .wait_for(request, self.open_files.find(&path, request.pid()))
             .await?
             .ok_or(Errno::ENOENT)?;
-        let lifetime = if matches!(node, Node::File(_)) { Duration::ZERO } else { NAMES_LIFETIME };
+        let lifetime =
+            if matches!(node, InodeTarget::File(_)) { Duration::ZERO } else { NAMES_LIFETIME };
         let attributes = self.attributes(self.inodes.remember(node.clone()), &node);
         Ok(EntryResponse::new(ATTRIBUTES_LIFETIME, lifetime, attributes, Generation(0)))
     }
@@ -177,7 +179,7 @@ impl AsyncFilesystem for FileSystem {
         _: OpenFlags,
         _: bool,
     ) -> Result<OpenResponse> {
-        let Node::File(saved) = self.node(inode)? else { return Err(Errno::EISDIR) };
+        let InodeTarget::File(saved) = self.node(inode)? else { return Err(Errno::EISDIR) };
         self.wait_for(request, self.open_files.open(inode, &saved, request.pid())).await?;
         let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
         Ok(OpenResponse::new(FileHandle(0), flags))
@@ -238,7 +240,7 @@ impl AsyncFilesystem for FileSystem {
         _: OpenFlags,
     ) -> Result<OpenResponse> {
         let names = self.wait_for(request, self.store.fresh_names()).await?;
-        let mut entries = [".", ".."].map(|name| (name.to_owned(), Entry::Directory)).to_vec();
+        let mut entries = [".", ".."].map(|name| (name.to_owned(), PathTarget::Directory)).to_vec();
         entries.extend(names.list(&self.directory(inode)?));
         let handle = FileHandle(self.last_listing.fetch_add(1, Relaxed));
         self.listings.lock().insert(handle, entries);
@@ -256,7 +258,7 @@ impl AsyncFilesystem for FileSystem {
         let listings = self.listings.lock();
         let entries = listings.get(&handle).ok_or(Errno::EBADF)?;
         for (index, (name, entry)) in entries.iter().enumerate().skip(offset as usize) {
-            let is_directory = *entry == Entry::Directory;
+            let is_directory = *entry == PathTarget::Directory;
             let kind = if is_directory { FileType::Directory } else { FileType::RegularFile };
             if reply.add(index as u64 + 1, name, UNKNOWN_INODE, kind).is_err() {
                 break;
@@ -272,13 +274,15 @@ impl AsyncFilesystem for FileSystem {
 
     async fn getxattr(&self, _: &RequestContext, inode: INodeNo, name: &OsStr) -> Result<Vec<u8>> {
         match self.node(inode)? {
-            Node::File(saved) if name == NUMBER_ATTRIBUTE => Ok(saved.number.to_string().into()),
+            InodeTarget::File(saved) if name == NUMBER_ATTRIBUTE => {
+                Ok(saved.number.to_string().into())
+            }
             _ => Err(Errno::ENODATA),
         }
     }
 
     async fn listxattr(&self, _: &RequestContext, inode: INodeNo) -> Result<Vec<OsString>> {
-        let is_file = matches!(self.node(inode)?, Node::File(_));
+        let is_file = matches!(self.node(inode)?, InodeTarget::File(_));
         Ok(Vec::from_iter(is_file.then(|| NUMBER_ATTRIBUTE.into())))
     }
 }

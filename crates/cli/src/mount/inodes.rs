@@ -12,15 +12,15 @@ use sheaf_core::{AttemptId, Checkpoint, FileName};
 
 /// What an inode is.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub enum Node {
-    /// With its path.
+pub enum InodeTarget {
+    /// A directory, with its path.
     Directory(String),
-    File(Saved),
+    File(ShownCheckpoint),
 }
 
 /// What is shown of a checkpoint. None of it ever changes.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct Saved {
+pub struct ShownCheckpoint {
     pub file: FileName,
     pub number: Checkpoint,
     pub attempt: AttemptId,
@@ -29,7 +29,7 @@ pub struct Saved {
     pub time: u64,
 }
 
-impl Saved {
+impl ShownCheckpoint {
     pub fn new(file: &FileName, kept: &KeptCheckpoint) -> Self {
         let KeptCheckpoint { number, attempt, size, declared, time, .. } = *kept;
         Self { file: file.clone(), number, attempt, size, declared, time }
@@ -37,14 +37,14 @@ impl Saved {
 }
 
 struct Inode {
-    node: Node,
+    node: InodeTarget,
     lookups: u64,
 }
 
 #[derive(Default)]
 struct Table {
     inodes: HashMap<INodeNo, Inode>,
-    numbers: HashMap<Node, INodeNo>,
+    numbers: HashMap<InodeTarget, INodeNo>,
     last_number: u64,
 }
 
@@ -53,12 +53,12 @@ pub struct Inodes(Mutex<Table>);
 impl Inodes {
     pub fn new() -> Self {
         let inodes = Self(Mutex::default());
-        assert_eq!(inodes.remember(Node::Directory(String::new())), INodeNo::ROOT);
+        assert_eq!(inodes.remember(InodeTarget::Directory(String::new())), INodeNo::ROOT);
         inodes
     }
 
     /// The number of `node`, which the kernel is about to be told once more.
-    pub fn remember(&self, node: Node) -> INodeNo {
+    pub fn remember(&self, node: InodeTarget) -> INodeNo {
         let Table { inodes, numbers, last_number } = &mut *self.0.lock();
         let number = *numbers.entry(node.clone()).or_insert_with(|| {
             *last_number += 1;
@@ -78,7 +78,7 @@ impl Inodes {
         }
     }
 
-    pub fn node(&self, number: INodeNo) -> Option<Node> {
+    pub fn node(&self, number: INodeNo) -> Option<InodeTarget> {
         self.0.lock().inodes.get(&number).map(|inode| inode.node.clone())
     }
 }

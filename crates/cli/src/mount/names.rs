@@ -13,7 +13,7 @@ const LONGEST_ENTRY: usize = 1024;
 
 /// What a path leads to.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Entry {
+pub enum PathTarget {
     Directory,
     File(FileName),
 }
@@ -74,16 +74,16 @@ impl Names {
         later.map_while(move |(path, name)| Some((path.strip_prefix(&prefix)?, name)))
     }
 
-    pub fn find(&self, path: &str) -> Option<Entry> {
+    pub fn find(&self, path: &str) -> Option<PathTarget> {
         let is_directory = || path.is_empty() || self.below(path).next().is_some();
-        let file = self.0.get(path).cloned().map(Entry::File);
-        file.or_else(|| is_directory().then_some(Entry::Directory))
+        let file = self.0.get(path).cloned().map(PathTarget::File);
+        file.or_else(|| is_directory().then_some(PathTarget::Directory))
     }
 
-    pub fn list(&self, directory: &str) -> Vec<(String, Entry)> {
+    pub fn list(&self, directory: &str) -> Vec<(String, PathTarget)> {
         let entry = |(rest, name): (&str, &FileName)| match rest.split_once('/') {
-            Some((child, _)) => (child.to_owned(), Entry::Directory),
-            None => (rest.to_owned(), Entry::File(name.clone())),
+            Some((child, _)) => (child.to_owned(), PathTarget::Directory),
+            None => (rest.to_owned(), PathTarget::File(name.clone())),
         };
         let mut entries: Vec<_> = self.below(directory).map(entry).collect();
         entries.dedup();
@@ -113,6 +113,6 @@ mod tests {
         let names = names(&["run/1/a", "run/1/b", "run/1.nc", "run-2"]);
         let listed = |path| Vec::from_iter(names.list(path).into_iter().map(|(name, _)| name));
         assert_eq!([listed(""), listed("run")], [["run-2", "run"], ["1.nc", "1"]]);
-        assert_eq!([names.find("run/1"), names.find("ru")], [Some(Entry::Directory), None]);
+        assert_eq!([names.find("run/1"), names.find("ru")], [Some(PathTarget::Directory), None]);
     }
 }

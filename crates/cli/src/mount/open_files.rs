@@ -15,7 +15,7 @@ use sheaf_coordinator::OpenCheckpoint;
 use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::Host;
 
-use super::inodes::{Inodes, Node, Saved};
+use super::inodes::{InodeTarget, Inodes, ShownCheckpoint};
 use super::read_ahead::ReadAhead;
 use super::store::Store;
 
@@ -53,14 +53,19 @@ impl OpenFiles {
     }
 
     /// Counts one more handle of the inode of `saved`.
-    pub async fn open(&self, inode: INodeNo, saved: &Saved, thread: u32) -> Result<(), SheafError> {
+    pub async fn open(
+        &self,
+        inode: INodeNo,
+        saved: &ShownCheckpoint,
+        thread: u32,
+    ) -> Result<(), SheafError> {
         self.races.lock().remove(&thread);
         if let Some(open) = self.open.lock().get_mut(&inode) {
             open.handles += 1;
             return Ok(());
         }
         let opened = self.store.open(&saved.file, Some((saved.number, saved.attempt))).await;
-        if opened.as_ref().is_err_and(|failure| failure.status == Status::Expired) {
+        if opened.as_ref().is_err_and(|error| error.status == Status::Expired) {
             self.races.lock().insert(thread, self.host.now());
         }
         opened.map(|checkpoint| self.add(inode, checkpoint))
@@ -82,16 +87,16 @@ impl OpenFiles {
         self: &Arc<Self>,
         path: &str,
         thread: u32,
-    ) -> Result<Option<Node>, SheafError> {
+    ) -> Result<Option<InodeTarget>, SheafError> {
         let file = match self.store.find(path).await? {
-            Some(Node::File(saved)) if self.has_lost_race(thread) => saved.file,
+            Some(InodeTarget::File(saved)) if self.has_lost_race(thread) => saved.file,
             found => return Ok(found),
         };
         let checkpoint = match self.store.open(&file, None).await {
-            Err(failure) if failure.status == Status::Expired => return Ok(None),
+            Err(error) if error.status == Status::Expired => return Ok(None),
             opened => opened?,
         };
-        let node = Node::File(Saved::new(&file, &checkpoint.kept()));
+        let node = InodeTarget::File(ShownCheckpoint::new(&file, &checkpoint.kept()));
         let (inode, files) = (self.inodes.remember(node.clone()), self.clone());
         self.add(inode, checkpoint);
         let release = async move {

@@ -10,7 +10,7 @@ use sheaf_net::Host;
 
 /// The mount uses the catalog for one part in this many of the time.
 const SHARE: u32 = 4;
-/// What it may save up of its share, so that a few requests in a row do not wait.
+/// How much of its share the mount may save up, so that a few requests in a row do not wait.
 const BURST: Duration = Duration::from_secs(2);
 /// After a request that hung, the next waits no longer than this.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);

@@ -23,13 +23,14 @@ const BLOCK: u64 = 8 << 20;
 const BLOCKS_AHEAD: u64 = 4;
 /// However short a read is, it costs a round trip, and so counts as this many bytes.
 const LEAST_DEMAND: u64 = 64 << 10;
-/// The demand at which a block is fetched, and that at which the blocks after it are.
+/// How many bytes must be asked of a block before it is fetched, and before the blocks after it
+/// are.
 const FETCH_AT: u64 = 512 << 10;
 const READ_AHEAD_AT: u64 = 1 << 20;
 /// A block that has not been read to its end makes room for others only after this long. Otherwise
 /// many readers would evict each other's blocks before they had used them.
 const IDLE: Duration = Duration::from_secs(2);
-/// The blocks whose demand is counted, fetched or not.
+/// How many blocks have their demand counted, fetched or not.
 const TRACKED_BLOCKS: usize = 64;
 
 /// Memory for blocks, for reads outside blocks, and for what is on its way into either.

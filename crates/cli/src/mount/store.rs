@@ -11,23 +11,23 @@ use sheaf_coordinator::{OpenCheckpoint, StoreClient};
 use sheaf_core::{AttemptId, Checkpoint, FileName, SheafError, Status};
 use sheaf_net::{Backoff, Host};
 
-use super::inodes::{Node, Saved};
-use super::names::{Entry, Names};
+use super::inodes::{InodeTarget, ShownCheckpoint};
+use super::names::{Names, PathTarget};
 use super::pace::Pace;
 
 /// For how long the list of files is trusted to say that a path is a directory, or which file it is.
 pub const NAMES_LIFETIME: Duration = Duration::from_secs(1);
 /// How often the mount looks whether the cluster file has changed, or the folder has become full.
-const KEEPER_LIFETIME: Duration = Duration::from_secs(1);
+const CLIENT_LIFETIME: Duration = Duration::from_secs(1);
 /// For how long a request waits for a catalog that does not answer. A job's call waits about as long.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Store {
     host: Host,
     pace: Pace,
-    /// With the cluster file as it last was.
+    /// A client that has the cluster file as it last was.
     client: Mutex<StoreClient>,
-    /// The same, or one that only reads if the folder could not be written, and when it was chosen.
+    /// The client in use, and when it was chosen. It only reads if the folder could not be written.
     chosen: Mutex<Option<(StoreClient, Duration)>>,
     /// The last list of files, and when it was asked for.
     names: Mutex<Option<(Arc<Names>, Duration)>>,
@@ -50,7 +50,7 @@ impl Store {
 
     async fn client(&self) -> StoreClient {
         let (now, chosen) = (self.host.now(), self.chosen.lock().clone());
-        if let Some((client, _)) = chosen.filter(|(_, at)| now < *at + KEEPER_LIFETIME) {
+        if let Some((client, _)) = chosen.filter(|(_, at)| now < *at + CLIENT_LIFETIME) {
             return client;
         }
         let last = self.client.lock().clone();
@@ -60,22 +60,22 @@ impl Store {
         self.chosen.lock().insert((client, now)).0.clone()
     }
 
-    /// Any failure gets a second try, with a keeper that is chosen afresh.
+    /// Any error gets a second try, with a client that is chosen afresh.
     async fn ask<T, F: Future<Output = Result<T, SheafError>>>(
         &self,
         question: impl Fn(StoreClient) -> F,
     ) -> Result<T, SheafError> {
         let (mut backoff, mut deadline) = (Backoff::up_to(Duration::from_secs(1)), None);
         loop {
-            let failure = match self.pace.run(async { question(self.client().await).await }).await {
-                Err(failure) if failure.status != Status::Expired => failure,
+            let error = match self.pace.run(async { question(self.client().await).await }).await {
+                Err(error) if error.status != Status::Expired => error,
                 result => return result,
             };
-            let (now, may_pass) = (self.host.now(), failure.status == Status::Unavailable);
+            let (now, may_pass) = (self.host.now(), error.status == Status::Unavailable);
             if deadline.is_some_and(|deadline| !may_pass || now > deadline) {
-                return Err(failure);
+                return Err(error);
             }
-            deadline.get_or_insert(now + PATIENCE);
+            deadline.get_or_insert(now + TIMEOUT);
             self.chosen.lock().take();
             backoff.wait(&self.host).await;
         }
@@ -104,14 +104,16 @@ impl Store {
     }
 
     /// What `path` is now.
-    pub async fn find(&self, path: &str) -> Result<Option<Node>, SheafError> {
+    pub async fn find(&self, path: &str) -> Result<Option<InodeTarget>, SheafError> {
         let now = self.host.now();
         for earliest in [now.saturating_sub(NAMES_LIFETIME), now] {
             match self.names_since(earliest).await?.find(path) {
-                Some(Entry::Directory) => return Ok(Some(Node::Directory(path.to_owned()))),
-                Some(Entry::File(name)) => {
+                Some(PathTarget::Directory) => {
+                    return Ok(Some(InodeTarget::Directory(path.to_owned())));
+                }
+                Some(PathTarget::File(name)) => {
                     if let Some(newest) = self.newest(&name).await? {
-                        return Ok(Some(Node::File(newest)));
+                        return Ok(Some(InodeTarget::File(newest)));
                     }
                 }
                 None => {}
@@ -120,9 +122,9 @@ impl Store {
         Ok(None)
     }
 
-    async fn newest(&self, name: &FileName) -> Result<Option<Saved>, SheafError> {
+    async fn newest(&self, name: &FileName) -> Result<Option<ShownCheckpoint>, SheafError> {
         let file = self.ask(|client| async move { client.file(name).await }).await?;
-        Ok(file.checkpoints.last().map(|kept| Saved::new(name, kept)))
+        Ok(file.checkpoints.last().map(|kept| ShownCheckpoint::new(name, kept)))
     }
 
     /// See [`StoreClient::open`].

@@ -1,6 +1,6 @@
 //! `sheaf top`: what a cluster is doing now.
 //!
-//! A [`Sampler`] asks the roles for their counters, and a [`View`] is the difference between two
+//! A [`Sampler`] asks the roles for their counters, and a [`TopView`] is the difference between two
 //! samples. No job is asked anything, and nothing is written.
 
 mod sample;

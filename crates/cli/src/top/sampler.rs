@@ -16,17 +16,17 @@ use sheaf_net::os::Site;
 use sheaf_net::{Host, Peer};
 
 use super::sample::{Reading, Records, Sample};
-use super::view::View;
+use super::view::TopView;
 
-const PATIENCE: Duration = Duration::from_secs(2);
-/// The files whose newest checkpoints are shown.
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// How many files have their newest checkpoints shown.
 const RECENT_FILES: usize = 5;
 
 pub struct Sampler {
     host: Host,
     cluster: Arc<Cluster>,
-    /// Whether the cluster file lists aggregators. Otherwise those in the servers are asked, which
-    /// only rebuild. Those in jobs are known to nobody outside.
+    /// Whether the cluster file lists aggregators. If not, the servers' aggregators are asked,
+    /// which only rebuild. The aggregators inside jobs cannot be reached from outside.
     are_listed: bool,
     interval: Duration,
     ledger: Ledger,
@@ -43,7 +43,7 @@ impl Sampler {
             true => site.cluster.clone(),
             false => Arc::new(site.cluster.with_aggregators_in_servers()),
         };
-        let peer = |address| Peer::new(host, address, 2 * PATIENCE);
+        let peer = |address| Peer::new(host, address, 2 * TIMEOUT);
         Self {
             host: host.clone(),
             cluster: cluster.clone(),
@@ -58,7 +58,7 @@ impl Sampler {
     }
 
     /// What happens during the next interval, unless the catalog refuses the key.
-    pub async fn next_view(&mut self) -> Option<View> {
+    pub async fn next_view(&mut self) -> Option<TopView> {
         let before = match self.last.take() {
             Some(last) => last,
             None => self.sample().await,
@@ -66,7 +66,7 @@ impl Sampler {
         self.host.sleep(self.interval).await;
         let now = self.sample().await;
         let is_refused = matches!(now.catalog, Err(CatalogError::Denied));
-        let view = View::between(&self.cluster, &before, self.last.insert(now));
+        let view = TopView::between(&self.cluster, &before, self.last.insert(now));
         (!is_refused).then(|| if self.are_listed { view } else { view.without_aggregators() })
     }
 
@@ -75,16 +75,16 @@ impl Sampler {
         let (servers, aggregators, catalog) = join3(
             join_all(self.servers.iter().map(|peer| self.ask(peer, Probe))),
             join_all(self.aggregators.iter().map(|peer| self.ask(peer, ProbeAggregator))),
-            self.host.timeout(PATIENCE, self.records(&mut snapshot)),
+            self.host.timeout(TIMEOUT, self.records(&mut snapshot)),
         )
         .await;
         self.snapshot = snapshot;
-        let silent = || Err(CatalogError::Unreachable(format!("silent for {PATIENCE:?}")));
+        let silent = || Err(CatalogError::Unreachable(format!("silent for {TIMEOUT:?}")));
         Sample { servers, aggregators, catalog: catalog.unwrap_or_else(silent) }
     }
 
     async fn ask<R: Request>(&self, peer: &Peer, request: R) -> Reading<R::Reply> {
-        let reply = self.host.timeout(PATIENCE, peer.call(&request)).await?.ok()?;
+        let reply = self.host.timeout(TIMEOUT, peer.call(&request)).await?.ok()?;
         Some((reply, self.host.now()))
     }
 

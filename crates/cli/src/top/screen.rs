@@ -11,13 +11,13 @@ use crossterm::style::{Print, Stylize};
 use crossterm::terminal::{self, Clear, ClearType, EnterAlternateScreen, LeaveAlternateScreen};
 use crossterm::{execute, queue};
 
-use super::view::View;
+use super::view::TopView;
 
 /// The longest that a new view waits to be drawn.
-const GLANCE: Duration = Duration::from_millis(100);
+const REDRAW_EVERY: Duration = Duration::from_millis(100);
 
 /// Shows the latest of the `views` until the user leaves, or it is an error.
-pub fn show(views: &Receiver<Result<View>>) -> Result<()> {
+pub fn show(views: &Receiver<Result<TopView>>) -> Result<()> {
     let screen = Screen::enter()?;
     let (mut text, mut is_stale) = ("Asking the cluster...".to_owned(), true);
     loop {
@@ -27,7 +27,7 @@ pub fn show(views: &Receiver<Result<View>>) -> Result<()> {
         if std::mem::take(&mut is_stale) {
             screen.draw(&text)?;
         }
-        match event::poll(GLANCE)?.then(event::read).transpose()? {
+        match event::poll(REDRAW_EVERY)?.then(event::read).transpose()? {
             Some(Event::Key(key)) if means_leave(key) => return Ok(()),
             Some(Event::Resize(..)) => is_stale = true,
             _ => {}

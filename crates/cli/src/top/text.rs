@@ -3,14 +3,14 @@
 use std::fmt::{self, Display, Formatter};
 use std::time::{Duration, SystemTime};
 
-use super::view::{Call, Domain, Saved, Server, Throughput, View};
+use super::view::{CallRow, CheckpointRow, DomainRow, ServerRow, Throughput, TopView};
 use crate::show::{Size, cell, table};
 
 /// The slowest domains of each call that are shown, and the processes that are named as silent.
 const FEW: usize = 5;
 const BAR: usize = 16;
 
-impl Display for View {
+impl Display for TopView {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         self.heading(out)?;
         match &self.catalog_unknown {
@@ -18,7 +18,7 @@ impl Display for View {
             None if self.calls.is_empty() => write!(out, "\nNo call or repair is in progress.")?,
             None => {
                 let heading = ["DOING", "FILE", "PHASE", "PROGRESS", "OF", "RATE"];
-                write!(out, "\n{}", table(heading, self.calls.iter().map(Call::row)))?;
+                write!(out, "\n{}", table(heading, self.calls.iter().map(CallRow::row)))?;
             }
         }
         let domains = self
@@ -29,30 +29,30 @@ impl Display for View {
         section(
             out,
             ["LAST SAVED", "CHECKPOINT", "DECLARED", "TOOK", "COMMITTED"],
-            self.recent.iter().map(Saved::row),
+            self.recent.iter().map(CheckpointRow::row),
         )?;
-        let is_busy = |server: &&Server| server.write_rate + server.read_rate > 0;
+        let is_busy = |server: &&ServerRow| server.write_rate + server.read_rate > 0;
         section(
             out,
             ["SERVER", "WRITING", "READING"],
-            self.servers.iter().filter(is_busy).map(Server::row),
+            self.servers.iter().filter(is_busy).map(ServerRow::row),
         )
     }
 }
 
-impl View {
+impl TopView {
     fn heading(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let Throughput { save, load, rebuild, server_write, server_read } = self.throughput;
         let [save, load, rebuild, write, read] =
             [save, load, rebuild, server_write, server_read].map(rate);
-        let aggregators = roll(self.aggregators.iter().map(|one| (one.id.0, one.up)));
-        let servers = roll(self.servers.iter().map(|one| (one.id.0, one.up)));
+        let aggregators = count_up(self.aggregators.iter().map(|one| (one.id.0, one.up)));
+        let servers = count_up(self.servers.iter().map(|one| (one.id.0, one.up)));
         match self.aggregators.is_empty() {
             true => writeln!(out, "Aggregators  inside the jobs")?,
             false => writeln!(out, "Aggregators  {aggregators}: saving {save}, loading {load}")?,
         }
         writeln!(out, "Servers      {servers}: writing {write}, reading {read}")?;
-        for Server { id, .. } in self.servers.iter().filter(|one| one.disk_hung).take(FEW) {
+        for ServerRow { id, .. } in self.servers.iter().filter(|one| one.disk_hung).take(FEW) {
             writeln!(out, "             the disk of server {id} has hung")?;
         }
         match self.degraded_bytes {
@@ -68,7 +68,7 @@ impl View {
 }
 
 /// How many are up, and the first few that are not.
-fn roll(each: impl ExactSizeIterator<Item = (u16, bool)>) -> String {
+fn count_up(each: impl ExactSizeIterator<Item = (u16, bool)>) -> String {
     let all = each.len();
     let silent: Vec<_> = each.filter(|(_, up)| !up).map(|(id, _)| id.to_string()).collect();
     let count = format!("{} of {all} up", all - silent.len());
@@ -93,7 +93,7 @@ fn rate(bytes: u64) -> String {
     format!("{}/s", Size(bytes))
 }
 
-impl Call {
+impl CallRow {
     fn row(&self) -> [String; 6] {
         let share = (self.total_bytes > 0).then(|| self.bytes as f64 / self.total_bytes as f64);
         let bar = share.map(|share| {
@@ -112,8 +112,8 @@ impl Call {
     }
 }
 
-impl Domain {
-    fn row(&self, call: &Call) -> [String; 6] {
+impl DomainRow {
+    fn row(&self, call: &CallRow) -> [String; 6] {
         [
             format!("aggregator {}", self.aggregator),
             self.node.clone(),
@@ -125,7 +125,7 @@ impl Domain {
     }
 }
 
-impl Saved {
+impl CheckpointRow {
     fn row(&self) -> [String; 5] {
         let committed = SystemTime::UNIX_EPOCH + Duration::from_secs(self.committed);
         [
@@ -138,7 +138,7 @@ impl Saved {
     }
 }
 
-impl Server {
+impl ServerRow {
     fn row(&self) -> [String; 3] {
         [self.id.to_string(), rate(self.write_rate), rate(self.read_rate)]
     }

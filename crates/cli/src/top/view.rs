@@ -1,4 +1,4 @@
-//! What two samples say between them. This is also the JSON. Rates are in bytes a second.
+//! The difference between two samples. This is also the JSON. Rates are in bytes a second.
 
 use std::time::Duration;
 
@@ -11,14 +11,14 @@ use sheaf_core::{AggregatorId, Checkpoint, Cluster, FileName, Phases, ServerId};
 use super::sample::{Reading, Sample};
 
 #[derive(Serialize)]
-pub struct View {
-    pub calls: Vec<Call>,
+pub struct TopView {
+    pub calls: Vec<CallRow>,
     pub throughput: Throughput,
-    pub servers: Vec<Server>,
-    pub aggregators: Vec<Aggregator>,
-    /// As the keeper last counted them, if one that is on duty answers.
+    pub servers: Vec<ServerRow>,
+    pub aggregators: Vec<AggregatorRow>,
+    /// As maintenance last counted them, if the maintenance server answers.
     pub degraded_bytes: Option<u64>,
-    pub recent: Vec<Saved>,
+    pub recent: Vec<CheckpointRow>,
     /// Why `calls` and `recent` say nothing.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub catalog_unknown: Option<String>,
@@ -26,7 +26,7 @@ pub struct View {
 
 /// A save, a load, a draft or a repair in progress.
 #[derive(Serialize)]
-pub struct Call {
+pub struct CallRow {
     pub attempt: String,
     pub purpose: &'static str,
     pub file: FileName,
@@ -36,16 +36,16 @@ pub struct Call {
     pub total_bytes: u64,
     pub rate: u64,
     /// The slowest first.
-    pub domains: Vec<Domain>,
+    pub domains: Vec<DomainRow>,
 }
 
 /// One aggregator's part in a call.
 #[derive(Serialize)]
-pub struct Domain {
+pub struct DomainRow {
     pub aggregator: AggregatorId,
     pub node: String,
     pub bytes: u64,
-    /// Over all the time that it has worked on the call.
+    /// The rate over all the time that the aggregator has worked on the call.
     pub mean_rate: u64,
     pub tasks: u64,
 }
@@ -60,7 +60,7 @@ pub struct Throughput {
 }
 
 #[derive(Serialize)]
-pub struct Server {
+pub struct ServerRow {
     pub id: ServerId,
     pub up: bool,
     pub disk_hung: bool,
@@ -69,14 +69,14 @@ pub struct Server {
 }
 
 #[derive(Serialize)]
-pub struct Aggregator {
+pub struct AggregatorRow {
     pub id: AggregatorId,
     pub up: bool,
 }
 
 /// The newest checkpoint of a file.
 #[derive(Serialize)]
-pub struct Saved {
+pub struct CheckpointRow {
     pub file: FileName,
     pub checkpoint: Checkpoint,
     pub bytes: u64,
@@ -99,9 +99,9 @@ pub fn seconds_of(kept: &KeptCheckpoint) -> f64 {
     (plan + transfer + sync).as_secs_f64()
 }
 
-impl View {
+impl TopView {
     pub fn between(cluster: &Cluster, before: &Sample, now: &Sample) -> Self {
-        let servers = Server::all(cluster, before, now);
+        let servers = ServerRow::all(cluster, before, now);
         let moved = |kind| total_rate(before, now, |it| it.totals[kind as usize].bytes);
         let [save, load, rebuild] = TaskKind::ALL.map(moved);
         let server_write = servers.iter().map(|server| server.write_rate).sum();
@@ -110,14 +110,19 @@ impl View {
         let counted = now.servers.iter().flatten().filter_map(|(health, _)| health.degraded_bytes);
         let open = now.catalog.iter().flat_map(|records| &records.open);
         Self {
-            calls: open.map(|open| Call::of(open, cluster, before, now)).collect(),
+            calls: open.map(|open| CallRow::of(open, cluster, before, now)).collect(),
             throughput: Throughput { save, load, rebuild, server_write, server_read },
             servers,
             aggregators: aggregators
-                .map(|(one, said)| Aggregator { id: one.id, up: said.is_some() })
+                .map(|(one, said)| AggregatorRow { id: one.id, up: said.is_some() })
                 .collect(),
             degraded_bytes: counted.max(),
-            recent: now.catalog.iter().flat_map(|records| &records.recent).map(Saved::of).collect(),
+            recent: now
+                .catalog
+                .iter()
+                .flat_map(|records| &records.recent)
+                .map(CheckpointRow::of)
+                .collect(),
             catalog_unknown: now.catalog.as_ref().err().map(ToString::to_string),
         }
     }
@@ -133,7 +138,7 @@ impl View {
     }
 }
 
-impl Call {
+impl CallRow {
     fn of(open: &OpenAttempt, cluster: &Cluster, before: &Sample, now: &Sample) -> Self {
         let (purpose, kind, checkpoint) = match open.purpose {
             Purpose::Save(number) => ("save", TaskKind::Save, Some(number)),
@@ -151,7 +156,7 @@ impl Call {
             each.filter_map(move |(who, said)| Some((who, entry(&said.as_ref()?.0, kind)?)))
         };
         let is_at = |kind| attempts(kind).any(|(_, entry)| entry.running > 0);
-        let mut domains: Vec<_> = attempts(kind).map(Domain::of).collect();
+        let mut domains: Vec<_> = attempts(kind).map(DomainRow::of).collect();
         domains.sort_by_key(|domain| domain.mean_rate);
         let total_bytes = attempts(kind).map(|(_, entry)| entry.goal).max().unwrap_or(0);
         let bytes = domains.iter().map(|domain| domain.bytes).sum::<u64>().min(total_bytes);
@@ -170,7 +175,7 @@ impl Call {
     }
 }
 
-impl Domain {
+impl DomainRow {
     fn of((who, entry): (&sheaf_core::cluster::AggregatorConfig, AttemptActivity)) -> Self {
         let AttemptActivity { bytes, running: tasks, busy, .. } = entry;
         let mean_rate = per_second(bytes, busy);
@@ -178,7 +183,7 @@ impl Domain {
     }
 }
 
-impl Server {
+impl ServerRow {
     fn all(cluster: &Cluster, before: &Sample, now: &Sample) -> Vec<Self> {
         let readings = before.servers.iter().zip(&now.servers);
         let is_hung =
@@ -194,7 +199,7 @@ impl Server {
     }
 }
 
-impl Saved {
+impl CheckpointRow {
     fn of((file, kept): &(FileName, KeptCheckpoint)) -> Self {
         let KeptCheckpoint { number: checkpoint, declared: bytes, time: committed, .. } = *kept;
         Self { file: file.clone(), checkpoint, bytes, seconds: seconds_of(kept), committed }
@@ -222,7 +227,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_rate_needs_two_readings_from_one_life() {
+    fn a_rate_needs_two_readings_from_one_instance() {
         let at = |count: u64, seconds| Some((count, Duration::from_secs(seconds)));
         assert_eq!(rate(&at(100, 1), &at(700, 3), |count| *count), 300);
         assert_eq!(rate(&at(100, 1), &at(50, 3), |count| *count), 0);

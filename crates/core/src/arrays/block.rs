@@ -71,7 +71,7 @@ impl Block {
         }
     }
 
-    /// The fastest first.
+    /// The axes, starting with the one whose index varies fastest.
     fn axes(&self) -> impl Iterator<Item = Axis> {
         let axes = self.array.shape.len();
         (0..axes).map(move |speed| {
@@ -106,13 +106,13 @@ impl Block {
 }
 
 struct Axis {
-    /// Of the whole array.
+    /// The cells of the whole array along this axis.
     cells: u64,
     start: u64,
     count: u64,
-    /// In memory before the block.
+    /// The cells in memory before the block.
     halo: u64,
-    /// In memory altogether.
+    /// All the cells in memory.
     held: u64,
 }
 

@@ -49,7 +49,7 @@ pub enum Value {
     Reals(Vec<f64>),
 }
 
-/// By bits, so that ranks can agree on a fill value of NaN.
+/// Values are compared by their bits, so that ranks can agree on a fill value of NaN.
 impl PartialEq for Value {
     fn eq(&self, other: &Self) -> bool {
         encode(self) == encode(other)
@@ -166,14 +166,14 @@ impl Attributes {
 
     fn check(&self, owner: &str) -> Result<(), String> {
         for (name, value) in self.iter() {
-            let flaw = match value {
+            let problem = match value {
                 _ if !is_printable_name(name) => &format!("needs a name of 1 to {MAX_NAME} bytes"),
                 Value::Text(text) if text.contains('\0') => "has a null character",
                 Value::Integers(numbers) if numbers.is_empty() => "has no numbers",
                 Value::Reals(numbers) if numbers.is_empty() => "has no numbers",
                 _ => continue,
             };
-            return Err(format!("its attribute {name:?} of {owner} {flaw}"));
+            return Err(format!("its attribute {name:?} of {owner} {problem}"));
         }
         match self.0.is_sorted_by(|a, b| a.0 < b.0) {
             true => Ok(()),
@@ -182,12 +182,12 @@ impl Attributes {
     }
 }
 
-/// What is said of one array.
+/// The dimension names and attributes of one array.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ArrayMetadata {
     /// A name for each axis, in the order of the array's shape, or none at all.
     pub dimensions: Vec<String>,
-    /// Such as its units.
+    /// The array's attributes, such as its units.
     pub attributes: Attributes,
 }
 
@@ -214,7 +214,7 @@ impl ArrayMetadata {
 /// ```
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Metadata {
-    /// Those of the checkpoint as a whole.
+    /// The attributes of the checkpoint as a whole.
     pub attributes: Attributes,
     /// In the order of their names.
     arrays: Vec<(String, ArrayMetadata)>,
@@ -230,14 +230,14 @@ impl Metadata {
         self.arrays.binary_search_by(|(known, _)| known.as_str().cmp(array))
     }
 
-    /// What is said of an array, which may be nothing.
+    /// The metadata of an array, which may be empty.
     pub fn array(&self, name: &str) -> &ArrayMetadata {
         static NOTHING: ArrayMetadata =
             ArrayMetadata { dimensions: Vec::new(), attributes: Attributes(Vec::new()) };
         self.position(name).map_or(&NOTHING, |at| &self.arrays[at].1)
     }
 
-    /// The same, to be changed.
+    /// The metadata of an array, to be changed.
     pub fn array_mut(&mut self, name: &str) -> &mut ArrayMetadata {
         let at = self.position(name).unwrap_or_else(|at| {
             self.arrays.insert(at, (name.to_owned(), ArrayMetadata::default()));
@@ -246,17 +246,17 @@ impl Metadata {
         &mut self.arrays[at].1
     }
 
-    /// Each array of which something is said.
+    /// Each array that has metadata.
     pub fn arrays(&self) -> impl Iterator<Item = (&str, &ArrayMetadata)> {
         self.arrays.iter().map(|(name, array)| (name.as_str(), array))
     }
 
-    /// Whether nothing is said.
+    /// Whether there is no metadata at all.
     pub fn is_empty(&self) -> bool {
         self.attributes.is_empty() && self.arrays.is_empty()
     }
 
-    /// Drops the arrays of which nothing is said, so that saying the same compares as equal.
+    /// Drops the arrays whose metadata is empty, so that equivalent values compare as equal.
     pub(super) fn without_blanks(mut self) -> Self {
         self.arrays.retain(|(_, array)| *array != ArrayMetadata::default());
         self
@@ -290,7 +290,7 @@ impl Metadata {
         Ok(())
     }
 
-    /// The first thing that two describe differently, as each has it.
+    /// The first item in which two sets of metadata differ, as each has it.
     pub(super) fn difference(&self, other: &Self) -> Option<[String; 2]> {
         let both = [self.statements(), other.statements()];
         let mut subjects = both.iter().flat_map(BTreeMap::keys);

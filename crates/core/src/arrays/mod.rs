@@ -78,16 +78,16 @@ impl fmt::Display for Element {
 /// Which index varies fastest, in memory and in the file alike.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Order {
-    /// The last.
+    /// The last index varies fastest.
     C,
-    /// The first.
+    /// The first index varies fastest.
     Fortran,
 }
 
 /// A whole array, as the job has it.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Array {
-    /// What a restart asks for.
+    /// The name by which a restart asks for the array.
     pub name: String,
     /// The type of its cells.
     pub element: Element,

@@ -1,4 +1,5 @@
-//! What those who watch a cluster ask. Each is answered from memory, and no outcome rests on any.
+//! What `sheaf top` and the metrics ask. Each request is answered from memory, and no outcome
+//! depends on the answers.
 //!
 //! A server's counterpart is [`super::server::Probe`].
 
@@ -9,24 +10,24 @@ use serde::{Deserialize, Serialize};
 use crate::codec::at_most;
 use crate::{AttemptId, requests};
 
-/// The most efforts that an aggregator remembers.
+/// The most entries of [`Activity::attempts`] that an aggregator remembers.
 pub const MAX_ATTEMPTS: usize = 64;
 
 /// Asks an aggregator what it is doing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ProbeAggregator;
 
-/// What an aggregator has done since it started, and for whom most lately.
+/// What an aggregator has done since it started, in total and for recent attempts.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
     /// The totals of each [`TaskKind`], in the order of [`TaskKind::ALL`].
     pub totals: [Totals; 3],
-    /// Some may be for attempts that are over.
+    /// The recent attempts. Some may be over.
     #[serde(deserialize_with = "at_most::<MAX_ATTEMPTS, _, _>")]
     pub attempts: Vec<AttemptActivity>,
 }
 
-/// The kinds of work.
+/// The kinds of task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TaskKind {
     /// From ranks to servers.
@@ -45,9 +46,10 @@ impl TaskKind {
 /// An aggregator's tasks of one kind.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
-    /// Bytes taken from ranks, given to them, or in segments mended. Wasted ones too.
+    /// Bytes taken from ranks, given to them, or in rebuilt segments. Tasks that did not succeed
+    /// count too.
     pub bytes: u64,
-    /// Tasks in hand.
+    /// Tasks that are running.
     pub running: u64,
     /// Tasks done.
     pub done: u64,
@@ -57,20 +59,20 @@ pub struct Totals {
     pub withdrawn: u64,
 }
 
-/// One aggregator's part in one kind of work for one attempt.
+/// One aggregator's tasks of one kind for one attempt.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttemptActivity {
     /// The attempt.
     pub attempt: AttemptId,
-    /// The kind of work.
+    /// The kind of task.
     pub kind: TaskKind,
     /// The bytes that all the aggregators together are to move.
     pub goal: u64,
-    /// The bytes of this one's tasks that are done or in hand.
+    /// The bytes of this aggregator's tasks that are done or running.
     pub bytes: u64,
-    /// Tasks in hand.
+    /// Tasks that are running.
     pub running: u64,
-    /// For how long it has had any.
+    /// For how long this aggregator has had any such task.
     pub busy: Duration,
 }
 

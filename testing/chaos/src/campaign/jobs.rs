@@ -18,7 +18,8 @@ use crate::audit::eventually;
 use crate::record::Promise;
 
 pub const NODES: u32 = 3;
-/// Each job's name, its file, and whether it only reads. The drills use the first.
+/// Each job's name, its file, and whether it only reads. The drills use the first. The last three
+/// share a file, and two of them race to save it.
 const JOBS: [(&str, &str, bool); 5] = [
     ("model", "series", false),
     ("viewer", "series", true),
@@ -41,11 +42,11 @@ pub struct Run {
     pub share: NodeRanks,
     pub ranks: Ranks,
     /// Ranks that a fault may have killed.
-    pub doomed: BTreeSet<Rank>,
+    pub may_be_killed: BTreeSet<Rank>,
 }
 
 /// What one run is to do.
-pub struct Errand {
+pub struct RunSpec {
     pub reads: bool,
     pub ranks: u32,
     pub nodes: u32,
@@ -54,7 +55,7 @@ pub struct Errand {
     pub lacks_a_rank: bool,
 }
 
-impl Errand {
+impl RunSpec {
     /// To save or to read one whole checkpoint.
     pub const fn once(reads: bool) -> Self {
         Self { reads, ranks: if reads { 3 } else { 4 }, nodes: 2, calls: 2, lacks_a_rank: false }
@@ -93,12 +94,13 @@ impl Run {
             .collect()
     }
 
-    /// Waits for its end. The library must never be the death of its host.
+    /// Waits for the run's end. Only a fault may have killed a rank: the library must never end its
+    /// host.
     pub fn finish(mut self) -> Result<()> {
         eventually(Promise::Progress, &format!("run {} ended", self.number), || self.has_ended())?;
         for (rank, status) in self.ranks.wait()? {
-            let was_killed =
-                self.doomed.contains(&rank) && status.signal() == Some(Signal::SIGKILL as i32);
+            let was_killed = self.may_be_killed.contains(&rank)
+                && status.signal() == Some(Signal::SIGKILL as i32);
             let how = format!("rank {rank} of run {} ended with {status}", self.number);
             ensure!(status.success() || was_killed, Promise::Progress.broken(how));
         }
@@ -116,7 +118,7 @@ impl Slot {
         &self,
         plan: &Plan,
         dir: &Path,
-        errand: &Errand,
+        spec: &RunSpec,
         number: u64,
         share: NodeRanks,
         adjust: impl Fn(&mut Command, usize),
@@ -125,13 +127,13 @@ impl Slot {
         let log = File::options().create(true).append(true).open(log)?;
         let arguments = format!(
             "chaos work --run {number} --file {} --calls {} --megabytes {}",
-            self.file, errand.calls, plan.megabytes
+            self.file, spec.calls, plan.megabytes
         );
         let silence = plan.silence().as_secs_f64();
         let ranks = share.start(|rank| {
             let node = share.node(rank);
             let mut command = sheaf(plan, dir, &machine(self.name, node));
-            command.args(arguments.split(' ')).args(errand.reads.then_some("--read"));
+            command.args(arguments.split(' ')).args(spec.reads.then_some("--read"));
             command.arg("--records").arg(dir.join(RECORDS));
             command.env("SHEAF_SILENCE", silence.to_string());
             command.env("SHEAF_LATENESS", (silence * 1.25).to_string());
@@ -139,7 +141,7 @@ impl Slot {
             adjust(&mut command, share.nodes.iter().position(|name| name == node).unwrap_or(0));
             command
         })?;
-        Ok(Run { number, share, ranks, doomed: BTreeSet::new() })
+        Ok(Run { number, share, ranks, may_be_killed: BTreeSet::new() })
     }
 
     /// Waits for the end of the current run, which has a deadline once the campaign `is_over`.

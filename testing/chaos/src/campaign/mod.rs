@@ -1,11 +1,11 @@
-//! Clusters on this machine, under load and under attack.
+//! A *campaign* runs jobs on this machine, and injects faults meanwhile.
 //!
-//! Each cluster is run by a child process, its [`stage`], in process, mount and network
-//! namespaces of its own. So the host's network is never touched, and when the stage ends the
-//! kernel ends all that it started. With a user namespace too, no privilege is needed. A stage ends
-//! when its stdin does, which is at the latest when this process does.
+//! Each [`cluster`] is run by a child process, in process, mount and network namespaces of its own.
+//! So the host's network is never touched, and when the child ends the kernel ends all that it
+//! started. With a user namespace too, no privilege is needed. A child ends when its stdin does,
+//! which is at the latest when this process does.
 //!
-//! A campaign on a [`folder`] has a stage too, but no cluster and no namespaces.
+//! A campaign on a [`folder`] has such a child too, but no cluster and no namespaces.
 //!
 //! The seed decides the faults and the jobs' calls. How they interleave is up to the machine.
 
@@ -30,8 +30,8 @@ use sheaf_local::LocalCluster;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
 
-use self::cluster::Stage;
-use self::folder::FolderStage;
+use self::cluster::ClusterCampaign;
+use self::folder::FolderCampaign;
 use self::plan::{Plan, RECORDS};
 use crate::check::{Allowances, Summary};
 
@@ -65,7 +65,7 @@ impl Args {
                 "This is a release build: no faults at named steps, no full or failing disks."
             );
         }
-        let finished = self.attend(&dirs);
+        let finished = self.run_children(&dirs);
         dirs.iter()
             .filter(|dir| self.plan.folder.is_none() && dir.exists())
             .try_for_each(|dir| LocalCluster::down(dir).map(drop))?;
@@ -86,25 +86,25 @@ impl Args {
             .with_context(|| format!("see the records and logs in {}", scratch.path().display()))
     }
 
-    /// Runs a stage in each of `dirs`, and says whether they all did their part.
-    fn attend(&self, dirs: &[PathBuf]) -> Result<bool> {
+    /// Runs a child in each of `dirs`, and returns whether they all ran to their end.
+    fn run_children(&self, dirs: &[PathBuf]) -> Result<bool> {
         let interrupted = Arc::new(AtomicBool::new(false));
         for signal in [SIGHUP, SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, interrupted.clone())?;
         }
-        let stages = (0..).zip(dirs).map(|(number, dir)| self.start_stage(number, dir));
-        let mut stages = stages.collect::<Result<Vec<_>>>()?;
-        let is_running = |stage: &mut Child| matches!(stage.try_wait(), Ok(None));
-        while !interrupted.load(Relaxed) && stages.iter_mut().any(is_running) {
+        let children = (0..).zip(dirs).map(|(number, dir)| self.start_child(number, dir));
+        let mut children = children.collect::<Result<Vec<_>>>()?;
+        let is_running = |child: &mut Child| matches!(child.try_wait(), Ok(None));
+        while !interrupted.load(Relaxed) && children.iter_mut().any(is_running) {
             thread::sleep(Duration::from_millis(100));
         }
         // Waiting closes a child's stdin.
-        let statuses = stages.iter_mut().map(Child::wait).collect::<io::Result<Vec<_>>>()?;
+        let statuses = children.iter_mut().map(Child::wait).collect::<io::Result<Vec<_>>>()?;
         ensure!(!interrupted.load(Relaxed), "interrupted");
         Ok(statuses.iter().all(process::ExitStatus::success))
     }
 
-    fn start_stage(&self, number: u64, dir: &Path) -> Result<Child> {
+    fn start_child(&self, number: u64, dir: &Path) -> Result<Child> {
         let plan = Plan {
             seed: scramble(self.plan.seed) ^ number,
             faults: self.plan.faults.div_ceil(self.clusters),
@@ -115,7 +115,7 @@ impl Args {
         let program = env::current_exe()?;
         let mut command =
             if plan.no_partitions { Command::new(program) } else { unshared(&program) };
-        command.args(["chaos", "stage", &serde_json::to_string(&plan)?]).arg(dir);
+        command.args(["chaos", "child", &serde_json::to_string(&plan)?]).arg(dir);
         // Every process that the child starts inherits this.
         command.env(crate::invariants::VARIABLE, dir.join(RECORDS));
         Ok(command.stdin(Stdio::piped()).spawn()?)
@@ -143,12 +143,12 @@ fn require_namespaces() -> Result<()> {
 
 /// Run one cluster of a campaign
 #[derive(clap::Args)]
-pub struct StageArgs {
+pub struct ChildArgs {
     plan: String,
     dir: PathBuf,
 }
 
-impl StageArgs {
+impl ChildArgs {
     pub fn run(self) -> Result<()> {
         // The kernel hangs up on a process group that loses its shell while a member is stopped.
         nix::unistd::setsid()?;
@@ -158,8 +158,8 @@ impl StageArgs {
         });
         let plan: Plan = serde_json::from_str(&self.plan)?;
         match plan.folder {
-            Some(format) => FolderStage::new(plan, format, &self.dir)?.perform(),
-            None => Stage::new(plan, &self.dir)?.perform(),
+            Some(format) => FolderCampaign::new(plan, format, &self.dir)?.run(),
+            None => ClusterCampaign::new(plan, &self.dir)?.run(),
         }
     }
 }

@@ -38,7 +38,7 @@ pub struct Plan {
     pub aggregators: u16,
     /// Divide the default times for suspicion, repair and a rank's silence by this
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
-    pub haste: u32,
+    pub speed_up: u32,
     /// The size of the largest checkpoint
     #[arg(long, value_name = "MB", default_value_t = 12, value_parser = clap::value_parser!(u64).range(1..))]
     pub megabytes: u64,
@@ -65,11 +65,11 @@ pub struct Plan {
 impl Plan {
     /// How long a rank may be silent before it counts as dead.
     pub fn silence(&self) -> Duration {
-        SILENCE / self.haste
+        SILENCE / self.speed_up
     }
 }
 
-/// Two lanes of faults strike one each, and one must be left.
+/// Two lanes of faults hit one aggregator each, and one must be left.
 fn aggregator_count(text: &str) -> Result<u16> {
     let count = text.parse()?;
     ensure!(count == 0 || (3..=64).contains(&count), "it must be 0, or from 3 to 64");

@@ -1,7 +1,7 @@
 //! What can be done to any one process: a rank, or a part of the cluster.
 //!
-//! Victims are children of this process, and are not waited for while they are under attack, so
-//! their ids stay theirs.
+//! Victims are children of this process, and are not waited for while a fault lasts, so their
+//! process ids are not used again.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -16,14 +16,14 @@ use crate::audit::eventually;
 use crate::proc::is_running;
 use crate::record::Promise;
 
-/// After a rank's fault, so that the next is not part of the same silence. TCP takes up to a second
-/// to retransmit, and pings are up to a second apart.
+/// The wait after a rank's fault, so that the next is not part of the same silence. TCP takes up to
+/// a second to retransmit, and pings are up to a second apart.
 pub const BREAK: Duration = Duration::from_secs(2);
 /// How long a trap may wait for its step.
-const AMBUSH: Duration = Duration::from_secs(3);
+const TRAP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn signal(pid: u32, signal: Signal) {
-    // It may have ended, which the one who waits for it will judge.
+    // The process may have ended. Whoever waits for it judges that.
     kill(Pid::from_raw(pid.cast_signed()), signal).ok();
 }
 
@@ -33,7 +33,7 @@ pub fn pause(pid: u32, length: Duration) {
     signal(pid, Signal::SIGCONT);
 }
 
-/// Lets it run for a tenth of the time.
+/// Lets the process run for a tenth of the time.
 pub fn crawl(pid: u32, length: Duration) {
     let started = Instant::now();
     while started.elapsed() < length {
@@ -46,7 +46,7 @@ pub fn crawl(pid: u32, length: Duration) {
 pub struct Trap(Vec<(u32, PathBuf)>);
 
 impl Trap {
-    /// For processes whose `SHEAF_TRAPS` is `dir`.
+    /// Sets a trap for processes whose `SHEAF_TRAPS` is `dir`.
     pub fn set(dir: &Path, pids: &[u32], step: Step, is_lethal: bool) -> Result<Self> {
         let file = |pid: &u32| (*pid, dir.join(format!("{pid}.{step:?}")));
         let trap = Self(pids.iter().map(file).collect());
@@ -59,16 +59,17 @@ impl Trap {
         self.0.iter().any(|(_, file)| !file.exists())
     }
 
-    /// Gives it a while to spring, and then does as [`Self::lift`].
+    /// Gives the trap a while to spring, and then does as [`Self::lift`].
     pub fn watch(self) -> Result<Vec<u32>> {
         let started = Instant::now();
-        while started.elapsed() < AMBUSH && !self.has_sprung() {
+        while started.elapsed() < TRAP_TIMEOUT && !self.has_sprung() {
             thread::sleep(Duration::from_millis(5));
         }
         self.lift()
     }
 
-    /// Takes it away, and gives those that it has caught, once they are dead or stopped.
+    /// Removes the trap, and returns the processes that it has caught, once they are dead or
+    /// stopped.
     pub fn lift(self) -> Result<Vec<u32>> {
         let caught = self.0.iter().filter(|(_, file)| fs::remove_file(file).is_err());
         let caught: Vec<_> = caught.map(|(pid, _)| *pid).collect();

@@ -4,7 +4,7 @@ use sheaf_core::{SheafError, Status};
 
 use super::history::{Call, History, Return};
 use super::{Allowances, Summary};
-use crate::record::{Ask, Fault, Harm, Promise, Time, Violation};
+use crate::record::{Effect, Fault, Promise, Request, Time, Violation};
 
 /// How soon after a rank's death the others must have an outcome.
 const NOTICE: Time = 30.0;
@@ -14,15 +14,16 @@ pub fn check(history: &History, call: &Call, allowances: &Allowances, summary: &
     let ended = call.returns.iter().map(|one| one.at).fold(call.began, Time::max);
     let bears_on_it = |(fault, over): &&(Fault, Time)| {
         let is_recent = *over + skew >= call.began;
-        let is_final = matches!(fault.harm, Harm::Silence | Harm::Disconnection | Harm::Death);
+        let is_final =
+            matches!(fault.effect, Effect::Silence | Effect::Disconnection | Effect::Death);
         let is_its = fault.run == Some(call.who.run) && (is_final || is_recent);
         let is_outage = matches!(
-            fault.harm,
-            Harm::FileSystemClient
-                | Harm::Outage
-                | Harm::FullDisks
-                | Harm::ShortCatalogOutage
-                | Harm::LongCatalogOutage
+            fault.effect,
+            Effect::FileSystemClient
+                | Effect::Outage
+                | Effect::FullDisks
+                | Effect::ShortCatalogOutage
+                | Effect::LongCatalogOutage
         );
         fault.since <= ended + skew && (is_its || (is_outage && is_recent))
     };
@@ -30,7 +31,7 @@ pub fn check(history: &History, call: &Call, allowances: &Allowances, summary: &
     let case = Case { history, call, faults, allowances };
 
     summary.violations.extend(case.disagreement());
-    summary.violations.extend(call.failure().and_then(|failure| case.unfounded(failure)));
+    summary.violations.extend(call.error().and_then(|error| case.unexplained_error(error)));
     if let Some(wait) = case.wait_after_death() {
         summary.peak("seconds from a rank's death to the others' outcome", wait);
         let late = || Promise::Progress.broken(format!("{call} ended {wait:.1} s after a death"));
@@ -42,7 +43,7 @@ pub fn check(history: &History, call: &Call, allowances: &Allowances, summary: &
 struct Case<'a> {
     history: &'a History,
     call: &'a Call,
-    /// Those that hit its ranks, and outages.
+    /// The faults that hit the call's ranks, and the outages during it.
     faults: Vec<&'a (Fault, Time)>,
     allowances: &'a Allowances,
 }
@@ -51,7 +52,7 @@ impl Case<'_> {
     fn disagreement(&self) -> Option<Violation> {
         let call = self.call;
         // Ranks that have not found each other may fail for different reasons.
-        let status = |failure: &SheafError| (call.ask != Ask::Join).then_some(failure.status);
+        let status = |error: &SheafError| (call.request != Request::Join).then_some(error.status);
         let gist =
             |one: &Return| one.answer.as_ref().map(|got| (got.number, got.size)).map_err(status);
         let first = call.returns.first()?;
@@ -67,28 +68,29 @@ impl Case<'_> {
     }
 
     fn is_spoiled(&self) -> bool {
-        matches!(self.call.ask, Ask::Save { spoiler: Some(_), .. })
+        matches!(self.call.request, Request::Save { spoiler: Some(_), .. })
     }
 
-    fn suffered(&self, harm: Harm) -> bool {
-        self.faults.iter().any(|(fault, _)| fault.harm == harm)
+    fn has_fault(&self, effect: Effect) -> bool {
+        self.faults.iter().any(|(fault, _)| fault.effect == effect)
     }
 
     /// Statuses that depend on the state of the file are judged with the file.
-    fn unfounded(&self, error: &SheafError) -> Option<Violation> {
+    fn unexplained_error(&self, error: &SheafError) -> Option<Violation> {
         let SheafError { status, message } = error;
         let (call, allowances) = (self.call, self.allowances);
-        let any_of = |harms: &[Harm]| harms.iter().any(|harm| self.suffered(*harm));
-        let is_silence = any_of(&[Harm::Silence, Harm::Disconnection]) || allowances.silent_ranks;
-        let lacks_catalog = call.ask == Ask::Join
-            && any_of(&[Harm::Disconnection, Harm::NoCatalog, Harm::LongCatalogOutage]);
+        let any_of = |effects: &[Effect]| effects.iter().any(|effect| self.has_fault(*effect));
+        let is_silence =
+            any_of(&[Effect::Silence, Effect::Disconnection]) || allowances.silent_ranks;
+        let lacks_catalog = call.request == Request::Join
+            && any_of(&[Effect::Disconnection, Effect::NoCatalog, Effect::LongCatalogOutage]);
         // Where the faults are on record, a rank that is missing is no cause unless one hit it.
-        let is_death = self.suffered(Harm::Death)
+        let is_death = self.has_fault(Effect::Death)
             || (self.history.faults.is_empty() && self.history.lacks_a_rank(call));
-        let has_cause = match (status, &call.ask) {
+        let has_cause = match (status, &call.request) {
             _ if error.is_broken_invariant() => false,
-            (Status::Invalid | Status::PeerLost | Status::Unavailable, Ask::Join)
-                if self.suffered(Harm::FileSystemClient) =>
+            (Status::Invalid | Status::PeerLost | Status::Unavailable, Request::Join)
+                if self.has_fault(Effect::FileSystemClient) =>
             {
                 true
             }
@@ -98,11 +100,11 @@ impl Case<'_> {
             }
             // A rank that gives up on the catalog never arrives.
             (Status::PeerLost, _) => is_silence || is_death || lacks_catalog,
-            (Status::Unavailable, Ask::Join) => lacks_catalog || allowances.silent_ranks,
-            (Status::Unavailable, _) => any_of(&[Harm::Outage, Harm::Isolation]),
-            (Status::NoSpace, Ask::Save { .. }) => self.suffered(Harm::FullDisks),
-            (Status::Conflict, Ask::Save { .. }) => true,
-            (Status::NotCommitted | Status::Expired, Ask::Load { .. }) => true,
+            (Status::Unavailable, Request::Join) => lacks_catalog || allowances.silent_ranks,
+            (Status::Unavailable, _) => any_of(&[Effect::Outage, Effect::Isolation]),
+            (Status::NoSpace, Request::Save { .. }) => self.has_fault(Effect::FullDisks),
+            (Status::Conflict, Request::Save { .. }) => true,
+            (Status::NotCommitted | Status::Expired, Request::Load { .. }) => true,
             _ => false,
         };
         let promise = if *status == Status::Corrupt { Promise::Durable } else { Promise::Progress };
@@ -111,18 +113,20 @@ impl Case<'_> {
 
     /// The longest that a rank waited after another's death, if nothing else held it up.
     fn wait_after_death(&self) -> Option<Time> {
-        let [(Fault { harm: Harm::Death, since, .. }, _)] = self.faults[..] else { return None };
+        let [(Fault { effect: Effect::Death, since, .. }, _)] = self.faults[..] else {
+            return None;
+        };
         self.call.returns.iter().map(|one| one.at - one.entered.max(*since)).reduce(Time::max)
     }
 
     fn tally(&self, ended: Time, summary: &mut Summary) {
-        let kind = match self.call.ask {
-            Ask::Join => "joins",
-            Ask::Save { .. } => "saves",
-            Ask::Load { .. } => "loads",
+        let kind = match self.call.request {
+            Request::Join => "joins",
+            Request::Save { .. } => "saves",
+            Request::Load { .. } => "loads",
         };
-        let outcome = match self.call.failure() {
-            Some(failure) => format!("{:?}", failure.status),
+        let outcome = match self.call.error() {
+            Some(error) => format!("{:?}", error.status),
             None if self.call.returns.is_empty() => "no rank left to tell".into(),
             None => "succeeded".into(),
         };

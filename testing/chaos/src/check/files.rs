@@ -9,7 +9,7 @@ use sheaf_core::{Checkpoint, Status};
 
 use super::history::Call;
 use crate::layout::Layout;
-use crate::record::{Answer, Ask, Promise, Time, Violation};
+use crate::record::{Answer, Promise, Request, Time, Violation};
 use crate::work::STRIDE;
 
 struct Save<'a> {
@@ -33,8 +33,8 @@ struct File<'a> {
 
 /// Checks all the `calls` on one file.
 pub fn check<'a>(calls: &[&'a Call], skew: Time) -> Vec<Violation> {
-    let save = |&call: &&'a Call| match call.ask {
-        Ask::Save { number, layout, .. } => {
+    let save = |&call: &&'a Call| match call.request {
+        Request::Save { number, layout, .. } => {
             Some((layout.signature(), Save { call, number, layout }))
         }
         _ => None,
@@ -51,17 +51,17 @@ pub fn check<'a>(calls: &[&'a Call], skew: Time) -> Vec<Violation> {
 impl File<'_> {
     fn learn_from(&mut self, call: &Call) -> Result<(), Violation> {
         for (one, answer) in call.successes() {
-            let (signature, asked) = match call.ask {
-                Ask::Save { number, layout, .. } => (layout.signature(), Some(number)),
-                Ask::Load { number, .. } => (answer.signature, number),
-                Ask::Join => continue,
+            let (signature, asked) = match call.request {
+                Request::Save { number, layout, .. } => (layout.signature(), Some(number)),
+                Request::Load { number, .. } => (answer.signature, number),
+                Request::Join => continue,
             };
             let unknown =
                 || Promise::NoMixing.broken(format!("{call} got bytes that nobody saved"));
             let Save { call: save, number, layout } =
                 *self.saves.get(&signature).ok_or_else(unknown)?;
-            if let Some(failure) = save.failure() {
-                let how = format!("{call} shows that {save} took effect, yet it failed: {failure}");
+            if let Some(error) = save.error() {
+                let how = format!("{call} shows that {save} took effect, yet it failed: {error}");
                 return Err(Promise::SameOutcome.broken(how));
             }
             if (answer.number, answer.size) != (number, layout.span)
@@ -88,7 +88,7 @@ impl File<'_> {
     /// Whether `number` may have been committed by the end of `call`.
     fn may_exist(&self, number: Checkpoint, call: &Call) -> bool {
         let is_in_time = |save: &Save| save.call.began <= call.ended() + self.skew;
-        let may_have_won = |save: &Save| save.number == number && save.call.failure().is_none();
+        let may_have_won = |save: &Save| save.number == number && save.call.error().is_none();
         self.saves.values().any(|save| may_have_won(save) && is_in_time(save))
     }
 
@@ -96,22 +96,24 @@ impl File<'_> {
         let newest = self.newest_before(call);
         let was_committed = |number| Some(number) <= newest && self.commits.contains_key(&number);
         let successor = |Checkpoint(number)| Checkpoint(number + u64::from(call.who.keep) * STRIDE);
-        let answer = call.returns.first()?.answer.as_ref().map_err(|failure| failure.status);
-        let (promise, how) = match (&call.ask, answer) {
-            (Ask::Load { number: None, .. }, Ok(answer)) if Some(answer.number) < newest => {
+        let answer = call.returns.first()?.answer.as_ref().map_err(|error| error.status);
+        let (promise, how) = match (&call.request, answer) {
+            (Request::Load { number: None, .. }, Ok(answer)) if Some(answer.number) < newest => {
                 (Promise::NoMixing, "got an older checkpoint than one that had succeeded")
             }
-            (Ask::Load { number, .. }, Err(Status::NotCommitted))
+            (Request::Load { number, .. }, Err(Status::NotCommitted))
                 if number.or(newest).is_some_and(was_committed) =>
             {
                 (Promise::Durable, "did not find a checkpoint that had succeeded")
             }
-            (Ask::Load { number, .. }, Err(Status::Expired))
+            (Request::Load { number, .. }, Err(Status::Expired))
                 if number.is_none_or(|number| !self.may_exist(successor(number), call)) =>
             {
                 (Promise::Durable, "was told of a checkpoint's expiry, which was not due")
             }
-            (Ask::Save { number, .. }, Err(Status::Conflict)) if !self.may_exist(*number, call) => {
+            (Request::Save { number, .. }, Err(Status::Conflict))
+                if !self.may_exist(*number, call) =>
+            {
                 (Promise::Progress, "was told of a conflict, and had no rival")
             }
             _ => return None,
@@ -143,7 +145,7 @@ impl File<'_> {
 
 /// Says what is wrong, if `call` is a load of `number` and some rank did not get `image`.
 fn misread(call: &Call, number: Checkpoint, image: &[u8]) -> Option<String> {
-    let Ask::Load { layout, .. } = call.ask else { return None };
+    let Request::Load { layout, .. } = call.request else { return None };
     let mut readers = call.successes().filter(|(_, answer)| answer.number == number);
     let (wrong, _) = readers.find(|(one, answer)| {
         expected(number, image, &layout.to_load(one.rank, call.who.size)) != Some(*answer)

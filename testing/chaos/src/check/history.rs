@@ -7,17 +7,17 @@ use anyhow::{Context, Result, ensure};
 use sheaf_core::{Rank, SheafError};
 use sheaf_local::footprint::RankFootprint;
 
-use crate::record::{Answer, Ask, Event, Fault, Line, ONLOOKER, Time, Who};
+use crate::record::{Answer, Event, Fault, Line, PLAIN_READER, Request, Time, Who};
 
 #[derive(Default)]
 pub struct History {
     /// By run, and place in the run.
     pub calls: BTreeMap<(u64, usize), Call>,
     pub runs: BTreeMap<u64, BTreeMap<Rank, Member>>,
-    /// Each with the time at which it was over.
+    /// Each fault, with the time at which it was over.
     pub faults: Vec<(Fault, Time)>,
-    /// What belongs to no call.
-    pub remarks: Vec<Event>,
+    /// The events that belong to no call.
+    pub other_events: Vec<Event>,
 }
 
 pub struct Member {
@@ -30,7 +30,7 @@ pub struct Call {
     /// The first rank whose record was read.
     pub who: Who,
     pub place: usize,
-    pub ask: Ask,
+    pub request: Request,
     /// When the first rank entered.
     pub began: Time,
     pub returns: Vec<Return>,
@@ -54,12 +54,12 @@ impl History {
 
     /// Gives what was read without Sheaf the number of the save that has its signature.
     fn number_plain_reads(&mut self) {
-        let numbered = |call: &Call| match call.ask {
-            Ask::Save { number, layout, .. } => Some((layout.signature(), number)),
+        let numbered = |call: &Call| match call.request {
+            Request::Save { number, layout, .. } => Some((layout.signature(), number)),
             _ => None,
         };
         let numbers: BTreeMap<_, _> = self.calls.values().filter_map(numbered).collect();
-        let is_plain = |call: &&mut Call| call.who.node == ONLOOKER;
+        let is_plain = |call: &&mut Call| call.who.node == PLAIN_READER;
         for one in self.calls.values_mut().filter(is_plain).flat_map(|call| &mut call.returns) {
             if let Ok(answer) = &mut one.answer {
                 answer.number = numbers.get(&answer.signature).copied().unwrap_or(answer.number);
@@ -75,10 +75,10 @@ impl History {
                     member =
                         Some(Member { who, has_left: false, footprint: RankFootprint::default() });
                 }
-                (Event::Entered(ask), Some(Member { who, .. })) => {
+                (Event::Entered(request), Some(Member { who, .. })) => {
                     let (who, place) = (who.clone(), entries.len());
                     let key = (who.run, place);
-                    let new = Call { who, place, ask, began: at, returns: Vec::new() };
+                    let new = Call { who, place, request, began: at, returns: Vec::new() };
                     let call = self.calls.entry(key).or_insert(new);
                     call.began = call.began.min(at);
                     entries.push((key, at));
@@ -91,7 +91,7 @@ impl History {
                 (Event::Library(footprint), Some(member)) => member.footprint.include(&footprint),
                 (Event::Left, Some(member)) => member.has_left = true,
                 (Event::Fault(fault), _) => self.faults.push((fault, at)),
-                (remark, _) => self.remarks.push(remark),
+                (event, _) => self.other_events.push(event),
             }
         }
         let Some(member) = member else { return Ok(()) };
@@ -110,9 +110,9 @@ impl History {
 
 impl Call {
     pub fn file(&self) -> Option<&str> {
-        match &self.ask {
-            Ask::Join => None,
-            Ask::Save { file, .. } | Ask::Load { file, .. } => Some(file),
+        match &self.request {
+            Request::Join => None,
+            Request::Save { file, .. } | Request::Load { file, .. } => Some(file),
         }
     }
 
@@ -120,7 +120,7 @@ impl Call {
         self.returns.iter().filter_map(|one| Some((one, *one.answer.as_ref().ok()?)))
     }
 
-    pub fn failure(&self) -> Option<&SheafError> {
+    pub fn error(&self) -> Option<&SheafError> {
         self.returns.iter().find_map(|one| one.answer.as_ref().err())
     }
 
@@ -133,11 +133,11 @@ impl Call {
 impl fmt::Display for Call {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "call {} of run {} at {:.3} (", self.place, self.who.run, self.began)?;
-        match &self.ask {
-            Ask::Join => write!(formatter, "join)"),
-            Ask::Save { file, number, .. } => write!(formatter, "save {number} of {file})"),
-            Ask::Load { file, number: Some(n), .. } => write!(formatter, "load {n} of {file})"),
-            Ask::Load { file, .. } => write!(formatter, "load the newest of {file})"),
+        match &self.request {
+            Request::Join => write!(formatter, "join)"),
+            Request::Save { file, number, .. } => write!(formatter, "save {number} of {file})"),
+            Request::Load { file, number: Some(n), .. } => write!(formatter, "load {n} of {file})"),
+            Request::Load { file, .. } => write!(formatter, "load the newest of {file})"),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Holding the records against the promises. Nothing here asks the cluster anything.
 //!
-//! A failure is a broken promise unless the records show its cause. Where two times are compared,
-//! the doubt that clocks leave goes to the cluster.
+//! An error is a broken promise unless the records show its cause. Where two times are compared,
+//! any doubt that the clocks leave is decided in the cluster's favour.
 
 mod calls;
 mod files;
@@ -43,7 +43,7 @@ pub struct Allowances {
     /// Ranks were paused or cut off, so a run may be lost although none died
     #[arg(long)]
     silent_ranks: bool,
-    /// More failed than the contract covers, so any call may be refused
+    /// More failed than promise 7 covers, so any call may be refused
     #[arg(long)]
     outages: bool,
 }
@@ -78,7 +78,7 @@ impl Summary {
         Ok(())
     }
 
-    /// Prints it, and fails if a promise was broken.
+    /// Prints the summary, and fails if a promise was broken.
     pub fn conclude(&self) -> Result<()> {
         print!("{self}");
         ensure!(self.violations.is_empty(), "promises were broken {} times", self.violations.len());
@@ -86,7 +86,7 @@ impl Summary {
     }
 
     fn check(&mut self, history: &History, allowances: &Allowances) {
-        history.remarks.iter().for_each(|remark| self.consider(remark));
+        history.other_events.iter().for_each(|event| self.consider(event));
         let mut by_file = BTreeMap::<_, Vec<_>>::new();
         for call in history.calls.values() {
             calls::check(history, call, allowances, self);
@@ -101,11 +101,11 @@ impl Summary {
         }
     }
 
-    fn consider(&mut self, remark: &Event) {
-        match remark {
+    fn consider(&mut self, event: &Event) {
+        match event {
             Event::Found(violation) => self.violations.push(violation.clone()),
             Event::Counted { what, count } => self.count(what.clone(), *count),
-            Event::Peak { role, bytes, limit } => self.weigh(role, *bytes, *limit),
+            Event::Peak { role, bytes, limit } => self.note_memory(role, *bytes, *limit),
             _ => {}
         }
     }
@@ -116,12 +116,12 @@ impl Summary {
             nodes.entry((member.who.run, &member.who.node)).or_default().push(&member.footprint);
         }
         for node in nodes.into_values().map(|ranks| NodeFootprint::of(ranks.into_iter())) {
-            self.weigh("node's library", node.proportional, node.limit);
+            self.note_memory("node's library", node.proportional, node.limit);
             self.peak("MB in one node's sum of resident sizes", node.resident as f64 / MB);
         }
     }
 
-    fn weigh(&mut self, what: &str, bytes: u64, limit: u64) {
+    fn note_memory(&mut self, what: &str, bytes: u64, limit: u64) {
         self.peak(&format!("MB in one {what}"), bytes as f64 / MB);
         let over =
             || Promise::BoundedMemory.broken(format!("one {what} took {bytes} of {limit} bytes"));

@@ -15,12 +15,12 @@ use sheaf_store::{Reader, SegmentReader, Servers};
 
 use super::history::Image;
 use crate::Promise;
-use crate::dice::Dice;
 use crate::pattern::File;
+use crate::rng::SharedRng;
 use crate::world::{Site, World};
 
-/// Checks the checkpoint of `attempt`, if it is still kept. A loss since it was `sealed`, and any
-/// rot, is a loss that it has already had.
+/// Checks the checkpoint of `attempt`, if it is still kept. Rot, and any loss since it was
+/// `sealed`, count among the losses that it must survive.
 pub fn check_durability(
     world: &World,
     host: &Host,
@@ -34,38 +34,38 @@ pub fn check_durability(
     let record = world.snapshot(host).files.remove(&file.key()).unwrap_or_default();
     let kept = record.checkpoints.into_iter().find(|kept| kept.attempt == attempt);
     let image = world.history.kept(&file.name).into_iter().find(|image| image.attempt == attempt);
-    if let Some((kept, image)) = kept.zip(image).filter(|_| !world.harms.is_ruinous()) {
+    if let Some((kept, image)) = kept.zip(image).filter(|_| !world.fault_log.exceeds_parity()) {
         survive(world, kept.root, image, sealed);
     }
 }
 
 fn survive(world: &World, root: Root, image: Arc<Image>, sealed: Duration) {
-    let (cluster, mut domains) = (&world.cluster, world.harms.losses(sealed));
+    let (cluster, mut domains) = (&world.cluster, world.fault_log.losses(sealed));
     while domains.len() < cluster.parity.into() {
-        domains.extend(world.harms.domain(world.dice.pick(&world.servers())));
+        domains.extend(world.fault_log.domain(world.rng.pick(&world.servers())));
     }
     let lost = cluster.servers.iter().filter(|server| domains.contains(&server.failure_domain));
     let lost: BTreeSet<_> = lost.map(|server| server.id).collect();
-    let copy = World::new(Dice::new(world.dice.any()), cluster.clone(), None);
+    let copy = World::new(SharedRng::new(world.rng.any()), cluster.clone(), None);
     for id in cluster.servers.iter().map(|server| server.id).filter(|id| !lost.contains(id)) {
         copy.disk(id).restore(&world.disk(id).snapshot());
-        copy.disk(id).crash(copy.dice.any());
+        copy.disk(id).crash(copy.rng.any());
         let server = copy.clone();
         let main = |host| async move {
-            let Err(failure) = server.run_server(&host, id).await;
-            tracing::warn!("a copy does not start: {failure}");
+            let Err(error) = server.run_server(&host, id).await;
+            tracing::warn!("a copy does not start: {error}");
         };
         copy.launch(format!("copy of server{id}"), Site::Server(id), main);
     }
     let (attempt, inside) = (image.attempt, copy.clone());
     let record = copy.run(|host| async move {
         host.sleep(Duration::from_millis(20)).await;
-        if let Err(story) = read_back(&inside, &host, &root, &image, &lost).await {
-            inside.violate(Promise::Durable, format!("without servers {lost:?}: {story}"));
+        if let Err(description) = read_back(&inside, &host, &root, &image, &lost).await {
+            inside.violate(Promise::Durable, format!("without servers {lost:?}: {description}"));
         }
     });
     record.reached.into_iter().for_each(|what| world.count(what));
-    record.violation.inspect(|v| world.violate(v.promise, format!("{attempt}, {}", v.story)));
+    record.violation.inspect(|v| world.violate(v.promise, format!("{attempt}, {}", v.description)));
 }
 
 async fn read_back(
@@ -104,8 +104,8 @@ async fn read_back(
         .read_over(&all, &all, &mut bytes, &memory)
         .await?;
     if let Some(offset) = bytes.iter().zip(&image.bytes).position(|(found, due)| found != due) {
-        let (promise, story) = image.wrong_byte(offset, Promise::Durable);
-        world.violate(promise, story);
+        let (promise, description) = image.wrong_byte(offset, Promise::Durable);
+        world.violate(promise, description);
     }
     Ok(())
 }

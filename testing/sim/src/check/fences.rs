@@ -29,7 +29,7 @@ pub struct Fences(Mutex<BTreeMap<AttemptId, Epochs>>);
 
 #[derive(Default)]
 struct Epochs {
-    /// The range of the file that each was granted, and of which nodes.
+    /// The range of the file that each epoch was granted, and of which nodes.
     granted: BTreeMap<Epoch, (ByteRange, NodeSet)>,
     fenced_at: BTreeMap<Epoch, Duration>,
     replaced: BTreeSet<Epoch>,
@@ -56,8 +56,8 @@ impl Fences {
         let Some(RunTask { attempt, epoch, task, .. }) = request(frame) else { return };
         let prompt_since = *first_grant.get_or_insert(world.now());
         if world.cluster.aggregators.is_empty() {
-            let is_mend = matches!(*task, Task::Rebuild(..));
-            world.count(if is_mend {
+            let is_rebuild = matches!(*task, Task::Rebuild(..));
+            world.count(if is_rebuild {
                 "rebuilt without aggregators"
             } else {
                 "aggregated in the job"
@@ -68,14 +68,15 @@ impl Fences {
         }
         let (range, nodes) = match &*task {
             Task::Save(cell) => {
-                (!cell.image.layers.is_empty()).then(|| world.count("folded"));
+                (!cell.image.layers.is_empty()).then(|| world.count("compacted"));
                 (cell.range, cell.nodes.clone())
             }
             Task::Rebuild(..) | Task::Load(_) | Task::Check(_) => Default::default(),
         };
         let mut attempts = self.0.lock();
         let Epochs { granted, fenced_at, replaced } = attempts.entry(attempt).or_default();
-        // A grant that races one still running replaces nothing. An unheard one may be running.
+        // A grant that races one still running replaces nothing. A grant that was not overheard may
+        // be running.
         let has_heard_all = granted.range(..epoch).count() + 1 == epoch.0 as usize;
         let earlier = granted
             .iter()
@@ -103,7 +104,7 @@ impl Fences {
     }
 }
 
-/// A disk that has its writes judged.
+/// A disk whose writes are checked against the fences.
 pub struct WatchedDisk {
     pub world: Arc<World>,
     pub disk: Arc<dyn Disk>,

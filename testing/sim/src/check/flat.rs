@@ -20,9 +20,9 @@ pub struct FlatFiles(Mutex<BTreeMap<String, Watched>>);
 /// One flat file. Checkpoints are known by the number of the model's state that they began.
 #[derive(Default)]
 struct Watched {
-    /// The newest that has had the name.
+    /// The newest checkpoint that has had the file's name.
     published: usize,
-    /// The newest that any rank has seen succeed.
+    /// The newest checkpoint that any rank has seen succeed.
     succeeded: usize,
     /// Removals that have begun and have not succeeded. Their calls may land at any time.
     unfinished_removals: usize,
@@ -92,7 +92,7 @@ impl FlatFiles {
         self.update(name, |file| file.unfinished_removals += 1);
     }
 
-    /// The model has the file in `state`.
+    /// Notes that a removal has succeeded, and has left the model's file in `state`.
     pub fn removal_is_over(&self, name: &str, state: usize) {
         self.update(name, |file| {
             (file.unfinished_removals, file.removed) = (file.unfinished_removals - 1, state);
@@ -105,7 +105,9 @@ impl FlatFiles {
             let least = file.published.max(file.succeeded);
             match file.judge(world, &world.folder.tree.lock(), path, least) {
                 Ok(state) => file.published = state.unwrap_or(file.published),
-                Err((promise, story)) => world.violate(promise, format!("DIR/{path} {story}")),
+                Err((promise, description)) => {
+                    world.violate(promise, format!("DIR/{path} {description}"))
+                }
             }
         });
     }
@@ -126,8 +128,11 @@ impl FlatFiles {
         self.update(name, |file| file.succeeded = file.succeeded.max(state));
         self.check_name(world, name);
         self.update(name, |file| {
-            if let Err((_, story)) = file.judge(world, after_cut, name, state) {
-                world.violate(Promise::Durable, format!("after a power cut, DIR/{name} {story}"));
+            if let Err((_, description)) = file.judge(world, after_cut, name, state) {
+                world.violate(
+                    Promise::Durable,
+                    format!("after a power cut, DIR/{name} {description}"),
+                );
             }
         });
     }

@@ -19,12 +19,13 @@ pub fn check_durability(world: &World, file: &File, attempt: AttemptId) {
     let inside = copy.clone();
     let record = copy.run(|host| async move {
         let Some(image) = image else { return };
-        if let Err(story) = read_back(&inside, &host, &image, has_later_entry).await {
-            inside.violate(Promise::Durable, story.to_string());
+        if let Err(description) = read_back(&inside, &host, &image, has_later_entry).await {
+            inside.violate(Promise::Durable, description.to_string());
         }
     });
     if let Some(found) = record.violation {
-        world.violate(found.promise, format!("{attempt}, after a power cut: {}", found.story));
+        world
+            .violate(found.promise, format!("{attempt}, after a power cut: {}", found.description));
     }
 }
 
@@ -44,8 +45,8 @@ async fn read_back(
     let (mut bytes, memory) = (vec![0; image.bytes.len()], Budget::new(usize::MAX));
     sheaf_store::Image::new(reader, manifest).read_over(&all, &all, &mut bytes, &memory).await?;
     if let Some(offset) = bytes.iter().zip(&image.bytes).position(|(found, due)| found != due) {
-        let (promise, story) = image.wrong_byte(offset, Promise::Durable);
-        world.violate(promise, story);
+        let (promise, description) = image.wrong_byte(offset, Promise::Durable);
+        world.violate(promise, description);
     }
     Ok(())
 }

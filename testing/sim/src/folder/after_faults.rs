@@ -19,17 +19,18 @@ use crate::job::{Job, Script};
 use crate::pattern::{File, Plan, Verb};
 use crate::world::{ROOT, World};
 
-/// Longer than a dead job's attempt, and than its other records, are left alone, even with a skew.
+/// Longer than the times for which a dead job's attempt, and then its other records, are left
+/// alone. They allow for a wrong clock.
 const WAITS: [Duration; 2] = [Duration::from_secs(22 * 60), Duration::from_secs(31 * 86_400)];
 /// Two generations of entries, and room for the staging directories of those who lost a race.
 const MOST_IN_CATALOG: usize = 100;
 
 /// All faults have healed. Every checkpoint reads, and short jobs free what dead ones have left.
-pub async fn check_aftermath(world: &Arc<World>, host: &Host, files: &[File]) {
-    world.harms.forget();
+pub async fn check_after_faults(world: &Arc<World>, host: &Host, files: &[File]) {
+    world.fault_log.forget();
     let read = |file: &File, image: Option<&Arc<Image>>| {
         let (number, size) = (image.map(|it| it.number), image.map_or(0, |it| it.size()));
-        Plan::whole(&world.dice, file, Verb::Load(number), size)
+        Plan::whole(&world.rng, file, Verb::Load(number), size)
     };
     for file in files {
         // This makes durable, and publishes, what a job committed just before it died.
@@ -51,12 +52,12 @@ pub async fn check_aftermath(world: &Arc<World>, host: &Host, files: &[File]) {
         world.count("attempts of dead jobs");
     }
     visit_twice(WAITS[0]).await;
-    if let Err(ailment) = examine_data(world, host, files).await {
-        return world.violate(Promise::Healing, ailment.to_string());
+    if let Err(problem) = examine_data(world, host, files).await {
+        return world.violate(Promise::Healing, problem.to_string());
     }
     visit_twice(WAITS[1]).await;
-    if let Err(ailment) = examine_catalog(world) {
-        world.violate(Promise::Healing, ailment);
+    if let Err(problem) = examine_catalog(world) {
+        world.violate(Promise::Healing, problem);
     }
 }
 

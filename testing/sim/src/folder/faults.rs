@@ -7,10 +7,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use sheaf_net::Step;
 
-use crate::harm::Effect;
+use crate::fault_log::Effect;
 use crate::phase::{CurrentPhase, FAULT_COUNTS, Phase};
 use crate::times::{SECOND, SILENCE};
-use crate::world::{Condition, Cue, Death, LONGEST_DELAY, Process, Room, Site, Trouble, World};
+use crate::world::{
+    ClientFault, Condition, Death, LONGEST_DELAY, Process, Room, Site, Trigger, World,
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Fault {
@@ -18,21 +20,22 @@ enum Fault {
     KillJob,
     Pause,
     PauseJob,
-    /// Of one node, with its client.
+    /// One node loses power, and so does its client of the file system.
     PowerLoss,
-    /// Of all nodes, and of the file system's server.
+    /// All nodes lose power, and so does the file system's server.
     Blackout,
-    /// From the other nodes, but not from the file system. A cut between two nodes counts for both.
+    /// A node is cut off from the others, but not from the file system. Such a cut counts as an
+    /// outage of the nodes at both ends.
     CutFromNodes,
-    /// From the file system too, which counts only for this node.
+    /// A node is cut off from the file system too. That counts as an outage of this node alone.
     Isolation,
-    Client(Trouble),
-    AllClients(Trouble),
+    Client(ClientFault),
+    AllClients(ClientFault),
     Full,
 }
 
-const TROUBLES: [Trouble; 8] = {
-    use Trouble::*;
+const CLIENT_FAULTS: [ClientFault; 8] = {
+    use ClientFault::*;
     [Hung, Hung, Delayed, LostReplies, Failing(1), Failing(4), FailingSyncs, FailingData]
 };
 const OF_NODES: [Fault; 10] = {
@@ -40,90 +43,94 @@ const OF_NODES: [Fault; 10] = {
     [Kill, Kill, KillJob, Pause, Pause, PauseJob, PowerLoss, Blackout, CutFromNodes, Isolation]
 };
 
-pub struct Nemesis {
+pub struct FaultInjector {
     world: Arc<World>,
-    /// Whether no process is harmed, and no call fails for long. Every call must then succeed.
-    is_gentle: bool,
+    /// Whether no process is killed or paused, and no call on the file system fails for long. Every
+    /// collective call must then succeed.
+    is_mild: bool,
     pub phase: CurrentPhase,
 }
 
-impl Nemesis {
+impl FaultInjector {
     pub fn new(world: &Arc<World>) -> Self {
-        let (is_gentle, phase) = (world.dice.one_in(4), CurrentPhase::new());
-        Self { world: world.clone(), is_gentle, phase }
+        let (is_mild, phase) = (world.rng.one_in(4), CurrentPhase::new());
+        Self { world: world.clone(), is_mild, phase }
     }
 
     /// Ends when the last fault has healed.
     pub async fn run(&self) {
-        let count = self.world.dice.pick(&FAULT_COUNTS);
-        join_all((0..count).map(|_| self.phase.before(Phase::Healing, self.ambush()))).await;
+        let count = self.world.rng.pick(&FAULT_COUNTS);
+        join_all((0..count).map(|_| self.phase.before(Phase::Healing, self.inject_on_trigger())))
+            .await;
         *self.world.folder.room.lock() = Room::Plenty;
     }
 
-    /// Waits for a cue and strikes, perhaps again while that lasts.
-    async fn ambush(&self) {
-        let World { dice, cues, .. } = &*self.world;
-        let (cue, skip) = self.draw_cue();
-        let Some(culprit) = cues.wait_for(cue, skip).await else { return };
-        self.world.count(format!("struck at {cue:?}"));
+    /// Waits for a trigger and injects a fault, and perhaps more while that one lasts.
+    async fn inject_on_trigger(&self) {
+        let World { rng, triggers, .. } = &*self.world;
+        let (trigger, skip) = self.draw_trigger();
+        let Some(triggering) = triggers.wait_for(trigger, skip).await else { return };
+        self.world.count(format!("injected at {trigger:?}"));
         let follow_up = async |delay| {
             self.world.sleep(delay).await;
-            let others = self.world.executor.living(|site| site != Site::Director);
+            let others = self.world.executor.living(|site| site != Site::Driver);
             if !others.is_empty() {
-                self.strike(dice.pick(&others)).await;
+                self.inject(rng.pick(&others)).await;
             }
         };
-        let later = (0..dice.pick(&[0, 0, 0, 1, 2])).map(|_| follow_up(dice.time(4 * SECOND)));
-        tokio::join!(biased; self.strike(culprit), join_all(later));
+        let later = (0..rng.pick(&[0, 0, 0, 1, 2])).map(|_| follow_up(rng.time(4 * SECOND)));
+        tokio::join!(biased; self.inject(triggering), join_all(later));
     }
 
-    fn draw_cue(&self) -> (Cue, u64) {
-        let dice = &self.world.dice;
-        match (dice.below(8), dice.pick(&Step::of_folders().collect::<Vec<_>>())) {
-            (0, _) => (Cue::Success, dice.skewed(2)),
-            (1..=3, _) => (Cue::FileCall, dice.skewed(2000)),
+    fn draw_trigger(&self) -> (Trigger, u64) {
+        let rng = &self.world.rng;
+        match (rng.below(8), rng.pick(&Step::of_folders().collect::<Vec<_>>())) {
+            (0, _) => (Trigger::Success, rng.skewed(2)),
+            (1..=3, _) => (Trigger::FileCall, rng.skewed(2000)),
             (_, step @ (Step::RankCopying | Step::EntryStaged | Step::EntryLinked)) => {
-                (Cue::Step(step), dice.within(0..=40))
+                (Trigger::Step(step), rng.within(0..=40))
             }
             (_, step @ (Step::RankEntering | Step::WindowFilled | Step::TaskDone)) => {
-                (Cue::Step(step), dice.skewed(24))
+                (Trigger::Step(step), rng.skewed(24))
             }
-            (_, step) => (Cue::Step(step), dice.skewed(3)),
+            (_, step) => (Trigger::Step(step), rng.skewed(3)),
         }
     }
 
-    async fn strike(&self, victim: Arc<Process>) {
-        let dice = &self.world.dice;
-        let fault = match dice.below(if self.is_gentle { 6 } else { 16 }) {
-            0..5 => Fault::Client(dice.pick(&TROUBLES)),
-            5 => Fault::AllClients(dice.pick(&TROUBLES)),
+    async fn inject(&self, victim: Arc<Process>) {
+        let rng = &self.world.rng;
+        let fault = match rng.below(if self.is_mild { 6 } else { 16 }) {
+            0..5 => Fault::Client(rng.pick(&CLIENT_FAULTS)),
+            5 => Fault::AllClients(rng.pick(&CLIENT_FAULTS)),
             6 => Fault::Full,
-            _ => dice.pick(&OF_NODES),
+            _ => rng.pick(&OF_NODES),
         };
         let length = match fault {
-            Fault::Client(Trouble::Hung) if dice.one_in(3) => SECOND * dice.within(30..=200) as u32,
-            _ if self.is_gentle => dice.time(8 * SECOND),
-            Fault::AllClients(Trouble::FailingData) if dice.one_in(2) => 2 * SILENCE,
-            _ if dice.one_in(4) => SILENCE - dice.time(8 * SECOND),
-            _ => dice.time(SECOND * dice.pick(&[1, 10, 100])),
+            Fault::Client(ClientFault::Hung) if rng.one_in(3) => {
+                SECOND * rng.within(30..=200) as u32
+            }
+            _ if self.is_mild => rng.time(8 * SECOND),
+            Fault::AllClients(ClientFault::FailingData) if rng.one_in(2) => 2 * SILENCE,
+            _ if rng.one_in(4) => SILENCE - rng.time(8 * SECOND),
+            _ => rng.time(SECOND * rng.pick(&[1, 10, 100])),
         };
         tracing::info!("FAULT: {fault:?} at {}, for {length:?}", victim.name);
         self.world.count(format!("fault {fault:?}"));
-        self.inflict(fault, &victim, length).await;
+        self.apply(fault, &victim, length).await;
         tracing::info!("HEALED: {fault:?} at {}", victim.name);
     }
 
-    async fn inflict(&self, fault: Fault, victim: &Arc<Process>, length: Duration) {
+    async fn apply(&self, fault: Fault, victim: &Arc<Process>, length: Duration) {
         let (world, site) = (&self.world, victim.site);
         let lane_of = |site| if let Site::Node { lane, .. } = site { Some(lane) } else { None };
         let victims = match fault {
             Fault::Kill | Fault::Pause => vec![victim.clone()],
             Fault::PowerLoss | Fault::Isolation => world.executor.living(|other| other == site),
-            Fault::Blackout => world.executor.living(|other| other != Site::Director),
+            Fault::Blackout => world.executor.living(|other| other != Site::Driver),
             _ => world.executor.living(|other| lane_of(other) == lane_of(site)),
         };
         let record = |effect, length| {
-            victims.iter().for_each(|it| world.harms.add(it.site, effect, world.now(), length));
+            victims.iter().for_each(|it| world.fault_log.add(it.site, effect, world.now(), length));
         };
         let cuts = [Condition::Cut(Some(site), None), Condition::Cut(None, Some(site))];
         match fault {
@@ -138,7 +145,7 @@ impl Nemesis {
                 victims.iter().for_each(|process| process.resume());
             }
             Fault::PowerLoss => {
-                world.harms.add(site, Effect::Fatal, world.now(), Duration::ZERO);
+                world.fault_log.add(site, Effect::Fatal, world.now(), Duration::ZERO);
                 world.switch_off(site);
             }
             Fault::Blackout => {
@@ -146,19 +153,19 @@ impl Nemesis {
                 world.black_out_folder();
             }
             Fault::Isolation => {
-                world.harms.add(site, Effect::Impaired, world.now(), length);
-                let hung = Condition::FileSystem(Some(site), Trouble::Hung);
+                world.fault_log.add(site, Effect::Impaired, world.now(), length);
+                let hung = Condition::FileSystem(Some(site), ClientFault::Hung);
                 self.impose(&[cuts[0], cuts[1], hung], length).await;
             }
             Fault::CutFromNodes => {
                 let nodes = BTreeSet::from_iter(victims.iter().map(|it| it.site).chain([site]));
                 nodes
                     .into_iter()
-                    .for_each(|it| world.harms.add(it, Effect::Impaired, world.now(), length));
+                    .for_each(|it| world.fault_log.add(it, Effect::Impaired, world.now(), length));
                 self.impose(&cuts, length).await;
             }
-            Fault::Client(trouble) => self.trouble(Some(site), trouble, length).await,
-            Fault::AllClients(trouble) => self.trouble(None, trouble, length).await,
+            Fault::Client(fault) => self.inject_client_fault(Some(site), fault, length).await,
+            Fault::AllClients(fault) => self.inject_client_fault(None, fault, length).await,
             Fault::Full => self.fill(length).await,
         }
     }
@@ -168,21 +175,26 @@ impl Nemesis {
         self.world.sleep(length).await;
     }
 
-    async fn trouble(&self, site: Option<Site>, trouble: Trouble, length: Duration) {
-        let (effect, felt) = match trouble {
-            Trouble::Hung => (Effect::Waiting, length),
-            Trouble::Delayed => (Effect::Waiting, length + LONGEST_DELAY),
+    async fn inject_client_fault(&self, site: Option<Site>, fault: ClientFault, length: Duration) {
+        let (effect, effective_length) = match fault {
+            ClientFault::Hung => (Effect::Waiting, length),
+            ClientFault::Delayed => (Effect::Waiting, length + LONGEST_DELAY),
             _ => (Effect::Failing, length),
         };
-        self.world.harms.add(site.unwrap_or(Site::Catalog), effect, self.world.now(), felt);
-        self.impose(&[Condition::FileSystem(site, trouble)], length).await;
+        self.world.fault_log.add(
+            site.unwrap_or(Site::Catalog),
+            effect,
+            self.world.now(),
+            effective_length,
+        );
+        self.impose(&[Condition::FileSystem(site, fault)], length).await;
     }
 
     async fn fill(&self, length: Duration) {
-        let World { dice, folder, harms, .. } = &*self.world;
-        let limit = folder.tree.lock().used() + dice.skewed(4096);
-        *folder.room.lock() = dice.pick(&[Room::Limited(limit), Room::OnlyForCatalog]);
-        harms.add(Site::Catalog, Effect::Full, self.world.now(), length);
+        let World { rng, folder, fault_log, .. } = &*self.world;
+        let limit = folder.tree.lock().used() + rng.skewed(4096);
+        *folder.room.lock() = rng.pick(&[Room::Limited(limit), Room::OnlyForCatalog]);
+        fault_log.add(Site::Catalog, Effect::Full, self.world.now(), length);
         self.world.sleep(length).await;
         *folder.room.lock() = Room::Plenty;
     }

@@ -11,9 +11,9 @@ use sheaf_net::Host;
 
 use super::{in_blocks, run};
 use crate::Promise;
-use crate::dice::Dice;
-use crate::harm::Effect;
+use crate::fault_log::Effect;
 use crate::pattern::File;
+use crate::rng::SharedRng;
 use crate::world::{Condition, Site, World, plain_cluster};
 
 const AGGREGATORS: [u16; 2] = [8, 16];
@@ -27,48 +27,48 @@ const FOR_A_CRAWL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Fault {
-    /// It loses power, and is back at once.
+    /// The server loses power, and is back at once.
     Restart,
     PowerLoss,
     Isolation,
-    /// From before the save.
+    /// The server's disk is slow, from before the save.
     Crawl,
 }
 
-pub fn cluster(dice: &Dice) -> Cluster {
-    plain_cluster(16, dice.pick(&AGGREGATORS), 1, 4096)
+pub fn cluster(rng: &SharedRng) -> Cluster {
+    plain_cluster(16, rng.pick(&AGGREGATORS), 1, 4096)
 }
 
-pub async fn tell(world: &Arc<World>, host: &Host) {
-    let dice = &world.dice;
+pub async fn play(world: &Arc<World>, host: &Host) {
+    let rng = &world.rng;
     world.set_latency(Duration::from_micros(100));
     world.servers().into_iter().for_each(|site| world.throttle(site, HEALTHY_STRIPE));
     // One node for each aggregator, whether that is listed or runs in the job.
     let nodes = match world.cluster.aggregators.len() {
-        0 => dice.pick(&AGGREGATORS).into(),
+        0 => rng.pick(&AGGREGATORS).into(),
         listed => listed as u64,
     };
     let healthy = timed_save(world, "healthy", nodes).await;
 
-    let fault = dice.pick(&[Fault::Restart, Fault::PowerLoss, Fault::Isolation, Fault::Crawl]);
+    let fault = rng.pick(&[Fault::Restart, Fault::PowerLoss, Fault::Isolation, Fault::Crawl]);
     let (delay, allowed) = match fault {
         Fault::Crawl => (Duration::ZERO, FOR_A_CRAWL),
-        _ => (healthy * dice.within(10..=95) as u32 / 100, FOR_A_LOSS),
+        _ => (healthy * rng.within(10..=95) as u32 / 100, FOR_A_LOSS),
     };
-    let strike = async {
+    let inject = async {
         host.sleep(delay).await;
-        strike(world, fault, dice.pick(&world.servers())).await
+        inject(world, fault, rng.pick(&world.servers())).await
     };
     let took = tokio::select! {
         biased;
-        took = timed_save(world, "struck", nodes) => took,
-        never = strike => match never {},
+        took = timed_save(world, "hit", nodes) => took,
+        never = inject => match never {},
     };
     tracing::info!("TIMED: {fault:?} after {delay:.2?}: {took:.2?} against {healthy:.2?}");
     world.count(format!("timed {fault:?}"));
     if took > healthy + allowed {
-        let story = format!("{fault:?} made a save of {healthy:?} take {took:?}");
-        world.violate(Promise::Progress, story);
+        let description = format!("{fault:?} made a save of {healthy:?} take {took:?}");
+        world.violate(Promise::Progress, description);
     }
 }
 
@@ -79,7 +79,7 @@ async fn timed_save(world: &Arc<World>, name: &str, nodes: u64) -> Duration {
 }
 
 /// The fault lasts until this is dropped.
-async fn strike(world: &World, fault: Fault, site: Site) -> std::convert::Infallible {
+async fn inject(world: &World, fault: Fault, site: Site) -> std::convert::Infallible {
     let [outward, inward] = [Condition::Cut(Some(site), None), Condition::Cut(None, Some(site))];
     let conditions = match fault {
         Fault::Restart | Fault::Crawl => Vec::new(),
@@ -92,6 +92,6 @@ async fn strike(world: &World, fault: Fault, site: Site) -> std::convert::Infall
         Fault::Crawl => world.throttle(site, CRAWLING_STRIPE),
         Fault::Isolation => {}
     }
-    world.harms.add(site, Effect::Impaired, world.now(), Duration::from_secs(60));
+    world.fault_log.add(site, Effect::Impaired, world.now(), Duration::from_secs(60));
     std::future::pending().await
 }

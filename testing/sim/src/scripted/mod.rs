@@ -1,17 +1,17 @@
-//! Stories that chance would take too long to come by. The dice still draw the cluster, the file
-//! and the order of events.
+//! Scenarios that random faults would take too long to reach. The seed still decides the cluster,
+//! the file and the order of events.
 
-pub mod bystander;
+pub mod dead_aggregators;
+pub mod disk_losses;
+pub mod lost_rebuild;
 pub mod lost_server;
 pub mod no_catalog;
 pub mod no_quorum;
 pub mod outages;
+pub mod paused_rank;
 pub mod recovery;
-pub mod relapse;
-pub mod relay;
 pub mod silent_node;
-pub mod stampede;
-pub mod straggler;
+pub mod stalled_jobs;
 
 use std::sync::Arc;
 
@@ -24,19 +24,19 @@ use crate::world::World;
 /// The first checkpoint fills the file, and the second inherits half.
 async fn save(world: &Arc<World>, file: &File, number: u64) {
     let verb = Verb::Save { number: Checkpoint(number), inherit: true };
-    let plan = Plan::whole(&world.dice, file, verb, file.limit / number);
+    let plan = Plan::whole(&world.rng, file, verb, file.limit / number);
     run(world, Plan { size: file.limit, ..plan }).await;
 }
 
 async fn load(world: &Arc<World>, file: &File) {
-    run(world, Plan::whole(&world.dice, file, Verb::Load(None), file.limit)).await;
+    run(world, Plan::whole(&world.rng, file, Verb::Load(None), file.limit)).await;
 }
 
 /// A first save in which each of `ranks` has one block of `file`.
 fn in_blocks(world: &World, file: &File, ranks: u64) -> Plan {
     let (verb, block) = (Verb::Save { number: Checkpoint(1), inherit: true }, file.limit / ranks);
     let layout = (0..ranks).map(|rank| vec![ByteRange::at(rank * block, block)]).collect();
-    Plan { layout, ..Plan::whole(&world.dice, file, verb, file.limit) }
+    Plan { layout, ..Plan::whole(&world.rng, file, verb, file.limit) }
 }
 
 async fn run(world: &Arc<World>, plan: Plan) {

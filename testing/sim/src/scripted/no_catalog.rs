@@ -9,24 +9,24 @@ use super::in_blocks;
 use crate::Promise;
 use crate::job::{Job, Script};
 use crate::pattern::File;
-use crate::world::{Condition, Cue, Site, World};
+use crate::world::{Condition, Site, Trigger, World};
 
 const CUT: Duration = Duration::from_secs(100);
 
-pub async fn tell(world: &Arc<World>) {
-    let (dice, root) = (&world.dice, Site::Node { lane: 0, node: 0 });
+pub async fn play(world: &Arc<World>) {
+    let (rng, root) = (&world.rng, Site::Node { lane: 0, node: 0 });
     // Only a job's own nodes can help if the servers are out of reach too, or if there are none.
-    let (case, nodes, step, also_from) = match dice.below(3) {
-        0 => ("one node", 1, dice.pick(&[Step::Opened, Step::Confirmed]), Vec::new()),
-        1 => ("several nodes", 3, dice.pick(&[Step::Opened, Step::Written]), Vec::new()),
-        _ => ("no servers either", dice.within(2..=4), Step::Confirmed, world.servers()),
+    let (case, nodes, step, also_from) = match rng.below(3) {
+        0 => ("one node", 1, rng.pick(&[Step::Opened, Step::Confirmed]), Vec::new()),
+        1 => ("several nodes", 3, rng.pick(&[Step::Opened, Step::Written]), Vec::new()),
+        _ => ("no servers either", rng.within(2..=4), Step::Confirmed, world.servers()),
     };
     world.count(case);
     let file = File::dense("climate", 4 * nodes * world.cluster.stripe);
     let job = Job::start(world, 0, Script::Fixed(vec![in_blocks(world, &file, 2 * nodes)]));
-    world.cues.wait_for(Cue::Step(step), 0).await;
+    world.triggers.wait_for(Trigger::Step(step), 0).await;
     let cut_from = |other| {
-        world.harms.add_cut([root, other], world.now(), CUT);
+        world.fault_log.add_cut([root, other], world.now(), CUT);
         world.conditions.impose(Condition::Cut(Some(root), Some(other)))
     };
     let cuts: Vec<_> = also_from.into_iter().chain([Site::Catalog]).map(cut_from).collect();

@@ -9,13 +9,13 @@ use sheaf_net::Step;
 
 use super::in_blocks;
 use crate::Promise;
-use crate::harm::Effect;
+use crate::fault_log::Effect;
 use crate::job::{Job, Script};
 use crate::pattern::File;
 use crate::times::{OUTCOME_AFTER_DEATH, SECOND};
-use crate::world::{Condition, Cue, Death, Site, World};
+use crate::world::{Condition, Death, Site, Trigger, World};
 
-/// Maintenance records once a second which changes are durable, after a server has taken that duty.
+/// Maintenance records once a second which changes are durable, once a server has taken it on.
 const UNTIL_RECORDED: Duration = Duration::from_secs(5);
 const OUTAGE: Duration = Duration::from_secs(100);
 
@@ -27,30 +27,31 @@ enum Case {
     Durable,
 }
 
-pub async fn tell(world: &Arc<World>) {
-    let dice = &world.dice;
-    let case = dice.pick(&[Case::Uncommitted, Case::Uncommitted, Case::Durable]);
-    let nodes = if dice.one_in(16) { 36 } else { dice.within(2..=4) };
+pub async fn play(world: &Arc<World>) {
+    let rng = &world.rng;
+    let case = rng.pick(&[Case::Uncommitted, Case::Uncommitted, Case::Durable]);
+    let nodes = if rng.one_in(16) { 36 } else { rng.within(2..=4) };
     tracing::info!("the case is {case:?}, on {nodes} nodes");
     world.count(format!("case {case:?}"));
     world.sleep(UNTIL_RECORDED).await;
     let file = File::dense("climate", 4 * nodes * world.cluster.stripe);
     let job = Job::start(world, 0, Script::Fixed(vec![in_blocks(world, &file, 2 * nodes)]));
     let step = match case {
-        Case::Uncommitted => dice.pick(&[Step::Opened, Step::Written]),
+        Case::Uncommitted => rng.pick(&[Step::Opened, Step::Written]),
         Case::Durable => Step::Decided,
     };
-    let coordinator = world.cues.wait_for(Cue::Step(step), 0).await.expect("a rank takes steps");
+    let coordinator =
+        world.triggers.wait_for(Trigger::Step(step), 0).await.expect("a rank takes steps");
     let (victim, due) = match case {
         Case::Uncommitted => {
-            world.harms.add(Site::Catalog, Effect::Impaired, world.now(), Duration::ZERO);
+            world.fault_log.add(Site::Catalog, Effect::Impaired, world.now(), Duration::ZERO);
             world.switch_off(Site::Catalog);
             let others = world.executor.living(|site| matches!(site, Site::Node { .. }));
             let others = others.into_iter().filter(|rank| !Arc::ptr_eq(rank, &coordinator));
-            (dice.pick(&others.collect::<Vec<_>>()), Err(Status::PeerLost))
+            (rng.pick(&others.collect::<Vec<_>>()), Err(Status::PeerLost))
         }
         Case::Durable => {
-            world.harms.add(coordinator.site, Effect::Paused, world.now(), UNTIL_RECORDED);
+            world.fault_log.add(coordinator.site, Effect::Paused, world.now(), UNTIL_RECORDED);
             coordinator.pause();
             world.sleep(UNTIL_RECORDED).await;
             (coordinator, Ok(()))
@@ -58,9 +59,9 @@ pub async fn tell(world: &Arc<World>) {
     };
     let _down = stop_most_servers(world);
     // The coordinator's own node cannot lose power without it.
-    let is_silent = dice.one_in(2) && victim.site != Site::Node { lane: 0, node: 0 };
+    let is_silent = rng.one_in(2) && victim.site != Site::Node { lane: 0, node: 0 };
     let _dark = is_silent.then(|| world.conditions.impose(Condition::Cut(Some(victim.site), None)));
-    world.harms.add(victim.site, Effect::Fatal, world.now(), Duration::ZERO);
+    world.fault_log.add(victim.site, Effect::Fatal, world.now(), Duration::ZERO);
     match is_silent {
         true => world.switch_off(victim.site),
         false => victim.kill(Death::Killed),
@@ -70,9 +71,9 @@ pub async fn tell(world: &Arc<World>) {
 
 /// All but one are killed or lose power, until the result is dropped.
 fn stop_most_servers(world: &World) -> impl Sized {
-    let is_silent = world.dice.one_in(2);
+    let is_silent = world.rng.one_in(2);
     let stop = |site| {
-        world.harms.add(site, Effect::Impaired, world.now(), OUTAGE);
+        world.fault_log.add(site, Effect::Impaired, world.now(), OUTAGE);
         let death = if is_silent { Death::PowerLost } else { Death::Killed };
         world.executor.living(|other| other == site).iter().for_each(|server| server.kill(death));
         let dark = is_silent.then_some(Condition::Cut(Some(site), None));

@@ -9,31 +9,31 @@ use sheaf_net::{Host, Step};
 
 use super::{in_blocks, run};
 use crate::Promise;
-use crate::dice::Dice;
 use crate::pattern::File;
-use crate::world::{Condition, Cue, Site, World, plain_cluster};
+use crate::rng::SharedRng;
+use crate::world::{Condition, Site, Trigger, World, plain_cluster};
 
 const NODES: u64 = 8;
 /// With these, a save without a fault takes eight seconds, or one for each node.
 const STRIPES: u64 = 1024;
 const FOR_A_STRIPE: Duration = Duration::from_millis(64);
 const CUT: Duration = Duration::from_secs(18);
-/// One second for the node's own bytes, two for an aggregator's longest rest, and one to spare.
+/// One second for the node's own bytes, two for an aggregator's longest back-off, and one to spare.
 const AFTER_THE_CUT: Duration = Duration::from_secs(4);
 
-pub fn cluster(dice: &Dice) -> Cluster {
-    plain_cluster(10, dice.within(1..=3) as u16, 1, 2048)
+pub fn cluster(rng: &SharedRng) -> Cluster {
+    plain_cluster(10, rng.within(1..=3) as u16, 1, 2048)
 }
 
-pub async fn tell(world: &Arc<World>, host: &Host) {
+pub async fn play(world: &Arc<World>, host: &Host) {
     world.set_latency(Duration::from_micros(100));
     world.servers().into_iter().for_each(|site| world.throttle(site, FOR_A_STRIPE));
     let file = File::dense("climate", STRIPES * world.cluster.stripe);
-    let node = Site::Node { lane: 0, node: world.dice.within(1..=NODES - 1) as usize };
+    let node = Site::Node { lane: 0, node: world.rng.within(1..=NODES - 1) as usize };
     let cut = async {
-        world.cues.wait_for(Cue::Step(Step::Opened), 0).await;
+        world.triggers.wait_for(Trigger::Step(Step::Opened), 0).await;
         let cut_from = |aggregator| {
-            world.harms.add_cut([node, aggregator], world.now(), CUT);
+            world.fault_log.add_cut([node, aggregator], world.now(), CUT);
             world.conditions.impose(Condition::Cut(Some(node), Some(aggregator)))
         };
         let _cuts: Vec<_> = world.aggregators().into_iter().map(cut_from).collect();

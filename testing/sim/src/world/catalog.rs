@@ -47,7 +47,7 @@ impl Records {
         *self.asked.lock()
     }
 
-    /// All that has happened to it.
+    /// Every swap that the catalog has applied.
     pub fn back_up(&self) -> Vec<Swap> {
         self.applied.lock().clone()
     }
@@ -64,7 +64,7 @@ impl World {
     pub fn snapshot(&self, host: &Host) -> Snapshot {
         match Ledger::new(host, self.records.memory()).snapshot().now_or_never() {
             Some(Err(CatalogError::Outdated(why))) => {
-                if !self.history.is_blind() {
+                if !self.history.ignores_catalog() {
                     self.violate(Promise::Recoverable, format!("the catalog is refused: {why}"));
                 }
                 Snapshot::default()
@@ -86,10 +86,10 @@ impl Served {
         let Self { world, host } = self;
         host.sleep(delay).await;
         let is_applied = world.records.apply(&swap);
-        // The keepers' duty changes often, and concerns no check.
+        // The record of the maintenance owner changes often, and concerns no check.
         if is_applied && swap.expect.iter().any(|(key, _)| key != "duty") {
             let snapshot = world.snapshot(&host);
-            world.harms.note_verified(snapshot.head.verified, world.now());
+            world.fault_log.note_verified(snapshot.head.verified, world.now());
             world.fences.observe(&world, &snapshot);
             world.history.observe(&world, &snapshot);
         }
@@ -105,18 +105,18 @@ impl Catalog for Served {
     }
 
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
-        let World { dice, conditions, records, .. } = &*self.world;
+        let World { rng, conditions, records, .. } = &*self.world;
         *records.asked.lock() += 1;
         let apply = |delay| self.clone().apply_after(delay, swap.clone());
         let usual = self.world.disk_latency(Site::Catalog);
-        if !conditions.has(Condition::Dithering) {
+        if !conditions.has(Condition::UnreliableCatalog) {
             return Ok(apply(usual).await);
         }
-        match dice.below(4) {
+        match rng.below(4) {
             0 => return Ok(apply(usual).await),
             1 => return Ok(apply(usual).then(|_| apply(usual)).await),
             2 => _ = apply(usual).await,
-            _ => self.host.task(apply(dice.time(LATEST))).detach(),
+            _ => self.host.task(apply(rng.time(LATEST))).detach(),
         }
         self.world.count("swaps with unknown results");
         Err(CatalogError::Unreachable("it is dithering".into()))

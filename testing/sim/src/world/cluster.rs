@@ -14,26 +14,26 @@ use sheaf_net::Host;
 use super::catalog::Served;
 use super::{Condition, Death, Site, World};
 use crate::check::WatchedDisk;
-use crate::dice::Dice;
+use crate::rng::SharedRng;
 
 /// A cluster with the shipped timeouts, that has at least one failure domain to spare.
-pub fn draw_cluster(dice: &Dice) -> Cluster {
-    let parity = 1 + u8::from(dice.one_in(4));
+pub fn draw_cluster(rng: &SharedRng) -> Cluster {
+    let parity = 1 + u8::from(rng.one_in(4));
     let least = u64::from(parity) + 2;
-    let servers = least + dice.skewed(12 - least);
-    let domains = if dice.one_in(4) { dice.within(least..=servers) } else { servers };
+    let servers = least + rng.skewed(12 - least);
+    let domains = if rng.one_in(4) { rng.within(least..=servers) } else { servers };
     let server = |id| server(id, u64::from(id) % domains);
-    let aggregator = |id| aggregator(id, dice.pick(&[128, 256]));
+    let aggregator = |id| aggregator(id, rng.pick(&[128, 256]));
     Cluster {
         id: "simulated".into(),
-        keep: dice.within(1..=3) as u32,
+        keep: rng.within(1..=3) as u32,
         parity,
-        model: if dice.one_in(8) { Model::Pfs } else { Model::None },
-        repair_after: dice.pick(&[2.0, 30.0]),
-        scrub_every: if dice.one_in(8) { 10.0 } else { 86_400.0 },
+        model: if rng.one_in(8) { Model::Pfs } else { Model::None },
+        repair_after: rng.pick(&[2.0, 30.0]),
+        scrub_every: if rng.one_in(8) { 10.0 } else { 86_400.0 },
         servers: (0..servers as u16).map(server).collect(),
-        aggregators: (0..dice.within(1..=5) as u16).map(aggregator).collect(),
-        stripe: 64 << dice.below(5),
+        aggregators: (0..rng.within(1..=5) as u16).map(aggregator).collect(),
+        stripe: 64 << rng.below(5),
         ..Cluster::default()
     }
 }
@@ -48,9 +48,9 @@ pub fn plain_cluster(servers: u16, aggregators: u16, parity: u8, stripe: u64) ->
 }
 
 /// Gives it two parity stripes, and enough servers for the widest groups.
-pub fn widen(cluster: &mut Cluster, dice: &Dice) {
+pub fn widen(cluster: &mut Cluster, rng: &SharedRng) {
     cluster.parity = 2;
-    cluster.servers = (0..19 + dice.skewed(5) as u16).map(|id| server(id, id.into())).collect();
+    cluster.servers = (0..19 + rng.skewed(5) as u16).map(|id| server(id, id.into())).collect();
 }
 
 /// Adds a server in a failure domain of its own, that is out of service for now.
@@ -98,35 +98,35 @@ impl World {
     }
 
     /// Starts every program of the cluster, and starts each again whenever it ends.
-    pub fn start_cluster(self: &Arc<Self>, director: &Host) {
+    pub fn start_cluster(self: &Arc<Self>, driver: &Host) {
         for site in [vec![Site::Catalog], self.servers(), self.aggregators()].concat() {
-            director.task(self.clone().supervise(site)).detach();
+            driver.task(self.clone().supervise(site)).detach();
         }
     }
 
     /// Ends every process of `site` without a word, and loses what its disk had not synced.
     pub fn switch_off(&self, site: Site) {
-        let residents = self.executor.living(|other| other == site);
-        residents.iter().for_each(|process| process.kill(Death::PowerLost));
+        let at_site = self.executor.living(|other| other == site);
+        at_site.iter().for_each(|process| process.kill(Death::PowerLost));
         self.folder.switch_off(site);
         if let Site::Server(id) = site {
-            self.disk(id).crash(self.dice.any());
+            self.disk(id).crash(self.rng.any());
         }
     }
 
     async fn supervise(self: Arc<Self>, site: Site) -> Infallible {
         loop {
             self.conditions.until_lifted(Condition::Down(site)).await;
-            self.harms.note_start(site, self.now());
+            self.fault_log.note_start(site, self.now());
             let (world, (sender, ended)) = (self.clone(), oneshot::channel());
             self.launch(site.to_string(), site, |host| async move {
-                let Err(failure) = world.serve(&host, site).await;
-                tracing::info!("ends: {failure}");
-                sender.send(failure.status).ok();
+                let Err(error) = world.serve(&host, site).await;
+                tracing::info!("ends: {error}");
+                sender.send(error.status).ok();
             });
             match (ended.await, site) {
-                // Its stamp has rotted, so it is given an empty folder.
-                (Ok(Status::Invalid), Site::Server(id)) if self.harms.has_rotted(site) => {
+                // The server's stamp has rotted, so it is given an empty folder.
+                (Ok(Status::Invalid), Site::Server(id)) if self.fault_log.has_rotted(site) => {
                     self.disk(id).wipe();
                 }
                 (Ok(_), _) => self.sleep(Duration::from_millis(500)).await,
@@ -147,7 +147,7 @@ impl World {
                     let client = client.clone();
                     async move { Maintenance::new(client.up_to_date().await).run(id).await }
                 };
-                let _keeper = host.task(async move { world.with_latest(site, keep).await });
+                let _maintenance = host.task(async move { world.with_latest(site, keep).await });
                 self.run_server(host, id).await
             }
             _ => {
@@ -158,7 +158,7 @@ impl World {
         }
     }
 
-    /// A storage server without its keeper.
+    /// A storage server that does no maintenance.
     pub async fn run_server(
         self: &Arc<Self>,
         host: &Host,

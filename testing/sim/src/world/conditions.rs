@@ -7,22 +7,22 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use sheaf_net::{DiskAccess, Step, Watched};
 
-use super::{Process, Site, Trouble};
+use super::{ClientFault, Process, Site};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Condition {
     /// Nothing passes from one to the other. `None` is everywhere else.
     Cut(Option<Site>, Option<Site>),
-    /// Its frames and its disk take up to this much longer.
+    /// The site's frames and its disk take up to this much longer.
     Slow(Site, Duration),
-    /// Its disk begins no job of this kind. `None` is every kind.
+    /// The site's disk begins no call of this kind. `None` is every kind.
     Hung(Site, Option<DiskAccess>),
-    /// Its program is not started again.
+    /// The site's program is not started again.
     Down(Site),
     /// The catalog loses replies, and applies swaps late or twice.
-    Dithering,
-    /// Something is wrong with its client of the shared folder. `None` is every client.
-    FileSystem(Option<Site>, Trouble),
+    UnreliableCatalog,
+    /// Something is wrong with the site's client of the shared folder. `None` is every client.
+    FileSystem(Option<Site>, ClientFault),
 }
 
 #[derive(Default)]
@@ -84,37 +84,37 @@ impl Conditions {
 
 /// Something that a process does, and that a fault can wait for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Cue {
+pub enum Trigger {
     Step(Step),
-    /// It sends any frame.
+    /// The process sends any frame.
     Frame,
-    /// It makes any call on the shared folder.
+    /// The process makes any call on the shared folder.
     FileCall,
-    /// It is the first rank to see a save succeed.
+    /// The process is the first rank to see a save succeed.
     Success,
 }
 
 struct Trap {
-    cue: Cue,
+    trigger: Trigger,
     skip: u64,
     sprung: oneshot::Sender<Arc<Process>>,
 }
 
 #[derive(Default)]
-pub struct Cues(Mutex<Vec<Trap>>);
+pub struct Triggers(Mutex<Vec<Trap>>);
 
-impl Cues {
-    /// Lets `cue` pass `skip` times, and names the process that gives it next.
-    pub async fn wait_for(&self, cue: Cue, skip: u64) -> Option<Arc<Process>> {
+impl Triggers {
+    /// Lets `trigger` pass `skip` times, and returns the process that fires it next.
+    pub async fn wait_for(&self, trigger: Trigger, skip: u64) -> Option<Arc<Process>> {
         let (sprung, process) = oneshot::channel();
-        self.0.lock().push(Trap { cue, skip, sprung });
+        self.0.lock().push(Trap { trigger, skip, sprung });
         process.await.ok()
     }
 
-    /// Says whether anything was waiting for it.
-    pub fn give(&self, cue: Cue, process: &Arc<Process>) -> bool {
+    /// Fires `trigger`, and returns whether anything was waiting for it.
+    pub fn fire(&self, trigger: Trigger, process: &Arc<Process>) -> bool {
         let is_due = |trap: &mut Trap| {
-            trap.skip = trap.skip.wrapping_sub((trap.cue == cue).into());
+            trap.skip = trap.skip.wrapping_sub((trap.trigger == trigger).into());
             trap.skip == u64::MAX
         };
         let mut traps = self.0.lock();

@@ -8,7 +8,7 @@ use sheaf_net::Watched;
 
 use super::{Site, World};
 
-/// The copies that have been replaced. The compute nodes share the director's.
+/// The copies that have been replaced. The compute nodes share the driver's.
 pub type Copies = Watched<BTreeMap<Site, Arc<Cluster>>>;
 
 impl World {
@@ -17,7 +17,7 @@ impl World {
     }
 
     pub(super) fn copy_at(&self, site: Site) -> Arc<Cluster> {
-        let site = if matches!(site, Site::Node { .. }) { Site::Director } else { site };
+        let site = if matches!(site, Site::Node { .. }) { Site::Driver } else { site };
         self.copies.read(|copies| copies.get(&site).unwrap_or(&self.cluster).clone())
     }
 

@@ -1,7 +1,7 @@
 //! Processes, their tasks, and a clock, all on one thread.
 //!
 //! - Work takes no time. The clock moves only when no task can run, and then to the next timer.
-//! - Of the tasks that can run, the dice choose one.
+//! - Of the tasks that can run, the seed chooses one.
 //! - Killing a process drops its tasks where they stand. Pausing it holds them back.
 
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use sheaf_core::codec::scramble;
 
 use super::Site;
-use crate::dice::Dice;
+use crate::rng::SharedRng;
 
 type Queue = Mutex<Vec<Arc<Task>>>;
 
@@ -39,23 +39,23 @@ impl Wake for Task {
 /// How a process ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Death {
-    /// Its kernel lives on, and closes its connections.
+    /// The process's kernel lives on, and closes its connections.
     Killed,
     /// Nobody is told.
     PowerLost,
 }
 
-/// One life of one program.
+/// One run of one program, from its start to its death.
 pub struct Process {
     pub name: String,
     pub site: Site,
     /// When it last finished syncing an attempt, and went on to have it confirmed.
     pub sealed_at: Mutex<Duration>,
-    life: Mutex<Life>,
+    state: Mutex<ProcessState>,
 }
 
 #[derive(Default)]
-struct Life {
+struct ProcessState {
     tasks: BTreeMap<u64, Arc<Task>>,
     pauses: u32,
     held_back: Vec<Arc<Task>>,
@@ -64,26 +64,29 @@ struct Life {
 
 impl Process {
     pub fn death(&self) -> Option<Death> {
-        self.life.lock().death
+        self.state.lock().death
     }
 
     /// A process may kill itself, and then runs on until it next waits.
     pub fn kill(&self, death: Death) {
         let death = self.death().or(Some(death));
-        let life = std::mem::replace(&mut *self.life.lock(), Life { death, ..Life::default() });
-        for task in life.tasks.into_values() {
+        let state = std::mem::replace(
+            &mut *self.state.lock(),
+            ProcessState { death, ..ProcessState::default() },
+        );
+        for task in state.tasks.into_values() {
             drop(task.future.try_lock().and_then(|mut future| future.take()));
         }
     }
 
     pub fn pause(&self) {
-        self.life.lock().pauses += 1;
+        self.state.lock().pauses += 1;
     }
 
     pub fn resume(&self) {
-        let mut life = self.life.lock();
-        life.pauses = life.pauses.saturating_sub(1);
-        life.held_back.drain(..).for_each(|task| task.ready.lock().push(task.clone()));
+        let mut state = self.state.lock();
+        state.pauses = state.pauses.saturating_sub(1);
+        state.held_back.drain(..).for_each(|task| task.ready.lock().push(task.clone()));
     }
 }
 
@@ -153,8 +156,8 @@ pub struct Executor {
 
 impl Executor {
     pub fn process(&self, name: String, site: Site) -> Arc<Process> {
-        let (sealed_at, life) = Default::default();
-        let process = Arc::new(Process { name, site, sealed_at, life });
+        let (sealed_at, state) = Default::default();
+        let process = Arc::new(Process { name, site, sealed_at, state });
         self.processes.lock().push(process.clone());
         process
     }
@@ -182,25 +185,25 @@ impl Executor {
             is_queued: AtomicBool::new(false),
             ready: self.ready.clone(),
         });
-        process.life.lock().tasks.insert(task.id, task.clone());
+        process.state.lock().tasks.insert(task.id, task.clone());
         task.wake();
     }
 
     /// Gives one task a turn, or moves the clock. Says whether there was anything to do.
-    pub fn step(&self, dice: &Dice) -> bool {
+    pub fn step(&self, rng: &SharedRng) -> bool {
         let mut ready = self.ready.lock();
         let task = match ready.len() {
             0 => None,
             1 => ready.pop(),
-            count => Some(ready.swap_remove(dice.below(count))),
+            count => Some(ready.swap_remove(rng.below(count))),
         };
         drop(ready);
         task.map(|task| self.give_turn(task)).is_some() || self.clock.advance()
     }
 
     fn give_turn(&self, task: Arc<Task>) {
-        if let life @ Life { pauses: 1.., .. } = &mut *task.process.life.lock() {
-            return life.held_back.push(task.clone());
+        if let state @ ProcessState { pauses: 1.., .. } = &mut *task.process.state.lock() {
+            return state.held_back.push(task.clone());
         }
         task.is_queued.store(false, Relaxed);
         let mut slot = task.future.lock();
@@ -210,7 +213,7 @@ impl Executor {
         let poll = future.as_mut().poll(&mut Context::from_waker(&task.clone().into()));
         if poll.is_ready() || task.process.death().is_some() {
             *slot = None;
-            task.process.life.lock().tasks.remove(&task.id);
+            task.process.state.lock().tasks.remove(&task.id);
         }
     }
 

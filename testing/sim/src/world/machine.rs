@@ -14,7 +14,7 @@ use sheaf_net::{
 };
 
 use super::folder::Client;
-use super::{Cue, Process, World};
+use super::{Process, Trigger, World};
 
 /// The shortest wait: enough for all that is due now to happen first.
 const INSTANT: Duration = Duration::from_micros(1);
@@ -35,7 +35,7 @@ impl Machine for Simulated {
     }
 
     fn random(&self) -> u64 {
-        self.world.dice.any()
+        self.world.rng.any()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
@@ -86,9 +86,9 @@ impl Machine for Simulated {
         self.world.cluster.folder.map(|_| Arc::new(Client::new(&self.world, &self.process)) as _)
     }
 
-    /// Now and then it fails, at a leader's first slot or at a later one.
+    /// Sharing fails now and then, at a leader's first slot or at a later one.
     fn share_memory(&self, length: u32) -> Option<SharedMemory> {
-        if self.world.dice.one_in(8) {
+        if self.world.rng.one_in(8) {
             self.world.count("memory not shared");
             return None;
         }
@@ -99,7 +99,7 @@ impl Machine for Simulated {
     }
 
     fn map_shared(&self, name: SharedName) -> Option<SharedMemory> {
-        let is_allowed = !self.world.dice.one_in(32);
+        let is_allowed = !self.world.rng.one_in(32);
         self.world.count(if is_allowed { "memory mapped" } else { "memory not mapped" });
         self.world.shared.lock().get(name.token as usize).filter(|_| is_allowed).cloned()
     }
@@ -113,13 +113,13 @@ impl Machine for Simulated {
         if step == Step::Sealed {
             *self.process.sealed_at.lock() = self.now();
         }
-        match self.world.cues.give(Cue::Step(step), &self.process) {
+        match self.world.triggers.fire(Trigger::Step(step), &self.process) {
             true => self.sleep(INSTANT),
             false => std::future::ready(()).boxed(),
         }
     }
 
-    fn is_bug_injected(&self, flaw: InjectedBug) -> bool {
-        self.world.flaw == Some(flaw)
+    fn is_bug_injected(&self, bug: InjectedBug) -> bool {
+        self.world.bug == Some(bug)
     }
 }

@@ -1,4 +1,4 @@
-//! Machines, a network, disks and a catalog, in which nothing happens but by the dice.
+//! Machines, a network, disks and a catalog, in which the seed decides all that happens.
 
 mod catalog;
 mod cluster;
@@ -20,31 +20,31 @@ use sheaf_net::{Address, Host, InjectedBug, SharedMemory};
 use sheaf_server::MemoryDisk;
 
 pub use self::cluster::{add_aggregators, add_retired_server, draw_cluster, plain_cluster, widen};
-pub use self::conditions::{Condition, Cue};
+pub use self::conditions::{Condition, Trigger};
 pub use self::executor::{Death, Process};
-pub use self::folder::{Caching, Inode, LONGEST_DELAY, Node, ROOT, Room, Tree, Trouble};
+pub use self::folder::{Caching, ClientFault, Inode, LONGEST_DELAY, Node, ROOT, Room, Tree};
 use crate::check::{Fences, History};
-use crate::dice::Dice;
-use crate::harm::Harms;
+use crate::fault_log::FaultLog;
+use crate::rng::SharedRng;
 pub use crate::site::Site;
 use crate::{Promise, Record, Violation};
 
-/// No honest simulation comes near this many turns.
+/// A simulation with this many turns is spinning. No other comes near it.
 const MOST_TURNS: u64 = 50_000_000;
 
 pub struct World {
-    pub dice: Dice,
+    pub rng: SharedRng,
     pub cluster: Arc<Cluster>,
     pub executor: executor::Executor,
     pub conditions: conditions::Conditions,
-    pub cues: conditions::Cues,
+    pub triggers: conditions::Triggers,
     pub records: catalog::Records,
     pub folder: folder::Folder,
-    pub harms: Harms,
+    pub fault_log: FaultLog,
     pub fences: Fences,
     pub history: History,
     copies: copies::Copies,
-    flaw: Option<InjectedBug>,
+    bug: Option<InjectedBug>,
     network: network::Network,
     disks: Vec<MemoryDisk>,
     /// All the memory that was ever shared. Its token is its index.
@@ -56,15 +56,15 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(dice: Dice, cluster: Arc<Cluster>, flaw: Option<InjectedBug>) -> Arc<Self> {
-        let latency = || Duration::from_micros(dice.pick(&[100, 1000, 10_000]));
+    pub fn new(rng: SharedRng, cluster: Arc<Cluster>, bug: Option<InjectedBug>) -> Arc<Self> {
+        let latency = || Duration::from_micros(rng.pick(&[100, 1000, 10_000]));
         Arc::new(Self {
             latencies: Mutex::new((latency(), latency())),
             disks: cluster.servers.iter().map(|_| MemoryDisk::default()).collect(),
-            harms: Harms::new(cluster.clone()),
+            fault_log: FaultLog::new(cluster.clone()),
             executor: Default::default(),
             conditions: Default::default(),
-            cues: Default::default(),
+            triggers: Default::default(),
             records: Default::default(),
             folder: Default::default(),
             fences: Default::default(),
@@ -74,22 +74,23 @@ impl World {
             shared: Default::default(),
             throttles: Default::default(),
             record: Default::default(),
-            dice,
+            rng,
             cluster,
-            flaw,
+            bug,
         })
     }
 
-    /// Runs until the director has finished or a promise is broken.
-    pub fn run<F>(self: &Arc<Self>, direct: impl FnOnce(Host) -> F) -> Record
+    /// Runs until the driver, which is the process that plays the scenario, has finished, or a
+    /// promise is broken.
+    pub fn run<F>(self: &Arc<Self>, drive: impl FnOnce(Host) -> F) -> Record
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let director = self.launch("director".into(), Site::Director, direct);
+        let driver = self.launch("driver".into(), Site::Driver, drive);
         let mut turns = 0;
-        while director.death().is_none() && self.record.lock().violation.is_none() {
+        while driver.death().is_none() && self.record.lock().violation.is_none() {
             turns += 1;
-            if !self.executor.step(&self.dice) || turns > MOST_TURNS {
+            if !self.executor.step(&self.rng) || turns > MOST_TURNS {
                 self.violate(Promise::Progress, "everything has stopped, or something spins");
             }
         }
@@ -134,13 +135,14 @@ impl World {
     }
 
     /// Ends the simulation as a failure.
-    pub fn violate(&self, promise: Promise, story: impl Into<String>) {
-        let violation = Violation { promise, at: self.now(), story: story.into() };
+    pub fn violate(&self, promise: Promise, description: impl Into<String>) {
+        let violation = Violation { promise, at: self.now(), description: description.into() };
         tracing::error!("{violation}");
         self.record.lock().violation.get_or_insert(violation);
     }
 
-    /// Notes that the simulation has reached something worth reaching.
+    /// Notes that the simulation has reached a situation. The tests require that some seed reaches
+    /// each.
     pub fn count(&self, what: impl Into<String>) {
         self.record.lock().reached.insert(what.into());
     }
@@ -177,6 +179,6 @@ impl World {
     }
 
     fn up_to(&self, limit: Duration) -> Duration {
-        Duration::from_micros(self.dice.within(1..=limit.as_micros() as u64))
+        Duration::from_micros(self.rng.within(1..=limit.as_micros() as u64))
     }
 }

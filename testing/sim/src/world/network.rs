@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use sheaf_core::codec::checksum;
 use sheaf_net::{Address, Frame, Pipe, Watched};
 
-use super::{Cue, Death, Process, Site, World};
+use super::{Death, Process, Site, Trigger, World};
 
 /// Connections that wait to be accepted, each with a way to tell its dialler.
 type Backlog = Watched<VecDeque<(Arc<Process>, oneshot::Sender<Pipe>)>>;
@@ -69,7 +69,7 @@ impl Wire {
     /// Ends this direction, and loses most of what is in flight.
     fn reset(&self, world: &World) {
         self.state.update(|state| {
-            state.frames.truncate(world.dice.below(2));
+            state.frames.truncate(world.rng.below(2));
             state.received = state.received.min(state.frames.len());
         });
         self.carry(world, [None]);
@@ -140,7 +140,7 @@ impl World {
             });
             let progress = Arc::<AtomicU64>::default();
             let receiver = Receiver { end: end.clone(), progress: progress.clone(), bulk: vec![] };
-            let room = (self.cluster.stripe << self.dice.below(5)) as usize;
+            let room = (self.cluster.stripe << self.rng.below(5)) as usize;
             let sender = Sender { end, room, first_grant: None };
             Pipe { sender: Box::new(sender), receiver: Box::new(receiver), progress }
         })
@@ -158,13 +158,13 @@ impl World {
 
     /// Breaks some of the connections between `site` and others.
     pub fn reset(&self, site: Site) {
-        let hit = self.wires_to_others(site).filter(|_| self.dice.one_in(3));
+        let hit = self.wires_to_others(site).filter(|_| self.rng.one_in(3));
         hit.for_each(|wire| wire.reset(self));
     }
 
     /// Breaks most of the connections between `site` and other compute nodes.
     pub fn reset_between_nodes(&self, site: Site) {
-        let is_hit = |wire: &Arc<Wire>| wire.is_between_nodes() && !self.dice.one_in(3);
+        let is_hit = |wire: &Arc<Wire>| wire.is_between_nodes() && !self.rng.one_in(3);
         self.wires_to_others(site).filter(is_hit).for_each(|wire| wire.reset(self));
     }
 
@@ -206,7 +206,7 @@ impl Drop for End {
 struct Sender {
     end: Arc<End>,
     room: usize,
-    /// When it first carried a grant of work.
+    /// When the connection first carried a grant.
     first_grant: Option<Duration>,
 }
 
@@ -220,7 +220,7 @@ impl sheaf_net::Sender for Sender {
             tracing::trace!("to {}: {label:?}, {} bytes", outward.to, frame.bulk_len());
             world.executor.trace(checksum(&frame.head).into());
             world.fences.overhear(world, frame, &mut self.first_grant);
-            world.cues.give(Cue::Frame, process);
+            world.triggers.fire(Trigger::Frame, process);
         }
         match outward.state.read(|state| state.is_unheard) {
             true => inward.carry(world, [None]),
@@ -235,7 +235,7 @@ impl sheaf_net::Sender for Sender {
 struct Receiver {
     end: Arc<End>,
     progress: Arc<AtomicU64>,
-    /// Of the last head.
+    /// The bulk data that belongs to the last head.
     bulk: Vec<u8>,
 }
 

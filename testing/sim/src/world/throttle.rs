@@ -1,6 +1,7 @@
-//! Disks with a limited rate, for the stories that time a call. Others have only a latency.
+//! Disks with a limited rate, for the scenarios that time a call. Other disks have only a latency.
 //!
-//! A job is carried out at one moment, so the jobs after it wait for the bytes that it has moved.
+//! A disk call is carried out at one moment, so the calls after it wait for the bytes that it has
+//! moved.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

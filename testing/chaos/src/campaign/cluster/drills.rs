@@ -1,4 +1,5 @@
-//! The worst moments, staged one by one before the load starts, so that no run misses them.
+//! Faults at the worst moments. They are played one by one before the load starts, so that no
+//! campaign misses them.
 
 use std::{fs, thread};
 
@@ -7,19 +8,22 @@ use sheaf_core::Rank;
 use sheaf_local::{Role, Signal};
 use sheaf_net::Step;
 
-use super::Stage;
+use super::ClusterCampaign;
 use crate::audit::eventually;
-use crate::campaign::jobs::{Errand, Run};
+use crate::campaign::jobs::{Run, RunSpec};
 use crate::campaign::network::Direction;
 use crate::campaign::victim::{Trap, signal};
-use crate::record::{Harm, Promise, now};
+use crate::record::{Effect, Promise, now};
 
-impl Stage {
+impl ClusterCampaign {
     pub fn drill(&self) -> Result<()> {
-        let wake =
-            if self.aggregates_in_jobs() { Self::pause_a_leader } else { Self::wake_the_replaced };
+        let wake = if self.aggregates_in_jobs() {
+            Self::pause_a_leader
+        } else {
+            Self::resume_replaced_aggregators
+        };
         let (lose, outwait) = (Self::lose_everything_after_a_success, Self::outwait_the_lease);
-        for drill in [lose, Self::silence_the_verdict, wake, outwait] {
+        for drill in [lose, Self::kill_the_coordinator_after_its_commit, wake, outwait] {
             drill(self)?;
             self.read_back(&self.slots[0])?;
         }
@@ -27,7 +31,7 @@ impl Stage {
     }
 
     fn start_saving(&self) -> Result<Run> {
-        self.start_errand(&self.slots[0], &Errand::once(false))
+        self.start_extra_run(&self.slots[0], &RunSpec::once(false))
     }
 
     fn restart_servers(&self) -> Result<()> {
@@ -36,8 +40,8 @@ impl Stage {
         self.revive(&servers)
     }
 
-    fn note_drill(&self, what: &str, since: f64, run: Option<u64>, harm: Harm) -> Result<()> {
-        self.note(format!("drill, {what}"), String::new(), since, run, harm)
+    fn note_drill(&self, what: &str, since: f64, run: Option<u64>, effect: Effect) -> Result<()> {
+        self.note(format!("drill, {what}"), String::new(), since, run, effect)
     }
 
     /// Promise 1. A server dies with parts that it has not synced. Once the save has succeeded
@@ -51,13 +55,13 @@ impl Stage {
         fs::remove_dir_all(self.folder(servers[2]))?;
         self.revive(&self.cluster.processes())?;
         self.read_back(&self.slots[0])?;
-        self.note_drill("all killed and a disk lost after a success", since, None, Harm::Delay)?;
+        self.note_drill("all killed and a disk lost after a success", since, None, Effect::Delay)?;
         self.auditor.verify(|verdict| verdict.unreadable.is_none())?;
         self.auditor.await_redundancy()
     }
 
     /// Promise 2. The coordinator dies when it alone knows that the save is committed.
-    fn silence_the_verdict(&self) -> Result<()> {
+    fn kill_the_coordinator_after_its_commit(&self) -> Result<()> {
         let mut run = self.start_saving()?;
         let pids: Vec<_> = run.living().iter().map(|(_, pid)| *pid).collect();
         // Loads are decided too, but only a save is confirmed.
@@ -69,7 +73,7 @@ impl Stage {
         let (since, number) = (now(), run.number);
         let trap = Trap::set(&self.traps(), &coordinator, Step::Decided, true)?;
         coordinator.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
-        run.doomed.extend(run.share.each_rank());
+        run.may_be_killed.extend(run.share.each_rank());
         run.finish()?;
         match trap.lift()?[..] {
             [] => Ok(()),
@@ -77,7 +81,7 @@ impl Stage {
                 "coordinator killed after its commit",
                 since,
                 Some(number),
-                Harm::Death,
+                Effect::Death,
             ),
         }
     }
@@ -101,7 +105,7 @@ impl Stage {
         thread::sleep(self.plan.silence() * 2);
         network.heal(&machine)?;
         run.finish()?;
-        self.note_drill("coordinator without a catalog", since, Some(number), Harm::NoCatalog)
+        self.note_drill("coordinator without a catalog", since, Some(number), Effect::NoCatalog)
     }
 
     /// Promises 5 and 7. A leader stops with a full window for long enough that its cells are
@@ -115,35 +119,40 @@ impl Stage {
         eventually(Promise::Progress, "a window was filled", || {
             trap.has_sprung() || run.has_ended()
         })?;
-        let (sleepers, number) = (trap.lift()?, run.number);
-        if sleepers.is_empty() {
+        let (paused, number) = (trap.lift()?, run.number);
+        if paused.is_empty() {
             return run.finish();
         }
         thread::sleep(self.suspicion() * 2);
-        sleepers.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
+        paused.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
         run.finish()?;
-        self.note_drill("a leader resumed after its replacement", since, Some(number), Harm::Delay)
+        self.note_drill(
+            "a leader resumed after its replacement",
+            since,
+            Some(number),
+            Effect::Delay,
+        )
     }
 
     /// Promise 5. Aggregators stop with full windows, and go on when the save is long over.
-    fn wake_the_replaced(&self) -> Result<()> {
+    fn resume_replaced_aggregators(&self) -> Result<()> {
         let (since, aggregators) = (now(), self.all(Role::Aggregator));
         let pids = aggregators[1..].iter().map(|one| self.pid(*one)).collect::<Result<Vec<_>>>()?;
         let trap = Trap::set(&self.traps(), &pids, Step::WindowFilled, false)?;
         self.start_saving()?.finish()?;
-        let (sleepers, before) = (trap.lift()?, self.auditor.fenced_writes());
-        sleepers.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
+        let (paused, before) = (trap.lift()?, self.auditor.fenced_writes());
+        paused.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
         aggregators.iter().try_for_each(|one| self.auditor.await_answer(*one))?;
         self.auditor.await_redundancy()?;
         let refused = self.auditor.fenced_writes() - before;
         self.auditor.recorder.count("writes refused as fenced, in the drill", refused)?;
-        match sleepers[..] {
+        match paused[..] {
             [] => Ok(()),
             _ => self.note_drill(
                 "aggregators resumed after their replacement",
                 since,
                 None,
-                Harm::Delay,
+                Effect::Delay,
             ),
         }
     }

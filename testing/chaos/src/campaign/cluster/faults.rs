@@ -1,4 +1,4 @@
-//! The faults that the contract covers. Each function returns once its fault is wholly undone.
+//! The faults that promise 7 covers. Each function returns once its fault is wholly undone.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -13,25 +13,25 @@ use sheaf_core::{Rank, ServerId};
 use sheaf_local::{Process, Role, Signal};
 use sheaf_net::Step;
 
-use super::Stage;
+use super::ClusterCampaign;
 use crate::campaign::jobs::{Run, Slot};
 use crate::campaign::network::{Direction, feed};
 use crate::campaign::victim::{BREAK, Trap, crawl, pause, signal};
-use crate::record::{Harm, now};
+use crate::record::{Effect, now};
 
 #[derive(Debug, Clone, Copy)]
-enum Blow {
+enum FaultKind {
     Kill,
     Pause,
     Crawl,
-    /// From the machines whose names start so.
+    /// The machine is cut off from those whose names have this prefix.
     Cut(Direction, &'static str),
     KillAt(Step),
     PauseAt(Step),
 }
 
 #[derive(Debug, Clone, Copy)]
-enum DiskBlow {
+enum DiskFault {
     Wiped,
     Old,
     Rot,
@@ -41,20 +41,20 @@ enum DiskBlow {
 
 const SERVER_STEPS: &[Step] = &[Step::ServerWriting, Step::ServerSealing, Step::Reclaiming];
 const AGGREGATOR_STEPS: &[Step] = &[Step::WindowFilled, Step::TaskDone];
-const DISK_BLOWS: [DiskBlow; 10] = [
-    DiskBlow::Wiped,
-    DiskBlow::Old,
-    DiskBlow::Rot,
-    DiskBlow::Marked("fault.full"),
-    DiskBlow::Marked("fault.fsync"),
-    DiskBlow::Marked("fault.write"),
-    DiskBlow::Marked("fault.slow"),
-    DiskBlow::Marked("fault.hang"),
-    DiskBlow::Marked("fault.hang-sync"),
-    DiskBlow::Marked("fault.hang-read"),
+const DISK_FAULTS: [DiskFault; 10] = [
+    DiskFault::Wiped,
+    DiskFault::Old,
+    DiskFault::Rot,
+    DiskFault::Marked("fault.full"),
+    DiskFault::Marked("fault.fsync"),
+    DiskFault::Marked("fault.write"),
+    DiskFault::Marked("fault.slow"),
+    DiskFault::Marked("fault.hang"),
+    DiskFault::Marked("fault.hang-sync"),
+    DiskFault::Marked("fault.hang-read"),
 ];
 
-impl Blow {
+impl FaultKind {
     fn name(self) -> String {
         match self {
             Self::Kill => "killed".into(),
@@ -78,53 +78,56 @@ pub fn around(limit: Duration, random: &mut Rng) -> Duration {
     limit.mul_f64(if random.bool() { random.f64() / 4.0 } else { 0.8 + random.f64() })
 }
 
-impl Stage {
-    fn draw_cut(&self, random: &mut Rng) -> Blow {
+impl ClusterCampaign {
+    fn draw_cut(&self, random: &mut Rng) -> FaultKind {
         let direction = pick(random, &[Direction::Both, Direction::Inbound, Direction::Outbound]);
         let aggregator = if self.aggregates_in_jobs() { "job" } else { "aggregator" };
-        Blow::Cut(
+        FaultKind::Cut(
             direction,
             pick(random, &["", "", "", "", "job", "server", "catalog", aggregator]),
         )
     }
 
-    /// A blow that this build and this network can deal.
-    fn draw(&self, steps: &[Step], random: &mut Rng) -> Blow {
+    /// Draws a fault that this build and this network can inject.
+    fn draw(&self, steps: &[Step], random: &mut Rng) -> FaultKind {
         let cut = self.draw_cut(random);
-        let mut menu = vec![Blow::Kill, Blow::Pause, Blow::Crawl];
+        let mut choices = vec![FaultKind::Kill, FaultKind::Pause, FaultKind::Crawl];
         if self.network.is_some() {
-            menu.extend([cut; 2]);
+            choices.extend([cut; 2]);
         }
         if cfg!(debug_assertions) {
-            menu.extend(steps.iter().flat_map(|&step| [Blow::KillAt(step), Blow::PauseAt(step)]));
+            choices.extend(
+                steps.iter().flat_map(|&step| [FaultKind::KillAt(step), FaultKind::PauseAt(step)]),
+            );
         }
-        pick(random, &menu)
+        pick(random, &choices)
     }
 
-    /// Deals a blow that lasts for `length` to the first of `pids` or, if it is a trap, to those
-    /// that walk into it. Gives those that were hit, and since when. The dead stay dead.
-    fn deal(
+    /// Injects a fault that lasts for `length` into the first of `pids` or, if it is a trap, into
+    /// those that reach its step. Returns the processes that were hit, and since when. It restarts
+    /// none.
+    fn inject(
         &self,
-        blow: Blow,
+        kind: FaultKind,
         pids: &[u32],
         machine: &str,
         length: Duration,
     ) -> Result<(Vec<u32>, f64)> {
         let since = now();
-        let hit = match blow {
-            Blow::KillAt(step) => Trap::set(&self.traps(), pids, step, true)?.watch()?,
-            Blow::PauseAt(step) => Trap::set(&self.traps(), pids, step, false)?.watch()?,
+        let hit = match kind {
+            FaultKind::KillAt(step) => Trap::set(&self.traps(), pids, step, true)?.watch()?,
+            FaultKind::PauseAt(step) => Trap::set(&self.traps(), pids, step, false)?.watch()?,
             _ => vec![pids[0]],
         };
-        match (blow, &self.network) {
-            (Blow::Kill, _) => signal(pids[0], Signal::SIGKILL),
-            (Blow::Pause, _) => pause(pids[0], length),
-            (Blow::Crawl, _) => crawl(pids[0], length),
-            (Blow::PauseAt(_), _) if !hit.is_empty() => {
+        match (kind, &self.network) {
+            (FaultKind::Kill, _) => signal(pids[0], Signal::SIGKILL),
+            (FaultKind::Pause, _) => pause(pids[0], length),
+            (FaultKind::Crawl, _) => crawl(pids[0], length),
+            (FaultKind::PauseAt(_), _) if !hit.is_empty() => {
                 sleep(length);
                 hit.iter().for_each(|pid| signal(*pid, Signal::SIGCONT));
             }
-            (Blow::Cut(direction, others), Some(network)) => {
+            (FaultKind::Cut(direction, others), Some(network)) => {
                 network.cut(machine, others, direction)?;
                 sleep(length);
                 network.heal(machine)?;
@@ -134,43 +137,43 @@ impl Stage {
         Ok((hit, since))
     }
 
-    /// Attacks one process of `flock`.
-    pub fn strike_process(&self, flock: &[Process], random: &mut Rng) -> Result<()> {
+    /// Injects a fault into one process of `group`.
+    pub fn inject_into_process(&self, group: &[Process], random: &mut Rng) -> Result<()> {
         sleep(self.suspicion().mul_f64(random.f64() / 2.0));
-        let _floor = self.floor.read();
-        let (process, length) = (pick(random, flock), around(self.suspicion() * 3 / 2, random));
+        let _guard = self.outage_lock.read();
+        let (process, length) = (pick(random, group), around(self.suspicion() * 3 / 2, random));
         self.require_alive(process)?;
-        let (steps, disk_blows) = match process.role {
+        let (steps, disk_faults) = match process.role {
             Role::Server => (SERVER_STEPS, if cfg!(debug_assertions) { 10 } else { 3 }),
             Role::Aggregator => (AGGREGATOR_STEPS, 0),
             Role::Catalog => (&[][..], 2),
         };
-        if let Some(blow) = DISK_BLOWS[..disk_blows].get(random.usize(..7 + disk_blows.max(7))) {
-            return self.strike_disk(process, *blow, length, random);
+        if let Some(kind) = DISK_FAULTS[..disk_faults].get(random.usize(..7 + disk_faults.max(7))) {
+            return self.inject_into_disk(process, *kind, length, random);
         }
-        let blow = self.draw(steps, random);
-        // Only the keeper reclaims, and any server may be it.
-        let at_risk = match blow {
-            Blow::KillAt(Step::Reclaiming) | Blow::PauseAt(Step::Reclaiming) => flock,
+        let kind = self.draw(steps, random);
+        // Only the maintenance server reclaims, and that may be any server.
+        let at_risk = match kind {
+            FaultKind::KillAt(Step::Reclaiming) | FaultKind::PauseAt(Step::Reclaiming) => group,
             _ => &[process],
         };
-        self.weigh(process)?;
+        self.note_memory(process)?;
         let pids: Vec<_> = at_risk.iter().map(|one| self.pid(*one)).collect::<Result<_>>()?;
-        let (hit, since) = self.deal(blow, &pids, &process.to_string(), length)?;
+        let (hit, since) = self.inject(kind, &pids, &process.to_string(), length)?;
         let victims = at_risk.iter().zip(pids).filter(|(_, pid)| hit.contains(pid));
         for (&victim, _) in victims {
-            if matches!(blow, Blow::Kill | Blow::KillAt(_)) {
+            if matches!(kind, FaultKind::Kill | FaultKind::KillAt(_)) {
                 self.kill(&[victim])?;
                 sleep(length);
                 self.cluster.start(victim)?;
             }
             self.auditor.await_answer(victim)?;
             self.note(
-                format!("{} {}", victim.role, blow.name()),
+                format!("{} {}", victim.role, kind.name()),
                 victim.to_string(),
                 since,
                 None,
-                Harm::Delay,
+                Effect::Delay,
             )?;
         }
         Ok(())
@@ -178,26 +181,26 @@ impl Stage {
 
     pub fn pid(&self, process: Process) -> Result<u32> {
         self.require_alive(process)?;
-        Ok(self.cluster.life(process).context("it has just died")?.pid())
+        Ok(self.cluster.instance(process).context("it has just died")?.pid())
     }
 
-    fn strike_disk(
+    fn inject_into_disk(
         &self,
         process: Process,
-        blow: DiskBlow,
+        kind: DiskFault,
         length: Duration,
         random: &mut Rng,
     ) -> Result<()> {
         let (since, folder) = (now(), self.folder(process));
-        let what = match blow {
-            DiskBlow::Wiped => self.swap_disk(process, None).map(|()| "wiped"),
-            DiskBlow::Old => self.age_disk(process, length).map(|()| "rolled back"),
-            DiskBlow::Rot => {
+        let what = match kind {
+            DiskFault::Wiped => self.swap_disk(process, None).map(|()| "wiped"),
+            DiskFault::Old => self.age_disk(process, length).map(|()| "rolled back"),
+            DiskFault::Rot => {
                 rot(&folder, random)?;
                 sleep(length);
                 self.auditor.scrub(ServerId(process.id)).map(|()| "rotten")
             }
-            DiskBlow::Marked(marker) => self.mark(&[process], marker, length).map(|()| marker),
+            DiskFault::Marked(marker) => self.mark(&[process], marker, length).map(|()| marker),
         }?;
         if process.role == Role::Server {
             self.auditor.await_redundancy()?;
@@ -207,7 +210,7 @@ impl Stage {
             process.to_string(),
             since,
             None,
-            Harm::Delay,
+            Effect::Delay,
         )
     }
 
@@ -237,43 +240,44 @@ impl Stage {
         Ok(markers().try_for_each(fs::remove_file)?)
     }
 
-    /// Attacks a rank of one of the jobs.
-    pub fn strike_rank(&self, random: &mut Rng) -> Result<()> {
+    /// Injects a fault into a rank of one of the jobs.
+    pub fn inject_into_rank(&self, random: &mut Rng) -> Result<()> {
         sleep(self.suspicion().mul_f64(random.f64() / 2.0));
-        let _floor = self.floor.read();
+        let _guard = self.outage_lock.read();
         let mut run = self.slots[random.usize(..self.slots.len())].run.lock();
         let of_aggregators = if self.aggregates_in_jobs() { &[] } else { AGGREGATOR_STEPS };
         let elsewhere = [SERVER_STEPS, of_aggregators].concat();
         let steps: Vec<_> =
             Step::ALL.into_iter().filter(|step| !elsewhere.contains(step)).collect();
-        // A few steps to a draw, or there would be little but traps.
+        // Offer only a few steps to each draw, or nearly every fault would be a trap.
         let some_steps = [pick(random, &steps), pick(random, &steps), pick(random, &steps)];
-        let blow = self.draw(&some_steps, random);
+        let kind = self.draw(&some_steps, random);
         // A third of the lengths are just short of the silence, where a job is hardest to keep.
         let share =
             if random.u32(..3) == 0 { 1.0 - random.f64() / 8.0 } else { 1.6 * random.f64() };
         // A cut from the catalog matters only once it outlasts the lease, of 1.5 silences.
-        let stretch = if matches!(blow, Blow::Cut(_, "catalog")) { 2.0 } else { 1.0 };
+        let stretch = if matches!(kind, FaultKind::Cut(_, "catalog")) { 2.0 } else { 1.0 };
         let length = self.plan.silence().mul_f64(share * stretch);
-        let struck = run.as_mut().map(|run| self.strike_run(run, blow, length, random.fork()));
+        let injected =
+            run.as_mut().map(|run| self.inject_into_run(run, kind, length, random.fork()));
         drop(run);
         sleep(BREAK);
-        struck.unwrap_or(Ok(()))
+        injected.unwrap_or(Ok(()))
     }
 
     /// Cuts off a node of the job in `slot`, for nearly as long as the job must survive.
     pub fn cut_rank(&self, slot: &Slot, random: &mut Rng) -> Result<()> {
         sleep(BREAK.mul_f64(1.0 + random.f64()));
-        let blow = self.draw_cut(random);
+        let kind = self.draw_cut(random);
         let length = self.plan.silence().mul_f64(0.999 - random.f64() / 10.0);
         let mut run = slot.run.lock();
-        run.as_mut().map_or(Ok(()), |run| self.strike_run(run, blow, length, random.fork()))
+        run.as_mut().map_or(Ok(()), |run| self.inject_into_run(run, kind, length, random.fork()))
     }
 
-    fn strike_run(
+    fn inject_into_run(
         &self,
         run: &mut Run,
-        blow: Blow,
+        kind: FaultKind,
         length: Duration,
         mut random: Rng,
     ) -> Result<()> {
@@ -281,37 +285,37 @@ impl Stage {
         random.shuffle(&mut living);
         let Some(&(first, _)) = living.first() else { return Ok(()) };
         // Which ranks lead is not known, so a trap for a leader is set for all.
-        if let Blow::KillAt(step) | Blow::PauseAt(step) = blow
+        if let FaultKind::KillAt(step) | FaultKind::PauseAt(step) = kind
             && matches!(step, Step::RankEntering | Step::RankCopying)
         {
             living.truncate(1);
         }
         let pids: Vec<_> = living.iter().map(|(_, pid)| *pid).collect();
-        let (hit, since) = self.deal(blow, &pids, &run.machine(first), length)?;
+        let (hit, since) = self.inject(kind, &pids, &run.machine(first), length)?;
         living.retain(|(_, pid)| hit.contains(pid));
         let victims: Vec<Rank> = living.iter().map(|(rank, _)| *rank).collect();
         let coordinates = run.machine(first) == run.machine(Rank(0));
-        let harm = match blow {
+        let effect = match kind {
             _ if victims.is_empty() => return Ok(()),
-            Blow::Kill | Blow::KillAt(_) => Harm::Death,
-            Blow::Crawl => Harm::Delay,
-            _ if length < self.plan.silence() => Harm::Delay,
+            FaultKind::Kill | FaultKind::KillAt(_) => Effect::Death,
+            FaultKind::Crawl => Effect::Delay,
+            _ if length < self.plan.silence() => Effect::Delay,
             // The job has a catalog and too few of a role, which is when a call must be refused.
-            Blow::Cut(_, "aggregator") => Harm::Isolation,
-            Blow::Cut(_, "server") if coordinates => Harm::Isolation,
-            Blow::Cut(_, "server") => Harm::Delay,
-            Blow::Cut(_, "catalog") => Harm::NoCatalog,
-            Blow::Cut(_, "") => Harm::Disconnection,
-            _ => Harm::Silence,
+            FaultKind::Cut(_, "aggregator") => Effect::Isolation,
+            FaultKind::Cut(_, "server") if coordinates => Effect::Isolation,
+            FaultKind::Cut(_, "server") => Effect::Delay,
+            FaultKind::Cut(_, "catalog") => Effect::NoCatalog,
+            FaultKind::Cut(_, "") => Effect::Disconnection,
+            _ => Effect::Silence,
         };
-        let survivable = if harm == Harm::Delay { ", which it must survive" } else { "" };
-        run.doomed.extend(victims.iter().filter(|_| harm == Harm::Death));
+        let survivable = if effect == Effect::Delay { ", which it must survive" } else { "" };
+        run.may_be_killed.extend(victims.iter().filter(|_| effect == Effect::Death));
         self.note(
-            format!("rank {}{survivable}", blow.name()),
+            format!("rank {}{survivable}", kind.name()),
             format!("{victims:?}"),
             since,
             Some(run.number),
-            harm,
+            effect,
         )
     }
 }

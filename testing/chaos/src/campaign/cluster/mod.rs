@@ -1,8 +1,8 @@
 //! One cluster's campaign: the drills, then jobs and faults at random, and then the audit.
 //!
-//! Faults come in *lanes* that run side by side, each with one fault at a time and victims of its
+//! Faults come in lanes that run side by side, each with one fault at a time and victims of its
 //! own. Together they stay within what promise 7 covers: one server, one etcd member, and all
-//! aggregators but one. An outage goes beyond that, and has the stage to itself.
+//! aggregators but one. An outage goes beyond that, so no other fault runs beside it.
 
 mod drills;
 mod faults;
@@ -18,7 +18,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use parking_lot::RwLock;
 use sheaf_core::{Cluster, timeouts};
-use sheaf_local::{LocalCluster, Process, Role, Shape, describe};
+use sheaf_local::{ClusterShape, LocalCluster, Process, Role, describe};
 
 use super::jobs::{self, Slot};
 use super::lanes::{self, Lane};
@@ -26,31 +26,31 @@ use super::network::Network;
 use super::plan::{Plan, RECORDS, STALL, TRAPS, sheaf};
 use crate::audit::Auditor;
 use crate::proc::peak_memory;
-use crate::record::{Event, Fault, Harm, Promise, Recorder, Time};
+use crate::record::{Effect, Event, Fault, Promise, Recorder, Time};
 use crate::work::STRIDE;
 
 const SERVERS: u16 = 7;
 
-pub struct Stage {
+pub struct ClusterCampaign {
     pub plan: Plan,
     pub cluster: LocalCluster,
     pub network: Option<Network>,
     pub auditor: Auditor,
     pub slots: Vec<Slot>,
-    /// Shared by the lanes' faults, and held alone by an outage.
-    pub floor: RwLock<()>,
+    /// An ordinary fault holds this for reading, and an outage for writing.
+    pub outage_lock: RwLock<()>,
     pub runs: AtomicU64,
     faults: AtomicU64,
     is_over: AtomicBool,
 }
 
-impl Stage {
+impl ClusterCampaign {
     pub fn new(plan: Plan, dir: &Path) -> Result<Self> {
-        let shape = Shape {
+        let shape = ClusterShape {
             servers: SERVERS,
             aggregators: plan.aggregators,
             catalog: plan.catalog,
-            ..Shape::default()
+            ..ClusterShape::default()
         };
         let processes = Process::all(&describe(shape, dir, |_| String::new()));
         let machines = processes.iter().map(Process::to_string).chain(jobs::machines());
@@ -65,49 +65,51 @@ impl Stage {
         let launch = move |process: Process| sheaf(&launch_plan, &launch_dir, &process.to_string());
         let cluster = cluster.launching_with(launch);
         cluster.up()?;
-        let auditor =
-            Auditor::new(cluster.site().clone(), Recorder::create(&dir.join(RECORDS), "stage")?)?;
-        let (floor, runs, faults, is_over) = Default::default();
+        let auditor = Auditor::new(
+            cluster.site().clone(),
+            Recorder::create(&dir.join(RECORDS), "campaign")?,
+        )?;
+        let (outage_lock, runs, faults, is_over) = Default::default();
         Ok(Self {
             plan,
             cluster,
             network,
             auditor,
             slots: jobs::slots(),
-            floor,
+            outage_lock,
             runs,
             faults,
             is_over,
         })
     }
 
-    pub fn perform(&self) -> Result<()> {
-        let acts = || {
+    pub fn run(&self) -> Result<()> {
+        let steps = || {
             self.drill()?;
             if self.plan.faults > 0 || self.plan.checkpoints > 0 {
-                self.rage()?;
+                self.run_load_and_faults()?;
             }
             self.cluster
                 .processes()
                 .into_iter()
                 .try_for_each(|process| self.require_alive(process))?;
-            self.auditor.close_the_books()?;
+            self.auditor.final_audit()?;
             self.slots.iter().try_for_each(|slot| self.read_back(slot))
         };
-        self.auditor.recorder.note_violation(acts())
+        self.auditor.recorder.note_violation(steps())
     }
 
     /// Runs the jobs and the lanes until the plan is fulfilled, or one of them fails.
-    fn rage(&self) -> Result<()> {
+    fn run_load_and_faults(&self) -> Result<()> {
         let mut lanes: Vec<Lane> = vec![Box::new(|random| self.cause_outage(random))];
         let (aggregators, members) = (self.all(Role::Aggregator), self.all(Role::Catalog));
-        let mut flocks = vec![self.all(Role::Server)];
-        flocks.extend(aggregators.chunks(aggregators.len().div_ceil(2).max(1)).map(Vec::from));
-        flocks.extend((members.len() > 1).then_some(members));
-        for flock in flocks {
-            lanes.push(Box::new(move |random| self.strike_process(&flock, random)));
+        let mut groups = vec![self.all(Role::Server)];
+        groups.extend(aggregators.chunks(aggregators.len().div_ceil(2).max(1)).map(Vec::from));
+        groups.extend((members.len() > 1).then_some(members));
+        for group in groups {
+            lanes.push(Box::new(move |random| self.inject_into_process(&group, random)));
         }
-        lanes.push(Box::new(|random| self.strike_rank(random)));
+        lanes.push(Box::new(|random| self.inject_into_rank(random)));
         if self.plan.only_rank_cuts {
             let lane = |slot| Box::new(move |random: &mut Rng| self.cut_rank(slot, random)) as Lane;
             lanes = self.slots.iter().map(lane).collect();
@@ -129,7 +131,10 @@ impl Stage {
         let wants_faults = || self.faults.load(Relaxed) - drilled < self.plan.faults;
         while !self.is_over() && (wants_faults() || checkpoints < self.plan.checkpoints) {
             thread::sleep(Duration::from_millis(500));
-            self.cluster.processes().into_iter().try_for_each(|process| self.weigh(process))?;
+            self.cluster
+                .processes()
+                .into_iter()
+                .try_for_each(|process| self.note_memory(process))?;
             self.auditor.fenced_writes();
             if let now = self.auditor.progress() / STRIDE
                 && now > checkpoints
@@ -176,28 +181,30 @@ impl Stage {
         victim: String,
         since: Time,
         run: Option<u64>,
-        harm: Harm,
+        effect: Effect,
     ) -> Result<()> {
         self.faults.fetch_add(1, Relaxed);
-        self.auditor.recorder.note(Event::Fault(Fault { what, victim, since, run, harm }))
+        self.auditor.recorder.note(Event::Fault(Fault { what, victim, since, run, effect }))
     }
 
-    pub fn weigh(&self, process: Process) -> Result<()> {
-        self.auditor
-            .weigh(process, self.cluster.life(process).map_or(0, |life| peak_memory(life.pid())))
+    pub fn note_memory(&self, process: Process) -> Result<()> {
+        self.auditor.note_memory(
+            process,
+            self.cluster.instance(process).map_or(0, |instance| peak_memory(instance.pid())),
+        )
     }
 
     pub fn require_alive(&self, process: Process) -> Result<()> {
         let how = format!("{process} ended by itself");
-        ensure!(self.cluster.life(process).is_some(), Promise::Progress.broken(how));
+        ensure!(self.cluster.instance(process).is_some(), Promise::Progress.broken(how));
         Ok(())
     }
 
     /// Kills them all as nearly at once as can be.
     pub fn kill(&self, processes: &[Process]) -> Result<()> {
-        processes.iter().try_for_each(|process| self.weigh(*process))?;
-        let mut lives = processes.iter().filter_map(|process| self.cluster.life(*process));
-        lives.try_for_each(|life| life.signal(sheaf_local::Signal::SIGKILL))?;
+        processes.iter().try_for_each(|process| self.note_memory(*process))?;
+        let mut instances = processes.iter().filter_map(|process| self.cluster.instance(*process));
+        instances.try_for_each(|instance| instance.signal(sheaf_local::Signal::SIGKILL))?;
         processes.iter().try_for_each(|process| self.cluster.kill(*process))
     }
 
@@ -210,7 +217,7 @@ impl Stage {
 
 fn describe_cluster(
     plan: &Plan,
-    shape: Shape,
+    shape: ClusterShape,
     dir: &Path,
     network: Option<&Network>,
 ) -> Result<Cluster> {
@@ -222,7 +229,7 @@ fn describe_cluster(
             format!("{}:{port}", network.ip(&process.to_string()))
         }),
     };
-    cluster.suspect_after /= f64::from(plan.haste);
-    cluster.repair_after /= f64::from(plan.haste);
+    cluster.suspect_after /= f64::from(plan.speed_up);
+    cluster.repair_after /= f64::from(plan.speed_up);
     Ok(cluster)
 }

@@ -1,4 +1,4 @@
-//! More than the contract covers. Calls may be refused, but nothing may be lost or wrong.
+//! Faults beyond what promise 7 covers. Calls may be refused, but nothing may be lost or wrong.
 
 use std::thread::sleep;
 use std::time::Instant;
@@ -7,10 +7,10 @@ use anyhow::Result;
 use fastrand::Rng;
 use sheaf_local::{Role, Signal};
 
-use super::Stage;
+use super::ClusterCampaign;
 use super::faults::{around, pick};
 use crate::campaign::victim::signal;
-use crate::record::{Harm, now};
+use crate::record::{Effect, now};
 
 #[derive(Debug, Clone, Copy)]
 enum Outage {
@@ -33,8 +33,8 @@ const OUTAGES: [Outage; 8] = [
     Outage::DisksFull,
 ];
 
-impl Stage {
-    /// Waits a good while, so that most calls have no excuse, and then causes one.
+impl ClusterCampaign {
+    /// Waits a good while, so that most calls have no excuse, and then causes one outage.
     pub fn cause_outage(&self, random: &mut Rng) -> Result<()> {
         let due = Instant::now() + self.suspicion() * random.u32(5..25);
         while Instant::now() < due {
@@ -43,28 +43,28 @@ impl Stage {
                 return Ok(());
             }
         }
-        let _floor = self.floor.write();
+        let _guard = self.outage_lock.write();
         self.cluster.processes().into_iter().try_for_each(|process| self.require_alive(process))?;
         let possible = &OUTAGES[..OUTAGES.len() - usize::from(!cfg!(debug_assertions))];
         let has_victims = |outage: &Outage| !matches!(*outage, Outage::Killed(role, _) if self.all(role).is_empty());
         let possible: Vec<_> = possible.iter().copied().filter(has_victims).collect();
         let (since, outage) = (now(), pick(random, &possible));
-        let what = self.inflict(outage, random)?;
+        let what = self.apply_outage(outage, random)?;
         let is_long = now() - since >= self.plan.silence().as_secs_f64();
-        let harm = match outage {
+        let effect = match outage {
             Outage::Killed(Role::Catalog, _) | Outage::CatalogPaused if is_long => {
-                Harm::LongCatalogOutage
+                Effect::LongCatalogOutage
             }
-            Outage::Killed(Role::Catalog, _) | Outage::CatalogPaused => Harm::ShortCatalogOutage,
-            Outage::DisksFull => Harm::FullDisks,
-            Outage::Blackout | Outage::Killed(..) => Harm::Outage,
+            Outage::Killed(Role::Catalog, _) | Outage::CatalogPaused => Effect::ShortCatalogOutage,
+            Outage::DisksFull => Effect::FullDisks,
+            Outage::Blackout | Outage::Killed(..) => Effect::Outage,
         };
         // Processes take a moment to find that the others are back.
         sleep(self.suspicion());
-        self.note(format!("outage, {what}"), "the cluster".into(), since, None, harm)
+        self.note(format!("outage, {what}"), "the cluster".into(), since, None, effect)
     }
 
-    fn inflict(&self, outage: Outage, random: &mut Rng) -> Result<String> {
+    fn apply_outage(&self, outage: Outage, random: &mut Rng) -> Result<String> {
         let length = around(self.suspicion() * 4, random);
         Ok(match outage {
             Outage::Blackout => {
@@ -72,7 +72,7 @@ impl Stage {
                 self.kill(&self.cluster.processes())?;
                 for run in runs.iter_mut().filter_map(|run| run.as_mut()) {
                     run.living().iter().for_each(|(_, pid)| signal(*pid, Signal::SIGKILL));
-                    run.doomed.extend(run.share.each_rank());
+                    run.may_be_killed.extend(run.share.each_rank());
                 }
                 self.revive(&self.cluster.processes())?;
                 "every process killed".into()

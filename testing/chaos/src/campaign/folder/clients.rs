@@ -1,6 +1,6 @@
 //! The mounts through which nodes reach the folder, and killing and pausing their processes.
 //!
-//! The jobs' nodes share three clients. The fourth is the audit's, and is never harmed.
+//! The jobs' nodes share three clients. The fourth is the audit's, and no fault hits it.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -13,11 +13,11 @@ use anyhow::{Context, Result};
 use fastrand::Rng;
 use sheaf_local::Signal;
 
-use super::FolderStage;
+use super::FolderCampaign;
 use crate::campaign::network::feed;
 use crate::campaign::plan::Plan;
 use crate::campaign::victim::{pause, signal};
-use crate::record::{Fault, Harm, now};
+use crate::record::{Effect, Fault, now};
 
 const OF_JOBS: usize = 3;
 /// Ceph shuts out a client that is silent for 30 s, and that must then be mounted again.
@@ -49,11 +49,11 @@ impl Clients {
         self.stores[node % OF_JOBS].clone()
     }
 
-    pub fn unharmed_store(&self) -> PathBuf {
+    pub fn audit_store(&self) -> PathBuf {
         self.stores[OF_JOBS].clone()
     }
 
-    pub fn can_be_struck(&self) -> bool {
+    pub fn can_be_hit(&self) -> bool {
         self.control.is_some()
     }
 
@@ -62,9 +62,9 @@ impl Clients {
     }
 }
 
-impl FolderStage {
+impl FolderCampaign {
     /// Pauses a client, or kills it and mounts it again, in turn.
-    pub(super) fn strike_client(&self, random: &mut Rng) -> Result<()> {
+    pub(super) fn inject_into_client(&self, random: &mut Rng) -> Result<()> {
         sleep(Duration::from_millis(random.u64(3000..8000)));
         let (left, client) = (self.clients.faults_left.load(Relaxed), random.usize(..OF_JOBS));
         let Some((mounts, script)) = self.clients.control.as_ref().filter(|_| left > 0) else {
@@ -81,18 +81,18 @@ impl FolderStage {
             pause(pid, LONGEST_PAUSE.mul_f64(random.f64()));
         }
         let what = format!("client {}", if is_lethal { "killed" } else { "paused" });
-        let (victim, harm) = (format!("n{client}"), Harm::FileSystemClient);
-        self.note(Fault { what, victim, since, run: None, harm })?;
+        let (victim, effect) = (format!("n{client}"), Effect::FileSystemClient);
+        self.note(Fault { what, victim, since, run: None, effect })?;
         self.clients.faults_left.fetch_sub(1, Relaxed);
         Ok(())
     }
 
-    /// The server keeps the others waiting for whatever the dead client had cached, until it has
-    /// given up on that. Looking at every file ends only then.
+    /// The file system's server keeps other clients waiting for whatever the dead client had
+    /// cached, until it has given that client up. Looking at every file ends only then.
     fn outwait_dead_client(&self) {
         let mut find = Command::new("find");
         // Files come and go meanwhile, which `find` reports as a failure.
-        find.arg(self.clients.unharmed_store()).args(["-size", "+1000G"]).output().ok();
+        find.arg(self.clients.audit_store()).args(["-size", "+1000G"]).output().ok();
         self.auditor.progress();
     }
 }

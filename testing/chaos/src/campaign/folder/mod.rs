@@ -1,12 +1,12 @@
 //! A campaign on a shared folder: rival jobs, faults at every step, and then the audit.
 //!
-//! - `blows`: what is done to ranks and to whole jobs. Each job has a lane of its own for that.
+//! - `faults`: what is done to ranks and to whole jobs. Each job has a lane of its own for that.
 //! - `clients`: where each node finds the folder, and what is done to the file system's clients.
-//! - `onlooker`: a program that reads flat files without Sheaf.
+//! - `plain_reader`: a program that reads flat files without Sheaf.
 
-mod blows;
 mod clients;
-mod onlooker;
+mod faults;
+mod plain_reader;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -22,63 +22,63 @@ use sheaf_core::folder::{FolderOptions, Format};
 use sheaf_local::NodeRanks;
 use sheaf_net::os::{Location, Site};
 
-use self::blows::Blow;
 use self::clients::Clients;
-use super::jobs::{self, Errand, NODES, Run, Slot};
+use self::faults::FaultKind;
+use super::jobs::{self, NODES, Run, RunSpec, Slot};
 use super::lanes::{self, Lane};
 use super::plan::{Plan, RECORDS, STALL, TRAPS};
 use crate::audit::{Auditor, eventually};
 use crate::record::{Event, Fault, Promise, Recorder};
 use crate::work::STRIDE;
 
-pub struct FolderStage {
+pub struct FolderCampaign {
     plan: Plan,
     dir: PathBuf,
     options: FolderOptions,
     clients: Clients,
     auditor: Auditor,
     slots: Vec<Slot>,
-    /// The blows that have yet to be dealt, and how many have yet to hit.
-    blows: Mutex<(Vec<Blow>, u64)>,
+    /// The faults that have yet to be tried, and how many have yet to hit.
+    faults: Mutex<(Vec<FaultKind>, u64)>,
     is_over: AtomicBool,
 }
 
-impl FolderStage {
+impl FolderCampaign {
     pub fn new(plan: Plan, format: Format, dir: &Path) -> Result<Self> {
         let (options, clients) = (FolderOptions { format, keep: None }, Clients::new(&plan, dir)?);
         [TRAPS, "log"].iter().try_for_each(|name| fs::create_dir(dir.join(name)))?;
-        let site = Site::open(&Location::Folder(clients.unharmed_store(), options))?;
-        let auditor = Auditor::new(site, Recorder::create(&dir.join(RECORDS), "stage")?)?;
-        let blows = Mutex::new((blows::draw(&plan, format), plan.faults));
+        let site = Site::open(&Location::Folder(clients.audit_store(), options))?;
+        let auditor = Auditor::new(site, Recorder::create(&dir.join(RECORDS), "campaign")?)?;
+        let faults = Mutex::new((faults::draw(&plan, format), plan.faults));
         let (dir, slots, is_over) = (dir.to_owned(), jobs::slots(), AtomicBool::new(false));
-        Ok(Self { plan, dir, options, clients, auditor, slots, blows, is_over })
+        Ok(Self { plan, dir, options, clients, auditor, slots, faults, is_over })
     }
 
-    pub fn perform(&self) -> Result<()> {
-        self.auditor.recorder.note_violation(self.rage().and_then(|()| self.audit()))
+    pub fn run(&self) -> Result<()> {
+        self.auditor.recorder.note_violation(self.run_load_and_faults().and_then(|()| self.audit()))
     }
 
     /// Runs the jobs and the lanes until the plan is fulfilled, or one of them fails.
-    fn rage(&self) -> Result<()> {
+    fn run_load_and_faults(&self) -> Result<()> {
         let mut lanes: Vec<Lane> = Vec::new();
         for (index, slot) in self.slots.iter().enumerate() {
             lanes.push(Box::new(move |random| self.run_job(index, random)));
-            lanes.push(Box::new(|random| self.strike_job(slot, random)));
+            lanes.push(Box::new(|random| self.inject_into_job(slot, random)));
         }
-        if self.clients.can_be_struck() {
-            lanes.push(Box::new(|random| self.strike_client(random)));
+        if self.clients.can_be_hit() {
+            lanes.push(Box::new(|random| self.inject_into_client(random)));
         }
         if self.options.format == Format::Flat {
-            lanes.push(Box::new(|random| self.look_on(random)));
+            lanes.push(Box::new(|random| self.read_plainly(random)));
         }
         lanes::run(lanes, self.plan.seed, &self.is_over, || self.watch())
     }
 
-    /// Waits until every blow has hit, and there have been enough checkpoints.
+    /// Waits until every fault has hit, and there have been enough checkpoints.
     fn watch(&self) -> Result<()> {
         let (mut reached, mut advanced) = ((0, self.plan.faults), [Instant::now(); 2]);
-        let is_done = |(checkpoints, blows)| {
-            checkpoints >= self.plan.checkpoints && blows == 0 && self.clients.have_had_enough()
+        let is_done = |(checkpoints, faults)| {
+            checkpoints >= self.plan.checkpoints && faults == 0 && self.clients.have_had_enough()
         };
         while !self.is_over() && !is_done(reached) {
             // Asking adds an entry to the log, and so competes with the jobs.
@@ -88,7 +88,7 @@ impl FolderStage {
             {
                 (reached.0, advanced[0]) = (checkpoints, Instant::now());
             }
-            let (waiting, left) = self.blows.lock().clone();
+            let (waiting, left) = self.faults.lock().clone();
             if left == 0 || left < reached.1 {
                 (reached.1, advanced[1]) = (left, Instant::now());
             }
@@ -103,7 +103,7 @@ impl FolderStage {
     fn audit(&self) -> Result<()> {
         let mut random = Rng::with_seed(!self.plan.seed);
         let mut once =
-            |slot, reads| self.start_run(slot, &Errand::once(reads), &mut random)?.finish();
+            |slot, reads| self.start_run(slot, &RunSpec::once(reads), &mut random)?.finish();
         let writers = || (0..self.slots.len()).filter(|slot| !self.slots[*slot].reads);
         writers().try_for_each(|slot| once(slot, true))?;
         let verified = self.auditor.verify(VerifyReport::is_intact)?;
@@ -125,23 +125,23 @@ impl FolderStage {
         self.auditor.recorder.note(Event::Fault(fault))
     }
 
-    /// Sees one run of a job through.
+    /// Starts one run of a job, and waits for its end.
     fn run_job(&self, index: usize, random: &mut Rng) -> Result<()> {
         let (slot, ranks) = (&self.slots[index], random.u32(1..=6));
         // Calls take longer through mounts, and a run must end soon after the campaign does.
         let most_calls = if self.plan.mounts.is_some() { 8 } else { 30 };
         let (nodes, calls) = (random.u32(1..=ranks.min(NODES)), random.u32(4..most_calls));
-        let errand = Errand { reads: slot.reads, ranks, nodes, calls, lacks_a_rank: false };
-        let run = self.start_run(index, &errand, random)?;
+        let spec = RunSpec { reads: slot.reads, ranks, nodes, calls, lacks_a_rank: false };
+        let run = self.start_run(index, &spec, random)?;
         *slot.run.lock() = Some(run);
         slot.finish_run(Duration::from_millis(50), || self.is_over())
     }
 
-    fn start_run(&self, index: usize, errand: &Errand, random: &mut Rng) -> Result<Run> {
+    fn start_run(&self, index: usize, spec: &RunSpec, random: &mut Rng) -> Result<Run> {
         let (slot, number) = (&self.slots[index], random.u32(1..).into());
-        let whole = NodeRanks::whole("", errand.ranks, errand.nodes);
+        let whole = NodeRanks::whole("", spec.ranks, spec.nodes);
         let share = NodeRanks { job: slot.name.into(), location: None, ..whole };
-        slot.start_run(&self.plan, &self.dir, errand, number, share, |command, node| {
+        slot.start_run(&self.plan, &self.dir, spec, number, share, |command, node| {
             let store = Location::Folder(self.clients.store(index + node), self.options);
             command.args(["--rest", "300"]).envs(store.to_variables());
         })

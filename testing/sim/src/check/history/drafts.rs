@@ -12,7 +12,7 @@ use sheaf_core::{AttemptId, Checkpoint, RunId, SheafError, Status};
 
 use super::{History, Image, Model, State, Verdict, excuse};
 use crate::Promise;
-use crate::harm::Span;
+use crate::fault_log::Span;
 use crate::pattern::File;
 use crate::world::World;
 
@@ -42,17 +42,17 @@ impl History {
         result: Result<RunId, SheafError>,
     ) -> Verdict {
         let mut model = self.0.lock();
-        let refusal = |exists| match exists {
+        let due_error = |exists| match exists {
             true => opening.exclusive.then_some(Status::Conflict),
             false => (!opening.create).then_some(Status::NotCommitted),
         };
         let states = &model.files[&file.name][since..];
-        let is_deserved =
-            |status| states.iter().any(|state| refusal(!state.kept.is_empty()) == Some(status));
+        let follows_from_request =
+            |status| states.iter().any(|state| due_error(!state.kept.is_empty()) == Some(status));
         match result {
-            Err(failure) if is_deserved(failure.status) => Ok(()),
-            Err(failure) => excuse(world, &failure, span),
-            Ok(owner) => match refusal(model.drafts[&owner].base.is_some()) {
+            Err(error) if follows_from_request(error.status) => Ok(()),
+            Err(error) => excuse(world, &error, span),
+            Ok(owner) => match due_error(model.drafts[&owner].base.is_some()) {
                 Some(status) => Err((Promise::NoMixing, format!("it should have met {status:?}"))),
                 None => {
                     let first = model.drafts[&owner].first_state(file, opening);
@@ -94,11 +94,11 @@ impl History {
                 Err((Promise::Durable, "it succeeded, and is not committed".into()))
             }
             Ok(()) => Ok(()),
-            Err(failure) if committed.contains(&draft.attempt) => {
-                Err((Promise::SameOutcome, format!("{failure:?}, but it is committed")))
+            Err(error) if committed.contains(&draft.attempt) => {
+                Err((Promise::SameOutcome, format!("{error:?}, but it is committed")))
             }
-            Err(failure) if failure.status == Status::Conflict && has_rival => Ok(()),
-            Err(failure) => excuse(world, failure, span),
+            Err(error) if error.status == Status::Conflict && has_rival => Ok(()),
+            Err(error) => excuse(world, error, span),
         }
     }
 }

@@ -18,7 +18,7 @@ use sheaf_core::{AttemptId, Checkpoint, Outcome, Report, RunId, SheafError, Stat
 
 use self::drafts::Draft;
 use crate::Promise;
-use crate::harm::Span;
+use crate::fault_log::Span;
 use crate::pattern::{File, Plan, Verb};
 use crate::world::World;
 
@@ -72,7 +72,7 @@ impl Image {
 struct State {
     kept: Vec<Arc<Image>>,
     expired: BTreeSet<Checkpoint>,
-    /// It was a draft, and so cannot be made again.
+    /// The file was a draft, and so cannot be made again.
     is_gone: bool,
 }
 
@@ -130,7 +130,7 @@ struct Model {
     log_indexes: BTreeMap<AttemptId, u64>,
     /// When the catalog first said of a commit that it was durable.
     known_durable: BTreeMap<AttemptId, Duration>,
-    is_blind: bool,
+    ignores_catalog: bool,
 }
 
 type Verdict<T = ()> = Result<T, (Promise, String)>;
@@ -155,12 +155,12 @@ impl History {
     }
 
     /// Has the model ignore the catalog and go by what ranks are told, or heed the catalog again.
-    pub fn blind(&self, is_blind: bool) {
-        self.0.lock().is_blind = is_blind;
+    pub fn ignore_catalog(&self, ignores_catalog: bool) {
+        self.0.lock().ignores_catalog = ignores_catalog;
     }
 
-    pub fn is_blind(&self) -> bool {
-        self.0.lock().is_blind
+    pub fn ignores_catalog(&self) -> bool {
+        self.0.lock().ignores_catalog
     }
 
     /// Notes a removal that the model could not see.
@@ -185,12 +185,13 @@ impl History {
     /// Follows one change to the catalog.
     pub fn observe(&self, world: &World, snapshot: &Snapshot) {
         let mut model = self.0.lock();
-        let names: Vec<_> = model.files.keys().filter(|_| !model.is_blind).cloned().collect();
+        let names: Vec<_> =
+            model.files.keys().filter(|_| !model.ignores_catalog).cloned().collect();
         for name in names {
             let record = snapshot.files.iter().find(|(other, _)| other.as_str() == name);
             let kept = record.map_or(&[][..], |(_, file)| &file.checkpoints);
-            if let Err((promise, story)) = model.follow(world, &name, kept) {
-                world.violate(promise, story);
+            if let Err((promise, description)) = model.follow(world, &name, kept) {
+                world.violate(promise, description);
             }
         }
         snapshot.open.iter().for_each(|open| model.notice_draft(open));
@@ -211,24 +212,24 @@ impl History {
         outcome: &Outcome,
         buffer: &[u8],
     ) {
-        let (mut model, told) = (self.0.lock(), outcome.clone().map_err(|failure| failure.status));
-        if model.is_blind && told.is_ok() && call.status().is_none() {
-            model.believe(world, call);
+        let (mut model, told) = (self.0.lock(), outcome.clone().map_err(|error| error.status));
+        if model.ignores_catalog && told.is_ok() && call.status().is_none() {
+            model.commit_reported(world, call);
         }
         let first = call.told.lock().get_or_insert(told.clone()).clone();
         let verdict = match (outcome, call.plan.verb) {
             _ if first != told => {
                 Err((Promise::SameOutcome, format!("{outcome:?}, but another rank got {first:?}")))
             }
-            (Err(failure), _) => model.judge_failure(world, call, failure),
+            (Err(error), _) => model.judge_error(world, call, error),
             (Ok(report), Verb::Load(number)) => {
                 model.judge_read(call, number, report, rank, buffer)
             }
             (Ok(_), _) if model.committed.contains(&call.attempt) => Ok(()),
             (Ok(_), _) => Err((Promise::Durable, "it succeeded, and is not committed".into())),
         };
-        if let Err((promise, story)) = verdict {
-            world.violate(promise, format!("rank {rank} in call {}: {story}", call.attempt));
+        if let Err((promise, description)) = verdict {
+            world.violate(promise, format!("rank {rank} in call {}: {description}", call.attempt));
         }
         match told {
             Ok(report) => count_recoveries(world, &report),
@@ -239,21 +240,21 @@ impl History {
 
 /// Judges a call that `took` so long after the last of its callers had entered it.
 pub fn check_promptness(world: &World, span: Span, took: Duration) {
-    if world.harms.time_allowed(span).is_some_and(|allowed| took > allowed) {
-        let story = format!("a call took {took:?}, waiting for what it can do without");
-        world.violate(Promise::Progress, story);
+    if world.fault_log.time_allowed(span).is_some_and(|allowed| took > allowed) {
+        let description = format!("a call took {took:?}, waiting for what it can do without");
+        world.violate(Promise::Progress, description);
     }
 }
 
-fn excuse(world: &World, failure: &SheafError, span: Span) -> Verdict {
-    match world.harms.excuse(failure.status, span) {
+fn excuse(world: &World, error: &SheafError, span: Span) -> Verdict {
+    match world.fault_log.excuse(error.status, span) {
         true => Ok(()),
-        false => Err((Promise::Progress, format!("nothing excuses {failure:?}"))),
+        false => Err((Promise::Progress, format!("nothing excuses {error:?}"))),
     }
 }
 
 fn count_recoveries(world: &World, report: &Report) {
-    let recoveries = [(1, "status Ok"), (report.revoked, "revoked"), (report.rebuilt, "mended")];
+    let recoveries = [(1, "status Ok"), (report.revoked, "revoked"), (report.rebuilt, "rebuilt")];
     recoveries.iter().filter(|(count, _)| *count > 0).for_each(|(_, name)| world.count(*name));
 }
 
@@ -305,13 +306,13 @@ impl Model {
         Ok(())
     }
 
-    /// Commits a call that a rank has seen succeed, if it is a save.
-    fn believe(&mut self, world: &World, call: &Call) {
+    /// Adds a save that a rank has seen succeed to the model, without asking the catalog.
+    fn commit_reported(&mut self, world: &World, call: &Call) {
         let (name, Verb::Save { .. }) = (&call.plan.file.name, call.plan.verb) else { return };
         let mut next = self.files[name].last().expect("a file starts with a state").clone();
         match self.commit(name, &next, call.attempt) {
             Ok(image) => next.push(image, world.cluster.keep),
-            Err((promise, story)) => world.violate(promise, story),
+            Err((promise, description)) => world.violate(promise, description),
         }
         self.files.entry(name.clone()).or_default().push(next);
     }
@@ -363,20 +364,20 @@ impl Model {
         verdict
     }
 
-    fn judge_failure(&self, world: &World, call: &Call, failure: &SheafError) -> Verdict {
+    fn judge_error(&self, world: &World, call: &Call, error: &SheafError) -> Verdict {
         if self.committed.contains(&call.attempt) {
-            return Err((Promise::SameOutcome, format!("{failure:?}, but it is committed")));
+            return Err((Promise::SameOutcome, format!("{error:?}, but it is committed")));
         }
-        let is_interrupted = world.harms.excuse_by_rollback(failure, call.span);
-        if is_interrupted || self.is_deserved(call, failure.status) {
+        let is_interrupted = world.fault_log.excuse_by_rollback(error, call.span);
+        if is_interrupted || self.follows_from_request(call, error.status) {
             Ok(())
         } else {
-            excuse(world, failure, call.span)
+            excuse(world, error, call.span)
         }
     }
 
     /// Whether what a call asked for could fail with `status` if nothing else were wrong.
-    fn is_deserved(&self, call: &Call, status: Status) -> bool {
+    fn follows_from_request(&self, call: &Call, status: Status) -> bool {
         let (plan, states) = (&call.plan, self.states_during(call));
         match (plan.verb, status) {
             (_, Status::PeerLost) => states.iter().any(|state| state.is_gone),

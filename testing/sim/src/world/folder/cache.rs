@@ -43,7 +43,7 @@ fn recall<T: Clone + PartialEq>(
         return old.clone();
     }
     if !lifetime.is_zero() {
-        let lifetime = if world.dice.one_in(2) { lifetime } else { world.dice.time(lifetime) };
+        let lifetime = if world.rng.one_in(2) { lifetime } else { world.rng.time(lifetime) };
         answers.insert(path.to_owned(), (fresh.clone(), world.now() + lifetime));
     }
     fresh
@@ -57,7 +57,7 @@ impl Cache {
         });
         match (found, tree.find(path)) {
             (None, Some(_)) => world.count("stale absences"),
-            (Some(_), None) if world.dice.one_in(2) => {
+            (Some(_), None) if world.rng.one_in(2) => {
                 self.forget(path);
                 return Err(ErrorKind::StaleNetworkFileHandle.into());
             }
@@ -74,7 +74,7 @@ impl Cache {
         if names != fresh {
             world.count("stale listings");
         }
-        world.dice.shuffle(&mut names);
+        world.rng.shuffle(&mut names);
         Ok(names)
     }
 

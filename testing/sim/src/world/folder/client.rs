@@ -16,8 +16,8 @@ use sheaf_net::{Buffer, FileKind, FileSystem, OpenFile, OpenMode};
 
 use super::cache::Cache;
 use super::tree::{Edit, Inode, Tree};
-use super::{Room, Trouble};
-use crate::world::{Condition, Cue, Process, Site, World};
+use super::{ClientFault, Room};
+use crate::world::{Condition, Process, Site, Trigger, World};
 
 /// The latest that a call reaches the server, unless its client hangs.
 pub const LONGEST_DELAY: Duration = Duration::from_secs(40);
@@ -26,13 +26,13 @@ pub const LONGEST_DELAY: Duration = Duration::from_secs(40);
 pub struct Client {
     world: Arc<World>,
     process: Arc<Process>,
-    /// Those of the client's machine and of the server, when the process got this handle.
+    /// How often the client's machine and the server had booted when the process got this handle.
     boots: (u32, u32),
 }
 
 /// What becomes of one call.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Fate {
+enum Delivery {
     Done,
     DoneTwice,
     FailsUndone,
@@ -50,34 +50,38 @@ fn broken<T>() -> io::Result<T> {
 
 impl Client {
     pub fn new(world: &Arc<World>, process: &Arc<Process>) -> Self {
-        let boots = (world.folder.boot(process.site), world.folder.boot(Site::Director));
+        let boots = (world.folder.boot(process.site), world.folder.boot(Site::Driver));
         Self { world: world.clone(), process: process.clone(), boots }
     }
 
-    /// The ways in which `trouble` can concern this client: by itself, or with all the others.
-    fn conditions(&self, trouble: Trouble) -> [Condition; 2] {
-        [Some(self.process.site), None].map(|site| Condition::FileSystem(site, trouble))
+    /// The conditions by which `fault` can concern this client: by itself, or with all the others.
+    fn conditions(&self, fault: ClientFault) -> [Condition; 2] {
+        [Some(self.process.site), None].map(|site| Condition::FileSystem(site, fault))
     }
 
-    fn has(&self, trouble: Trouble) -> bool {
-        self.conditions(trouble).into_iter().any(|it| self.world.conditions.has(it))
+    fn has(&self, fault: ClientFault) -> bool {
+        self.conditions(fault).into_iter().any(|it| self.world.conditions.has(it))
     }
 
-    fn draw_fate(&self, is_change: bool) -> Fate {
-        use Fate::*;
-        let dice = &self.world.dice;
-        if [1, 4].into_iter().any(|odds| self.has(Trouble::Failing(odds)) && dice.one_in(odds)) {
-            return dice.pick(&[FailsUndone, FailsDone, FailsAndIsDoneLater]);
+    fn draw_delivery(&self, is_change: bool) -> Delivery {
+        use Delivery::*;
+        let rng = &self.world.rng;
+        if [1, 4].into_iter().any(|odds| self.has(ClientFault::Failing(odds)) && rng.one_in(odds)) {
+            return rng.pick(&[FailsUndone, FailsDone, FailsAndIsDoneLater]);
         }
-        if is_change && self.has(Trouble::LostReplies) && dice.one_in(3) { DoneTwice } else { Done }
+        if is_change && self.has(ClientFault::LostReplies) && rng.one_in(3) {
+            DoneTwice
+        } else {
+            Done
+        }
     }
 
     /// One way between the client and the server.
     async fn travel(&self) {
         let world = &self.world;
         world.sleep(world.disk_latency(self.process.site)).await;
-        while self.has(Trouble::Hung) {
-            for hung in self.conditions(Trouble::Hung) {
+        while self.has(ClientFault::Hung) {
+            for hung in self.conditions(ClientFault::Hung) {
                 world.conditions.until_lifted(hung).await;
             }
         }
@@ -85,13 +89,13 @@ impl Client {
 
     /// Takes `work` to the server, and does it there.
     async fn deliver<T>(&self, is_late: bool, work: &impl Work<T>) -> io::Result<T> {
-        let World { dice, folder, .. } = &*self.world;
-        if is_late || (self.has(Trouble::Delayed) && dice.one_in(6)) {
-            self.world.sleep(dice.time(LONGEST_DELAY)).await;
+        let World { rng, folder, .. } = &*self.world;
+        if is_late || (self.has(ClientFault::Delayed) && rng.one_in(6)) {
+            self.world.sleep(rng.time(LONGEST_DELAY)).await;
         }
         self.travel().await;
         let has_lost_power = folder.boot(self.process.site) != self.boots.0;
-        if folder.boot(Site::Director) != self.boots.1 || (has_lost_power && dice.one_in(2)) {
+        if folder.boot(Site::Driver) != self.boots.1 || (has_lost_power && rng.one_in(2)) {
             return broken();
         }
         if self.process.death().is_some() {
@@ -101,28 +105,28 @@ impl Client {
     }
 
     async fn call<T: Send + 'static>(&self, is_change: bool, work: impl Work<T>) -> io::Result<T> {
-        let (client, fate, (sender, reply)) =
-            (self.clone(), self.draw_fate(is_change), oneshot::channel());
+        let (client, delivery, (sender, reply)) =
+            (self.clone(), self.draw_delivery(is_change), oneshot::channel());
         let carry_out = async move {
-            let result = match fate {
-                Fate::Done => client.deliver(false, &work).await,
-                Fate::DoneTwice => {
+            let result = match delivery {
+                Delivery::Done => client.deliver(false, &work).await,
+                Delivery::DoneTwice => {
                     client.world.count("changes sent twice");
                     client.deliver(false, &work).await.ok();
                     client.deliver(false, &work).await
                 }
-                Fate::FailsDone => client.deliver(false, &work).await.and(broken()),
-                Fate::FailsUndone | Fate::FailsAndIsDoneLater => broken(),
+                Delivery::FailsDone => client.deliver(false, &work).await.and(broken()),
+                Delivery::FailsUndone | Delivery::FailsAndIsDoneLater => broken(),
             };
             client.travel().await;
             sender.send(result).ok();
-            if fate == Fate::FailsAndIsDoneLater && is_change {
+            if delivery == Delivery::FailsAndIsDoneLater && is_change {
                 client.world.count("changes made after they failed");
                 client.deliver(true, &work).await.ok();
             }
         };
         self.world.executor.spawn(self.world.server(), carry_out.boxed());
-        self.world.cues.give(Cue::FileCall, &self.process);
+        self.world.triggers.fire(Trigger::FileCall, &self.process);
         reply.await.unwrap_or_else(|_| broken())
     }
 
@@ -168,7 +172,7 @@ impl Client {
     }
 
     fn sync_fails(&self) -> bool {
-        self.has(Trouble::FailingSyncs) && !self.world.dice.one_in(4)
+        self.has(ClientFault::FailingSyncs) && !self.world.rng.one_in(4)
     }
 
     fn edit(&self, inode: Inode, edit: &Edit, is_synced: bool) {
@@ -304,7 +308,7 @@ struct Descriptor {
 impl Descriptor {
     fn edit(&self, edit: Edit) {
         let is_limited = *self.client.world.folder.room.lock() != Room::Plenty;
-        if is_limited || self.client.world.dice.one_in(2) {
+        if is_limited || self.client.world.rng.one_in(2) {
             self.client.edit(self.inode, &edit, false);
         }
         self.dirty.lock().push(edit);
@@ -324,7 +328,7 @@ impl Drop for Descriptor {
                 dirty.iter().for_each(|edit| client.edit(inode, edit, false));
                 Ok(())
             };
-            client.deliver(client.world.dice.one_in(2), &write).await.ok();
+            client.deliver(client.world.rng.one_in(2), &write).await.ok();
         };
         self.client.world.executor.spawn(self.client.world.server(), write_back.boxed());
     }
@@ -336,7 +340,7 @@ impl OpenFile for Handle {
         let file = self.0.clone();
         // The bytes are looked at only when the call is carried out, as a blocked thread would.
         let write = move |client: &Client| {
-            if client.has(Trouble::FailingData) {
+            if client.has(ClientFault::FailingData) {
                 return broken();
             }
             let mut rest = Bytes::copy_from_slice(&bytes);
@@ -352,7 +356,7 @@ impl OpenFile for Handle {
     async fn read(&self, places: Extents, buffer: Buffer) -> io::Result<Buffer> {
         let (inode, buffer) = (self.0.inode, Mutex::new(Some(buffer)));
         let read = move |client: &Client| {
-            if client.has(Trouble::FailingData) {
+            if client.has(ClientFault::FailingData) {
                 return broken();
             }
             let contents = &client.world.folder.tree.lock().nodes[inode].contents;

@@ -30,7 +30,7 @@ use crate::check::FlatFiles;
 
 /// What can be wrong with a client.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Trouble {
+pub enum ClientFault {
     /// No call reaches the server, and no reply comes back.
     Hung,
     /// Some calls take very long to reach the server.
@@ -66,7 +66,8 @@ pub struct Folder {
     caching: OnceLock<Caching>,
     server: OnceLock<Arc<Process>>,
     caches: Mutex<BTreeMap<Site, Cache>>,
-    /// How often each machine has lost power. The server's is the director's.
+    /// How often each machine has lost power. The file system's server counts under
+    /// [`Site::Driver`].
     boots: Mutex<BTreeMap<Site, u32>>,
     /// How many entries of the catalog's log are durable, with none missing.
     durable_entries: Mutex<u64>,
@@ -105,7 +106,7 @@ impl Folder {
 
 impl World {
     pub fn start_folder(self: &Arc<Self>, caching: Caching) {
-        let server = self.launch("file server".into(), Site::Director, |_| std::future::pending());
+        let server = self.launch("file server".into(), Site::Driver, |_| std::future::pending());
         self.folder.caching.get_or_init(|| caching);
         self.folder.server.get_or_init(|| server);
     }
@@ -113,13 +114,13 @@ impl World {
     /// Cuts the power of the server, and of every client.
     pub fn black_out_folder(self: &Arc<Self>) {
         let clients: Vec<_> = self.folder.caches.lock().keys().copied().collect();
-        let ranks = self.executor.living(|site| site != Site::Director);
+        let ranks = self.executor.living(|site| site != Site::Driver);
         clients
             .into_iter()
             .chain(ranks.iter().map(|it| it.site))
             .for_each(|it| self.switch_off(it));
-        self.folder.switch_off(Site::Director);
-        self.folder.tree.lock().lose_power(&self.dice);
+        self.folder.switch_off(Site::Driver);
+        self.folder.tree.lock().lose_power(&self.rng);
         self.follow_log();
         self.folder.flat_files.after_blackout(self);
     }
@@ -127,12 +128,13 @@ impl World {
     /// A world of its own that has this folder as a loss of power would leave it, and whether any
     /// entry of the log has survived that was not yet durable.
     pub fn after_power_cut(&self) -> (Arc<Self>, bool) {
-        let copy = Self::new(crate::dice::Dice::new(self.dice.any()), self.cluster.clone(), None);
+        let copy =
+            Self::new(crate::rng::SharedRng::new(self.rng.any()), self.cluster.clone(), None);
         let mut tree = self.folder.tree.lock().clone();
-        tree.lose_power(&copy.dice);
+        tree.lose_power(&copy.rng);
         *copy.folder.tree.lock() = tree;
         copy.start_folder(Caching::default());
-        copy.history.blind(true);
+        copy.history.ignore_catalog(true);
         let has_later_entry = copy.folder.durable_entry(self.folder.durable_entries()).is_some();
         (copy, has_later_entry)
     }

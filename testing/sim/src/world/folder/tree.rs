@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use bytes::Bytes;
 use sheaf_core::ByteRange;
 
-use crate::dice::Dice;
+use crate::rng::SharedRng;
 
 pub type Inode = usize;
 pub const ROOT: Inode = 0;
@@ -217,16 +217,16 @@ impl Tree {
     }
 
     /// Loses all, some or none of what has not been synced.
-    pub fn lose_power(&mut self, dice: &Dice) {
-        let quarters = dice.pick(&[0, 0, 1, 2, 3, 4]);
-        self.make_durable(|_| dice.below(4) < quarters);
+    pub fn lose_power(&mut self, rng: &SharedRng) {
+        let quarters = rng.pick(&[0, 0, 1, 2, 3, 4]);
+        self.make_durable(|_| rng.below(4) < quarters);
         (self.names, self.unsynced) = (self.durable.clone(), Vec::new());
         let reachable: BTreeSet<_> = self.walk(ROOT).into_iter().map(|(_, inode)| inode).collect();
         self.names.retain(|_, inode| reachable.contains(inode));
         self.durable = self.names.clone();
         for inode in reachable {
             let node = &mut self.nodes[inode];
-            match dice.below(4) < quarters {
+            match rng.below(4) < quarters {
                 true => node.synced = node.contents.clone(),
                 false => node.contents = node.synced.clone(),
             }

@@ -8,29 +8,29 @@ use sheaf_net::{Host, Step};
 
 use super::save;
 use crate::Promise;
-use crate::after_faults::check_aftermath;
-use crate::harm::Effect;
+use crate::after_faults::check_after_faults;
+use crate::fault_log::Effect;
 use crate::pattern::File;
-use crate::world::{Cue, Death, Site, World};
+use crate::world::{Death, Site, Trigger, World};
 
 pub const AGGREGATORS: u16 = 100;
 
-pub async fn tell(world: &Arc<World>, host: &Host) {
+pub async fn play(world: &Arc<World>, host: &Host) {
     let file = File::dense("climate", world.cluster.group_bytes() * u64::from(AGGREGATORS));
-    let stampede = async {
-        world.cues.wait_for(Cue::Step(Step::WindowFilled), 0).await;
+    let dead_aggregators = async {
+        world.triggers.wait_for(Trigger::Step(Step::WindowFilled), 0).await;
         for aggregator in &world.cluster.aggregators {
             let site = Site::Aggregator(aggregator.id);
-            let residents = world.executor.living(|other| other == site);
-            residents.iter().for_each(|process| process.kill(Death::Killed));
-            world.harms.add(site, Effect::Impaired, world.now(), Duration::ZERO);
+            let at_site = world.executor.living(|other| other == site);
+            at_site.iter().for_each(|process| process.kill(Death::Killed));
+            world.fault_log.add(site, Effect::Impaired, world.now(), Duration::ZERO);
         }
         world.records.swaps_asked()
     };
-    let (before, ()) = tokio::join!(biased; stampede, save(world, &file, 1));
+    let (before, ()) = tokio::join!(biased; dead_aggregators, save(world, &file, 1));
     let swaps = world.records.swaps_asked() - before;
     if swaps > u64::from(AGGREGATORS) / 2 {
         world.violate(Promise::Progress, format!("the catalog was asked for {swaps} swaps"));
     }
-    check_aftermath(world, host, &[file]).await;
+    check_after_faults(world, host, &[file]).await;
 }

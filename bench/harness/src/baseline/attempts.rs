@@ -1,4 +1,4 @@
-//! The attempts that a yardstick writes under, since servers take writes from no others.
+//! The attempts that a baseline writes under, since servers take writes from no others.
 //!
 //! Opening and closing them is not timed. They are never committed, so all is reclaimed after them.
 
@@ -10,14 +10,14 @@ use sheaf_core::image::Part;
 use sheaf_core::message::server::ServerError;
 use sheaf_core::records::Purpose;
 use sheaf_core::{Checkpoint, FileName, ObjectId, Report, RunId};
-use sheaf_local::Client;
+use sheaf_local::CommandClient;
 use sheaf_net::JoinHandle;
 
 use super::{object, require_synced};
 use crate::observer::Observer;
 use crate::orders::{Method, Plan};
 
-const JOB: &str = "yardstick";
+const JOB: &str = "baseline";
 const LEASE: Duration = Duration::from_secs(60);
 
 pub struct Attempts {
@@ -30,7 +30,7 @@ pub struct Attempts {
 
 impl Attempts {
     pub fn begin(observer: &Observer, plan: &Plan) -> Result<Self> {
-        let Client { runtime, ledger, .. } = &observer.client;
+        let CommandClient { runtime, ledger, .. } = &observer.client;
         runtime.block_on(ledger.start_run(JOB, plan.run, None))?;
         let file = FileName::new(&plan.file)?;
         Ok(Self { method: plan.method, run: plan.run, file, open: None })
@@ -68,13 +68,13 @@ impl Attempts {
 
     pub fn end(mut self, observer: &Observer) -> Result<()> {
         self.close(observer)?;
-        let Client { runtime, ledger, .. } = &observer.client;
+        let CommandClient { runtime, ledger, .. } = &observer.client;
         Ok(runtime.block_on(ledger.forget_run(JOB, self.run))?)
     }
 
     fn close(&mut self, observer: &Observer) -> Result<()> {
         let Some((object, _)) = self.open.take() else { return Ok(()) };
-        let Client { runtime, ledger, .. } = &observer.client;
+        let CommandClient { runtime, ledger, .. } = &observer.client;
         runtime.block_on(ledger.decide(object.attempt, Ok(Report::default())))?;
         observer.reclaim()
     }

@@ -1,5 +1,5 @@
 ! What the module says of itself, on three ranks. Prints what does not hold.
-program contract
+program interface_test
   use, intrinsic :: iso_fortran_env
   use sheaf
   implicit none

@@ -1,7 +1,7 @@
 //! Disks are lost one after another, and repair keeps up, while whoever holds a checkpoint is
 //! paused. What it holds is then beyond parity, and what the catalog has is whole.
 //!
-//! The losses stay off the record of harm, so they excuse no failure. A pause of more than a rank
+//! The losses are left out of the fault log, so they excuse no error. A pause of more than a rank
 //! may be silent excuses the loss of that one run, and nothing else. Its call must still end soon.
 
 use std::future::ready;
@@ -16,29 +16,29 @@ use sheaf_net::{Host, Step};
 
 use super::{load, save};
 use crate::Promise;
-use crate::after_faults::check_aftermath;
-use crate::harm::{Effect, LONGEST_CALL};
+use crate::after_faults::check_after_faults;
+use crate::fault_log::{Effect, LONGEST_CALL};
 use crate::owner::{Ending, Owner};
 use crate::pattern::File;
 use crate::times::SILENCE;
-use crate::world::{Cue, Site, World};
+use crate::world::{Site, Trigger, World};
 
 /// Everything that holds a checkpoint in order to use it.
 #[derive(Debug, Clone, Copy)]
 enum Holder {
     Load,
-    /// One that inherits.
+    /// A save that inherits.
     Save,
-    /// Of a draft.
+    /// The beginning of a draft.
     Begin,
     Close,
-    /// Of the extents.
+    /// A listing of a checkpoint's extents.
     Listing,
 }
 
-pub async fn tell(world: &Arc<World>, host: &Host, file: &File) {
+pub async fn play(world: &Arc<World>, host: &Host, file: &File) {
     use Holder::*;
-    let holder = world.dice.pick(&[Load, Save, Begin, Close, Listing]);
+    let holder = world.rng.pick(&[Load, Save, Begin, Close, Listing]);
     world.count(format!("held by {holder:?}"));
     let begin = Owner::begin(world, 0, file.clone(), OpenFlags::default());
     save(world, file, 1).await;
@@ -57,7 +57,7 @@ pub async fn tell(world: &Arc<World>, host: &Host, file: &File) {
             interrupt(Step::Sealed, world, host, owner.end(Ending::Commit)).await;
         }
     }
-    check_aftermath(world, host, std::slice::from_ref(file)).await;
+    check_after_faults(world, host, std::slice::from_ref(file)).await;
 }
 
 /// Makes a `call`, which stands still at `step` while the disks are lost.
@@ -72,7 +72,7 @@ async fn interrupt<T>(step: Step, world: &World, host: &Host, call: impl Future<
 }
 
 async fn lose_disks_at(step: Step, world: &World, host: &Host) {
-    let Some(holder) = world.cues.wait_for(Cue::Step(step), 0).await else { return };
+    let Some(holder) = world.triggers.wait_for(Trigger::Step(step), 0).await else { return };
     let paused_at = world.now();
     holder.pause();
     let client = StoreClient::new(host, world.cluster.clone(), world.ledger(host));
@@ -88,20 +88,20 @@ async fn lose_disks_at(step: Step, world: &World, host: &Host) {
     holder.resume();
     if world.now() - paused_at > SILENCE {
         world.count("overlong pauses");
-        world.harms.add(holder.site, Effect::Severed, paused_at, Duration::ZERO);
+        world.fault_log.add(holder.site, Effect::TooLate, paused_at, Duration::ZERO);
     }
 }
 
 async fn list(world: &Arc<World>, file: &File) {
-    let (inside, name, (tell, told)) = (world.clone(), file.key(), mpsc::unbounded());
+    let (inside, name, (play, told)) = (world.clone(), file.key(), mpsc::unbounded());
     world.launch("lister".into(), Site::Node { lane: 0, node: 0 }, |host| async move {
         let client = StoreClient::new(&host, inside.cluster.clone(), inside.ledger(&host));
         let visit = move |range| {
-            tell.unbounded_send(range).ok();
+            play.unbounded_send(range).ok();
             ready(Ok(()))
         };
-        if let Err(failure) = client.extents(&name, None, visit).await {
-            inside.violate(Promise::Progress, format!("listing the extents gave {failure:?}"));
+        if let Err(error) = client.extents(&name, None, visit).await {
+            inside.violate(Promise::Progress, format!("listing the extents gave {error:?}"));
         }
     });
     let listed: Vec<_> = told.collect().await;

@@ -11,17 +11,17 @@ use fastrand::Rng;
 use sheaf_core::{Rank, Status};
 use sheaf_net::if_present;
 
-use super::FolderStage;
+use super::FolderCampaign;
 use crate::campaign::plan::RECORDS;
 use crate::check::expected;
 use crate::layout::{Layout, Pattern, SIGNATURE};
-use crate::record::{Answer, Ask, Event, ONLOOKER, Promise, Recorder, Who, now};
+use crate::record::{Answer, Event, PLAIN_READER, Promise, Recorder, Request, Who, now};
 
-impl FolderStage {
+impl FolderCampaign {
     /// Looks at the jobs' files until the campaign is over.
-    pub(super) fn look_on(&self, random: &mut Rng) -> Result<()> {
-        let recorder = Recorder::create(&self.dir.join(RECORDS), ONLOOKER)?;
-        let who = Who { run: 0, rank: Rank(0), size: 1, node: ONLOOKER.into(), keep: 2 };
+    pub(super) fn read_plainly(&self, random: &mut Rng) -> Result<()> {
+        let recorder = Recorder::create(&self.dir.join(RECORDS), PLAIN_READER)?;
+        let who = Who { run: 0, rank: Rank(0), size: 1, node: PLAIN_READER.into(), keep: 2 };
         recorder.note(Event::Started(who))?;
         while !self.is_over() {
             thread::sleep(Duration::from_millis(random.u64(..300)));
@@ -32,7 +32,7 @@ impl FolderStage {
 
     fn look_at(&self, file: &str, recorder: &Recorder) -> Result<()> {
         let began = now();
-        let bytes = if_present(fs::read(self.clients.unharmed_store().join(file)))?;
+        let bytes = if_present(fs::read(self.clients.audit_store().join(file)))?;
         let span = bytes.as_ref().map_or(0, |bytes| bytes.len() as u64).max(SIGNATURE.length);
         let layout = Layout { pattern: Pattern::Blocks, span, seed: 0 };
         let too_short = || Promise::NoMixing.broken(format!("{file} has no signature"));
@@ -41,7 +41,7 @@ impl FolderStage {
         let answer = bytes.map(|bytes| read(bytes).ok_or_else(too_short)).transpose()?;
         recorder.note_at(
             began,
-            Event::Entered(Ask::Load { file: file.into(), number: None, layout }),
+            Event::Entered(Request::Load { file: file.into(), number: None, layout }),
         )?;
         recorder
             .note(Event::Returned(answer.ok_or(Status::NotCommitted.because("no such file"))))?;

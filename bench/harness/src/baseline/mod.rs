@@ -28,7 +28,7 @@ use crate::orders::{Method, Plan};
 /// Stripes' worth of buffers that a rank keeps for parity and for reading.
 const RETAINED: u64 = 160;
 
-/// What a method is spared that Sheaf is not.
+/// What a method leaves out that Sheaf has to do.
 pub fn note(method: Method, in_folder: bool) -> Option<&'static str> {
     match method {
         Method::TwoPhase => None,
@@ -61,14 +61,14 @@ fn object(run: RunId, checkpoint: Checkpoint, serial: u32) -> ObjectId {
 
 fn require_synced(mut lacking: UnconfirmedParts) -> Result<()> {
     match lacking.pop_first() {
-        Some(((server, _), Some(refusal))) => bail!("server {server} did not sync: {refusal}"),
+        Some(((server, _), Some(error))) => bail!("server {server} did not sync: {error}"),
         Some(((server, _), None)) => bail!("server {server} did not answer"),
         None => Ok(()),
     }
 }
 
-/// One rank of a yardstick.
-pub struct Yardstick {
+/// One rank of a baseline.
+pub struct Baseline {
     plan: Plan,
     cluster: Arc<Cluster>,
     servers: Arc<Servers>,
@@ -79,7 +79,7 @@ pub struct Yardstick {
     runtime: Runtime,
 }
 
-impl Yardstick {
+impl Baseline {
     pub fn new(plan: &Plan, site: &Site) -> Result<Self> {
         let threads = available_parallelism()?.get().div_ceil(plan.neighbours as usize);
         let (runtime, cluster) = (Runtime::new(site, threads.min(8))?, site.cluster.clone());

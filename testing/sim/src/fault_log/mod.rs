@@ -1,6 +1,6 @@
-//! A record of all harm done. [`excuses`] says what the contract then lets go wrong.
+//! A log of the faults that were injected. [`excuses`] says which errors the promises then allow.
 //!
-//! No harm excuses a wrong byte, or ranks that disagree. Harm can only excuse a status.
+//! No fault excuses a wrong byte, or ranks that disagree. A fault can only excuse a status.
 
 mod excuses;
 mod folder;
@@ -16,26 +16,26 @@ use sheaf_core::Cluster;
 pub use self::excuses::LONGEST_CALL;
 use crate::site::Site;
 
-/// How long after a fault has ended others may still believe in it: a dial that began just before
-/// the end takes up to 4 s to fail, and the next one a moment to succeed.
-const AFTERMATH: Duration = Duration::from_secs(5);
-/// A server does not miss the catalog for this long.
+/// How long after a fault has ended other processes may still act as if it lasted. A dial that
+/// began just before the end takes up to 4 s to fail, and the next one a moment to succeed.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
+/// A server that is cut off from the catalog for no longer than this keeps its lease.
 const SHORTER_THAN_A_LEASE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Effect {
-    /// It is stopped for a while.
+    /// The site is stopped for a while.
     Paused,
-    /// It is out of reach or out of order for a while.
+    /// The site is out of reach or out of order for a while.
     Impaired,
-    /// It is a compute node, and cannot reach the catalog.
+    /// The site is a compute node, and cannot reach the catalog.
     CutFromCatalog,
-    /// Each of its frames and disk calls takes up to this much longer.
+    /// Each of the site's frames and disk calls takes up to this much longer.
     Slowed(Duration),
     Full,
-    /// Its client of the shared folder hangs, or delays calls.
+    /// The site's client of the shared folder hangs, or delays calls.
     Waiting,
-    /// Its client's calls fail.
+    /// The calls of the site's client of the shared folder fail.
     Failing,
     /// Clients answer from caches.
     Stale,
@@ -44,15 +44,15 @@ pub enum Effect {
     /// A rank has died.
     Fatal,
     /// A rank is too late or too silent.
-    Severed,
+    TooLate,
     /// A disk has lost what it had synced, which its server can tell.
     Lost,
-    /// The same, but only reading it will tell.
+    /// A disk's bytes have changed, which only reading them will show.
     Rotted,
 }
 
 #[derive(Clone)]
-struct Harm {
+struct LoggedFault {
     site: Site,
     effect: Effect,
     from: Duration,
@@ -66,15 +66,15 @@ struct Harm {
 /// A failure domain, by name.
 pub type Domain = Option<String>;
 
-pub struct Harms {
+pub struct FaultLog {
     cluster: Arc<Cluster>,
-    all: Mutex<Vec<Harm>>,
-    /// How long a call may have to wait for other jobs' work. Most stories have next to none.
+    all: Mutex<Vec<LoggedFault>>,
+    /// How long a call may have to wait for other jobs' work. In most scenarios that is zero.
     queue: Mutex<Duration>,
     starts: Mutex<restarts::Starts>,
 }
 
-/// The time of one call of one job.
+/// When one call and its job began, and in which lane.
 #[derive(Clone, Copy)]
 pub struct Span {
     pub lane: usize,
@@ -84,7 +84,7 @@ pub struct Span {
     pub is_join: bool,
 }
 
-impl Harms {
+impl FaultLog {
     pub fn new(cluster: Arc<Cluster>) -> Self {
         Self { cluster, all: Mutex::default(), queue: Mutex::default(), starts: Mutex::default() }
     }
@@ -95,16 +95,16 @@ impl Harms {
 
     pub fn add(&self, site: Site, effect: Effect, from: Duration, length: Duration) {
         let (until, lane, peer) = (from + length, None, None);
-        self.all.lock().push(Harm { site, effect, from, until, lane, peer });
+        self.all.lock().push(LoggedFault { site, effect, from, until, lane, peer });
     }
 
-    /// Moves the end of the latest harm that has this `effect`.
+    /// Moves the end of the latest fault that has this `effect`.
     pub fn set_end(&self, effect: Effect, until: Duration) {
         let mut all = self.all.lock();
-        all.iter_mut().rfind(|harm| harm.effect == effect).expect("it was added").until = until;
+        all.iter_mut().rfind(|fault| fault.effect == effect).expect("it was added").until = until;
     }
 
-    /// Records a cut between two sites as harm to the one that a call can do without.
+    /// Records a cut between two sites as a fault of the one that a call can do without.
     pub fn add_cut(&self, ends: [Site; 2], from: Duration, length: Duration) {
         use Site::{Aggregator, Catalog, Node, Server};
         let (site, lane) = match ends {
@@ -123,10 +123,10 @@ impl Harms {
         };
         let (effect, until) = (Effect::Impaired, from + length);
         let peer = ends.into_iter().find(|end| *end != site && matches!(end, Node { .. }));
-        self.all.lock().push(Harm { site, effect, from, until, lane, peer });
+        self.all.lock().push(LoggedFault { site, effect, from, until, lane, peer });
     }
 
-    /// From now on, all harm is over and made good.
+    /// Empties the log, once all faults are over and repaired.
     pub fn forget(&self) {
         self.all.lock().clear();
     }
@@ -136,39 +136,40 @@ impl Harms {
         Some(self.cluster.server(id)?.failure_domain.clone())
     }
 
-    fn domains(&self, pick: impl Fn(&Harm) -> bool) -> BTreeSet<Domain> {
+    fn domains(&self, pick: impl Fn(&LoggedFault) -> bool) -> BTreeSet<Domain> {
         self.all
             .lock()
             .iter()
-            .filter(|harm| pick(harm))
+            .filter(|fault| pick(fault))
             .filter_map(|h| self.domain(h.site))
             .collect()
     }
 
-    fn any(&self, pick: impl Fn(&Harm) -> bool) -> bool {
+    fn any(&self, pick: impl Fn(&LoggedFault) -> bool) -> bool {
         self.all.lock().iter().any(pick)
     }
 
     pub fn has_rotted(&self, site: Site) -> bool {
-        self.any(|harm| harm.site == site && harm.effect == Effect::Rotted)
+        self.any(|fault| fault.site == site && fault.effect == Effect::Rotted)
     }
 
-    /// The domains that may lack what their servers confirmed `since`.
+    /// The failure domains that may have lost something which their servers confirmed after
+    /// `since`.
     pub fn losses(&self, since: Duration) -> BTreeSet<Domain> {
         self.domains(|h| {
             h.effect == Effect::Rotted || (h.effect == Effect::Lost && h.from >= since)
         })
     }
 
-    /// Whether more has been lost than parity is there for.
-    pub fn is_ruinous(&self) -> bool {
+    /// Whether more has been lost than parity covers.
+    pub fn exceeds_parity(&self) -> bool {
         self.losses(Duration::ZERO).len() > self.cluster.parity.into()
     }
 }
 
-impl Harm {
-    fn is_felt(&self, since: Duration) -> bool {
-        matches!(self.effect, Effect::Lost | Effect::Rotted) || self.until + AFTERMATH >= since
+impl LoggedFault {
+    fn has_effect_at(&self, since: Duration) -> bool {
+        matches!(self.effect, Effect::Lost | Effect::Rotted) || self.until + SETTLING_TIME >= since
     }
 }
 

@@ -12,25 +12,26 @@ use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
 use tempfile::TempDir;
 
-use crate::{LocalCluster, Shape};
+use crate::{ClusterShape, LocalCluster};
 
-/// A running cluster in a folder of its own. Dropping it stops the one and removes the other.
-pub struct Throwaway {
+/// A running cluster in a folder of its own. Dropping this stops the cluster and removes the
+/// folder.
+pub struct TemporaryCluster {
     cluster: LocalCluster,
     folder: TempDir,
 }
 
-impl Throwaway {
+impl TemporaryCluster {
     /// Makes a cluster somewhere in `parent`, and starts it with the `sheaf` program at `program`.
-    pub fn start(parent: &Path, program: &Path, shape: Shape) -> Result<Self> {
+    pub fn start(parent: &Path, program: &Path, shape: ClusterShape) -> Result<Self> {
         Self::start_adjusted(parent, program, shape, |_| {})
     }
 
-    /// As [`Self::start`], with settings in the cluster file that a [`Shape`] does not have.
+    /// As [`Self::start`], with settings in the cluster file that a [`ClusterShape`] does not have.
     pub fn start_adjusted(
         parent: &Path,
         program: &Path,
-        shape: Shape,
+        shape: ClusterShape,
         adjust: impl FnOnce(&mut Cluster),
     ) -> Result<Self> {
         let folder = TempDir::with_prefix_in("sheaf-", parent)?;
@@ -41,11 +42,11 @@ impl Throwaway {
         })?;
         let launched = program.to_owned();
         let cluster = cluster.launching_with(move |_| Command::new(&launched));
-        let throwaway = Self { cluster, folder };
+        let temporary = Self { cluster, folder };
         // Detaching takes a fork for each process, which is slow from a caller with much memory.
-        let up = Command::new(program).arg("up").arg(throwaway.dir()).output()?;
+        let up = Command::new(program).arg("up").arg(temporary.dir()).output()?;
         ensure!(up.status.success(), "{}", String::from_utf8_lossy(&up.stderr).trim_end());
-        Ok(throwaway)
+        Ok(temporary)
     }
 
     /// Cleans up also if a signal ends this process. For programs: it installs signal handlers.
@@ -61,7 +62,7 @@ impl Throwaway {
     }
 }
 
-impl Deref for Throwaway {
+impl Deref for TemporaryCluster {
     type Target = LocalCluster;
 
     fn deref(&self) -> &LocalCluster {
@@ -69,7 +70,7 @@ impl Deref for Throwaway {
     }
 }
 
-impl Drop for Throwaway {
+impl Drop for TemporaryCluster {
     fn drop(&mut self) {
         stop(self.folder.path());
     }

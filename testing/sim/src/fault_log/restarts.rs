@@ -10,7 +10,7 @@ use std::time::Duration;
 use sheaf_core::ServerId;
 use sheaf_core::quorum::Quorums;
 
-use super::{AFTERMATH, Harm, Harms};
+use super::{FaultLog, LoggedFault, SETTLING_TIME};
 use crate::site::Site;
 
 /// When programs have started, and when the catalog was verified.
@@ -33,7 +33,7 @@ impl Starts {
     }
 }
 
-impl Harms {
+impl FaultLog {
     pub fn note_start(&self, site: Site, now: Duration) {
         self.starts.lock().starts.push((site, now));
     }
@@ -68,9 +68,9 @@ impl Harms {
     fn has_had_time(&self, id: ServerId, moment: Duration) -> bool {
         let (site, starts) = (Site::Server(id), self.starts.lock());
         let started = starts.last_start(site, moment);
-        let ends: Vec<_> = self.all.lock().iter().map(|harm| harm.until).collect();
+        let ends: Vec<_> = self.all.lock().iter().map(|fault| fault.until).collect();
         let is_enough = |from: Duration| {
-            let until = from + AFTERMATH + Duration::from_millis(1);
+            let until = from + SETTLING_TIME + Duration::from_millis(1);
             until <= moment
                 && starts.is_verified(from)
                 && starts.last_start(Site::Catalog, until) <= from
@@ -80,8 +80,8 @@ impl Harms {
         moments.map(|at| at.max(started)).any(is_enough)
     }
 
-    /// Cuts from compute nodes do not count.
+    /// Whether `site` is unusable at `moment`. Cuts from compute nodes do not count.
     pub(super) fn is_out(&self, site: Site, moment: Duration) -> bool {
-        self.any(|harm: &Harm| harm.site == site && harm.is_out_at(moment, None))
+        self.any(|fault: &LoggedFault| fault.site == site && fault.is_out_at(moment, None))
     }
 }

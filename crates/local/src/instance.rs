@@ -1,4 +1,5 @@
-//! One life of a process, told apart from every other that has or had the same process id.
+//! One instance of a process, from its start to its death, told apart from every other that has or
+//! had the same process id.
 //!
 //! A pid file is the process's own `/proc/self/stat`, followed by the id of the machine's boot.
 //! The process writes it before it runs its program, so none runs unrecorded, whatever becomes of
@@ -21,7 +22,7 @@ const DYING_LIMIT: Duration = Duration::from_secs(60);
 
 /// A process of this machine, which may have ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Life {
+pub struct Instance {
     pid: Pid,
     /// In ticks since the machine booted.
     started: u64,
@@ -29,7 +30,7 @@ pub struct Life {
 
 /// How a process is, according to the kernel.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum State {
+pub enum ProcessState {
     /// It runs, or waits for something to do.
     Running,
     /// A signal or a debugger has stopped it.
@@ -38,8 +39,8 @@ pub enum State {
     Dead,
 }
 
-impl Life {
-    /// The life in a pid file, unless there is none or the machine has booted since.
+impl Instance {
+    /// The instance in a pid file, unless there is none or the machine has booted since.
     pub(crate) fn recorded(pid_file: &Path) -> Option<Self> {
         let record = fs::read_to_string(pid_file).ok()?;
         Some(parse_stat(record.strip_suffix(&fs::read_to_string(BOOT_ID).ok()?)?)?.0)
@@ -67,12 +68,12 @@ impl Life {
     }
 
     /// How it is now.
-    pub fn state(self) -> State {
+    pub fn state(self) -> ProcessState {
         let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).unwrap_or_default();
-        let Some((_, state)) = parse_stat(&stat).filter(|(life, _)| *life == self) else {
-            return State::Dead;
+        let Some((_, state)) = parse_stat(&stat).filter(|(instance, _)| *instance == self) else {
+            return ProcessState::Dead;
         };
-        if state == State::Dead {
+        if state == ProcessState::Dead {
             // If this process started it, nobody else can clear the zombie away.
             waitpid(self.pid, Some(WaitPidFlag::WNOHANG)).ok();
         }
@@ -82,7 +83,7 @@ impl Life {
     /// Sends it a signal, unless it is dead.
     pub fn signal(self, signal: Signal) -> io::Result<()> {
         match self.state() {
-            State::Dead => Ok(()),
+            ProcessState::Dead => Ok(()),
             _ => match kill(self.pid, signal) {
                 Ok(()) | Err(nix::Error::ESRCH) => Ok(()),
                 Err(error) => Err(error.into()),
@@ -93,12 +94,16 @@ impl Life {
     /// Kills them all, paused or not, and waits until they are dead.
     ///
     /// No role has a gentler way to stop: each must survive a crash anyway.
-    pub(crate) fn end_all(lives: &[Self]) -> anyhow::Result<()> {
-        lives.iter().try_for_each(|life| life.signal(Signal::SIGKILL))?;
+    pub(crate) fn end_all(instances: &[Self]) -> anyhow::Result<()> {
+        instances.iter().try_for_each(|instance| instance.signal(Signal::SIGKILL))?;
         let deadline = Instant::now() + DYING_LIMIT;
-        for life in lives {
-            while life.state() != State::Dead {
-                ensure!(Instant::now() < deadline, "process {} is stuck in the kernel", life.pid);
+        for instance in instances {
+            while instance.state() != ProcessState::Dead {
+                ensure!(
+                    Instant::now() < deadline,
+                    "process {} is stuck in the kernel",
+                    instance.pid
+                );
                 thread::sleep(Duration::from_millis(1));
             }
         }
@@ -107,17 +112,17 @@ impl Life {
 }
 
 /// See proc_pid_stat(5). The program's name, in brackets, may contain anything.
-fn parse_stat(stat: &str) -> Option<(Life, State)> {
+fn parse_stat(stat: &str) -> Option<(Instance, ProcessState)> {
     let pid = Pid::from_raw(stat.split(' ').next()?.parse().ok()?);
     let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
     let (state, threads, started) = (*fields.first()?, *fields.get(17)?, fields.get(19)?);
     let state = match (state, threads) {
         // The first thread is a zombie while the others are still closing the descriptors.
-        ("Z" | "X", "0" | "1") => State::Dead,
-        ("T" | "t", _) => State::Paused,
-        _ => State::Running,
+        ("Z" | "X", "0" | "1") => ProcessState::Dead,
+        ("T" | "t", _) => ProcessState::Paused,
+        _ => ProcessState::Running,
     };
-    Some((Life { pid, started: started.parse().ok()? }, state))
+    Some((Instance { pid, started: started.parse().ok()? }, state))
 }
 
 #[cfg(test)]
@@ -128,17 +133,17 @@ mod tests {
     fn a_later_owner_of_the_same_id_is_not_the_recorded_process() {
         let folder = tempfile::tempdir().unwrap();
         let pid_file = folder.path().join("pid");
-        Life::recorder(&pid_file).unwrap()().unwrap();
-        let this = Life::recorded(&pid_file).unwrap();
-        assert_eq!((this.pid(), this.state()), (std::process::id(), State::Running));
+        Instance::recorder(&pid_file).unwrap()().unwrap();
+        let this = Instance::recorded(&pid_file).unwrap();
+        assert_eq!((this.pid(), this.state()), (std::process::id(), ProcessState::Running));
 
-        let earlier = Life { started: this.started - 1, ..this };
-        assert_eq!(earlier.state(), State::Dead);
+        let earlier = Instance { started: this.started - 1, ..this };
+        assert_eq!(earlier.state(), ProcessState::Dead);
         earlier.signal(Signal::SIGKILL).unwrap();
 
         let record = fs::read_to_string(&pid_file).unwrap();
         fs::write(&pid_file, format!("{}\nanother boot\n", record.lines().next().unwrap()))
             .unwrap();
-        assert_eq!(Life::recorded(&pid_file), None);
+        assert_eq!(Instance::recorded(&pid_file), None);
     }
 }

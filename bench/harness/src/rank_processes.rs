@@ -10,17 +10,17 @@ use sheaf::Location;
 use sheaf_core::Rank;
 use sheaf_local::{NodeRanks, Ranks};
 
-use crate::orders::{Call, Channel, Order, Plan, Reply, Visit};
+use crate::orders::{Call, Channel, Order, Plan, RankTiming, Reply};
 use crate::results::Tally;
 
-/// Dropping it kills the ranks.
-pub struct Crew {
+/// Dropping this kills the ranks.
+pub struct RankProcesses {
     processes: Ranks,
     channels: Vec<(Rank, Channel)>,
     share: NodeRanks,
 }
 
-impl Crew {
+impl RankProcesses {
     /// Starts the ranks, which wait for their plans.
     pub fn start(share: NodeRanks, location_of: impl Fn(Rank) -> Location) -> Result<Self> {
         let (program, mut channels) = (std::env::current_exe()?, Vec::new());
@@ -49,9 +49,10 @@ impl Crew {
 
     /// Has all ranks enter a call that they have prepared.
     pub fn enter(&mut self, call: Call) -> Result<Tally> {
-        let visits = self.ask(|_| Order::Enter(call))?;
-        let nodes = visits.chunk_by(|a, b| self.share.node(a.0) == self.share.node(b.0));
-        let tallies = nodes.filter_map(|node| Tally::of_node(node.iter().map(|(_, visit)| visit)));
+        let timings = self.ask(|_| Order::Enter(call))?;
+        let nodes = timings.chunk_by(|a, b| self.share.node(a.0) == self.share.node(b.0));
+        let tallies =
+            nodes.filter_map(|node| Tally::of_node(node.iter().map(|(_, timing)| timing)));
         tallies.reduce(Tally::merge).context("no rank made the call")
     }
 
@@ -64,17 +65,17 @@ impl Crew {
     fn ask<T: serde::Serialize>(
         &mut self,
         message: impl Fn(Rank) -> T,
-    ) -> Result<Vec<(Rank, Visit)>> {
+    ) -> Result<Vec<(Rank, RankTiming)>> {
         let died = |rank: Rank| move || format!("rank {rank} has died");
         for (rank, channel) in &mut self.channels {
             channel.send(&message(*rank)).with_context(died(*rank))?;
         }
-        let mut visits = Vec::new();
+        let mut timings = Vec::new();
         for (rank, channel) in &mut self.channels {
             let reply: Reply = channel.receive().with_context(died(*rank))?;
-            let visit = reply.map_err(|error| anyhow!("rank {rank}: {error}"))?;
-            visits.extend(visit.map(|visit| (*rank, visit)));
+            let timing = reply.map_err(|error| anyhow!("rank {rank}: {error}"))?;
+            timings.extend(timing.map(|timing| (*rank, timing)));
         }
-        Ok(visits)
+        Ok(timings)
     }
 }

@@ -10,18 +10,18 @@ use sheaf_net::{Host, Step};
 
 use super::{load, save};
 use crate::Promise;
-use crate::harm::Effect;
+use crate::fault_log::Effect;
 use crate::job::{Job, Script};
 use crate::pattern::{File, Plan, Verb};
-use crate::world::{Cue, Site, World};
+use crate::world::{Site, Trigger, World};
 
 /// Just under the silence that would end the job.
 const PAUSE: Duration = Duration::from_secs(19);
-/// How much longer the bystander may take for each stalled job. An aggregator needs half a second
+/// How much longer the healthy job may take for each stalled job. An aggregator needs half a second
 /// to tell a stalled job from a busy one, and may meet them one after another.
 const FOR_EACH: Duration = Duration::from_millis(750);
-/// A dial that began just before a leader was resumed takes 4 s to fail, and the aggregator may then
-/// be rested for 2 s.
+/// A dial that began just before a leader was resumed takes 4 s to fail, and the aggregator may
+/// then get no task for 2 s.
 const RECONNECTING: Duration = Duration::from_secs(6);
 const RANKS: usize = 4;
 
@@ -31,37 +31,37 @@ pub fn shrink(cluster: &mut Cluster) {
     cluster.aggregators.iter_mut().for_each(|aggregator| aggregator.memory_mb = 128);
 }
 
-pub async fn tell(world: &Arc<World>, host: &Host, file: &File) {
-    let World { dice, cluster, .. } = &**world;
+pub async fn play(world: &Arc<World>, host: &Host, file: &File) {
+    let World { rng, cluster, .. } = &**world;
     // More than all the aggregators have room for.
     let size = cluster.stripe * 48 * cluster.aggregators.len() as u64;
     let input = File::dense("input", size);
     let began = world.now();
     save(world, &input, 1).await;
     let one_call = world.now() - began;
-    let lanes = 1..=dice.pick(&[1, 2, 2, 3, 8]);
+    let lanes = 1..=rng.pick(&[1, 2, 2, 3, 8]);
     let began = world.now();
     save(world, &File::dense("alone", file.limit), 1).await;
     // Until they are stopped, the other jobs rightly compete for the disks.
     let allowed = 2 * (world.now() - began) + FOR_EACH * *lanes.end() as u32;
-    let bystander = async {
-        host.sleep(dice.time(Duration::from_secs(4))).await;
+    let healthy_job = async {
+        host.sleep(rng.time(Duration::from_secs(4))).await;
         within(world, allowed, save(world, file, 1)).await;
         within(world, allowed, load(world, file)).await;
     };
     // Once they are resumed, each of the stopped jobs may have to wait for the work of the others.
     let queue = one_call * (*lanes.end() as u32 - 1);
-    world.harms.add_queue(queue);
+    world.fault_log.add_queue(queue);
     let after_resuming = RECONNECTING + 2 * (one_call + queue);
     let stalled = join_all(lanes.map(|lane| stall(world, host, lane, &input, after_resuming)));
-    tokio::join!(biased; stalled, bystander);
+    tokio::join!(biased; stalled, healthy_job);
 }
 
 async fn within(world: &World, allowed: Duration, job: impl Future<Output = ()>) {
     let began = world.now();
     job.await;
     let took = world.now() - began;
-    world.count(format!("bystander jobs of {} s", took.as_secs()));
+    world.count(format!("healthy_job jobs of {} s", took.as_secs()));
     if took > allowed {
         world.violate(Promise::Progress, format!("other jobs held up a job for {took:?}"));
     }
@@ -70,15 +70,15 @@ async fn within(world: &World, allowed: Duration, job: impl Future<Output = ()>)
 /// Runs a job that loads `input` or saves as much, and pauses one of its ranks once bytes move.
 /// Each node has two ranks, so the paused one is as likely to be a leader as not.
 async fn stall(world: &Arc<World>, host: &Host, lane: usize, input: &File, allowed: Duration) {
-    let World { dice, cues, executor, harms, .. } = &**world;
+    let World { rng, triggers, executor, fault_log, .. } = &**world;
     let is_its = |site| matches!(site, Site::Node { lane: other, .. } if other == lane);
     let job = Job::start(world, lane, Script::Fixed(vec![interleaved(world, lane, input)]));
-    let copying = || cues.wait_for(Cue::Step(Step::RankCopying), 0);
+    let copying = || triggers.wait_for(Trigger::Step(Step::RankCopying), 0);
     let has_begun = async { while copying().await.is_some_and(|rank| !is_its(rank.site)) {} };
     host.timeout(Duration::from_secs(4), has_begun).await;
-    let victim = dice.pick(&executor.living(is_its));
+    let victim = rng.pick(&executor.living(is_its));
     tracing::info!("FAULT: {} is paused", victim.name);
-    harms.add(victim.site, Effect::Paused, world.now(), PAUSE);
+    fault_log.add(victim.site, Effect::Paused, world.now(), PAUSE);
     victim.pause();
     host.sleep(PAUSE).await;
     victim.resume();
@@ -90,7 +90,7 @@ async fn stall(world: &Arc<World>, host: &Host, lane: usize, input: &File, allow
 /// A call in which every window has bytes of every rank.
 fn interleaved(world: &World, lane: usize, input: &File) -> Plan {
     let (size, piece) = (input.limit, world.cluster.stripe / RANKS as u64);
-    let (file, verb) = if world.dice.one_in(2) {
+    let (file, verb) = if world.rng.one_in(2) {
         (input.clone(), Verb::Load(None))
     } else {
         let verb = Verb::Save { number: Checkpoint(1), inherit: true };
@@ -99,5 +99,5 @@ fn interleaved(world: &World, lane: usize, input: &File) -> Plan {
     let pieces =
         |rank| (rank..size / piece).step_by(RANKS).map(|n| ByteRange::at(n * piece, piece));
     let layout = (0..RANKS as u64).map(|rank| pieces(rank).collect()).collect();
-    Plan { layout, ..Plan::whole(&world.dice, &file, verb, size) }
+    Plan { layout, ..Plan::whole(&world.rng, &file, verb, size) }
 }

@@ -1,4 +1,4 @@
-/* Holds the C interface to its contract. Given the number of a rank, that rank dies instead. */
+/* Checks that the C interface does what docs/c.md says. Given the number of a rank, that rank dies instead. */
 
 #define _POSIX_C_SOURCE 200809L
 

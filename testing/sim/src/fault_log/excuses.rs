@@ -1,4 +1,4 @@
-//! What the contract lets go wrong after the harm on record, and nothing more.
+//! Which errors the promises in `docs/guarantees.md` allow after the faults in the log.
 //!
 //! | status | needs |
 //! | --- | --- |
@@ -10,7 +10,7 @@
 //! | `NO_SPACE` | too few servers, of which one is full |
 //! | `CORRUPT` | more lost than parity covers |
 //!
-//! Any other trouble with the job's nodes or with the catalog may only cost the time that it lasts.
+//! Any other fault of the job's nodes or of the catalog may only cost the time that it lasts.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use std::time::Duration;
 use sheaf_core::quorum::{Copies, Quorums};
 use sheaf_core::{SheafError, Status};
 
-use super::{Effect, Harm, Harms, Span};
+use super::{Effect, FaultLog, LoggedFault, Span};
 use crate::site::Site;
 use crate::times::SILENCE;
 
@@ -33,16 +33,19 @@ pub const LONGEST_CALL: Duration = Duration::from_secs(30);
 /// What [`LONGEST_CALL`] has room for: an election in the catalog, and pauses of the job's ranks.
 const ELECTION: Duration = Duration::from_secs(2);
 const PAUSES: Duration = Duration::from_secs(18);
-/// The contract's limit, which is all that holds while a server crawls: its syncs are waited for.
+/// The longest that a save may take at full size, by `docs/benchmarking.md`. Only this limit holds
+/// while a server is slow, because its syncs are waited for.
 const CEILING: Duration = Duration::from_secs(240);
 
-impl Harms {
-    /// Whether the contract lets a call in `span` fail with `status`, whatever it asked for.
+impl FaultLog {
+    /// Whether the promises let a call in `span` fail with `status`, whatever it asked for.
     pub fn excuse(&self, status: Status, span: Span) -> bool {
         if self.cluster.folder.is_some() {
             return self.excuse_in_folder(status, span);
         }
-        let is_full = |harm: &Harm| harm.effect == Effect::Full && harm.is_felt(span.call_began);
+        let is_full = |fault: &LoggedFault| {
+            fault.effect == Effect::Full && fault.has_effect_at(span.call_began)
+        };
         match status {
             // A rank that gives up on the catalog never arrives.
             Status::PeerLost => self.may_lose_run(span) || self.finds_no_catalog(span),
@@ -52,18 +55,19 @@ impl Harms {
                     || self.awaits_absent_server(span.call_began)
             }
             Status::NoSpace => self.has_too_few(span) && self.any(is_full),
-            Status::Corrupt => self.is_ruinous(),
+            Status::Corrupt => self.exceeds_parity(),
             _ => false,
         }
     }
 
-    /// Whether `failure` says that a rollback lost its attempt, and there was one during the call.
-    /// It can lose a whole job only if no quorum was there to copy that job's record.
-    pub fn excuse_by_rollback(&self, failure: &SheafError, span: Span) -> bool {
+    /// Whether `error` says that a rollback of the catalog lost its attempt, and there was one
+    /// during the call. A rollback can lose a whole job only if no quorum was there to copy that
+    /// job's record.
+    pub fn excuse_by_rollback(&self, error: &SheafError, span: Span) -> bool {
         let is_rolled_back =
-            |since| self.any(|harm| harm.effect == Effect::Outdated && harm.until >= since);
-        failure.message.contains("restored or recovered")
-            && match failure.status {
+            |since| self.any(|fault| fault.effect == Effect::Outdated && fault.until >= since);
+        error.message.contains("restored or recovered")
+            && match error.status {
                 Status::Unavailable => is_rolled_back(span.call_began),
                 Status::PeerLost => self.may_forget_job(span.job_began),
                 _ => false,
@@ -71,7 +75,7 @@ impl Harms {
     }
 
     /// Whether a quorum was lacking between a join at `began` and some rollback. If the catalog was
-    /// outdated already, that is until its recovery.
+    /// outdated already at the join, the time until its recovery counts.
     fn may_forget_job(&self, began: Duration) -> bool {
         let quorums = Quorums::new(&self.cluster, self.cluster.parity);
         let lacks_quorum = |moment| {
@@ -80,7 +84,7 @@ impl Harms {
                 || self.awaits_absent_server_at(&quorums, moment)
         };
         let mut rollbacks = self.all.lock().clone();
-        rollbacks.retain(|harm| harm.effect == Effect::Outdated && harm.until >= began);
+        rollbacks.retain(|fault| fault.effect == Effect::Outdated && fault.until >= began);
         rollbacks.iter().any(|rollback| {
             let end = if rollback.from >= began { rollback.from } else { rollback.until };
             self.onsets(began).filter(|moment| *moment <= end).any(lacks_quorum)
@@ -94,66 +98,73 @@ impl Harms {
             return self.time_allowed_in_folder(span);
         }
         let since = span.call_began;
-        let is_slow = |harm: &Harm| !harm.delay().is_zero() && harm.is_felt(since);
+        let is_slow = |fault: &LoggedFault| !fault.delay().is_zero() && fault.has_effect_at(since);
         let working = if self.domains(is_slow).is_empty() { LONGEST_CALL } else { CEILING };
-        let is_pause = |harm: &Harm| harm.effect == Effect::Paused;
+        let is_pause = |fault: &LoggedFault| fault.effect == Effect::Paused;
         let is_stranded = self.is_ever_short(span, true);
-        let waiting = self.total(since, |harm| harm.site == Site::Catalog).saturating_sub(ELECTION)
-            + self.total(since, |h| span.has(h.site) && is_pause(h)).saturating_sub(PAUSES)
-            + self.total(since, |h| span.has(h.site) && !is_pause(h))
-            + self.total(since, |h| is_stranded && h.lane == Some(span.lane));
+        let waiting =
+            self.total(since, |fault| fault.site == Site::Catalog).saturating_sub(ELECTION)
+                + self.total(since, |h| span.has(h.site) && is_pause(h)).saturating_sub(PAUSES)
+                + self.total(since, |h| span.has(h.site) && !is_pause(h))
+                + self.total(since, |h| is_stranded && h.lane == Some(span.lane));
         let may_fail = [Status::PeerLost, Status::Unavailable].map(|one| self.excuse(one, span));
         (!may_fail.contains(&true)).then_some(working + waiting + *self.queue.lock())
     }
 
-    /// Whether nothing but deaths has come between the job's ranks and the catalog.
+    /// Whether the job's nodes and the catalog have had no fault but the deaths of ranks.
     pub fn has_only_deaths(&self, span: Span) -> bool {
-        let is_death = |harm: &Harm| harm.effect == Effect::Fatal && harm.from > span.job_began;
-        !self.any(|harm| span.is_near(harm.site) && harm.is_felt(span.job_began) && !is_death(harm))
+        let is_death =
+            |fault: &LoggedFault| fault.effect == Effect::Fatal && fault.from > span.job_began;
+        !self.any(|fault| {
+            span.is_near(fault.site) && fault.has_effect_at(span.job_began) && !is_death(fault)
+        })
     }
 
     /// The last moment, up to `now`, at which too few servers were in order to copy a commit.
     pub fn last_without_quorum(&self, now: Duration) -> Option<Duration> {
         let quorums = Quorums::new(&self.cluster, self.cluster.parity);
         let is_missing = |moment: &Duration| {
-            let is_out = |harm: &Harm| {
-                matches!(harm.effect, Effect::Paused | Effect::Impaired | Effect::Full)
-                    && harm.lane.is_none()
-                    && (harm.from..=harm.until).contains(moment)
+            let is_out = |fault: &LoggedFault| {
+                matches!(fault.effect, Effect::Paused | Effect::Impaired | Effect::Full)
+                    && fault.lane.is_none()
+                    && (fault.from..=fault.until).contains(moment)
             };
-            let is_up = |id: &_| !self.any(|harm| harm.site == Site::Server(*id) && is_out(harm));
+            let is_up =
+                |id: &_| !self.any(|fault| fault.site == Site::Server(*id) && is_out(fault));
             quorums.copies(&quorums.servers().filter(is_up).collect()) < Copies::Durable
         };
-        let ends: Vec<_> = self.all.lock().iter().map(|harm| harm.until.min(now)).collect();
+        let ends: Vec<_> = self.all.lock().iter().map(|fault| fault.until.min(now)).collect();
         ends.into_iter().filter(is_missing).max().filter(|_| self.cluster.folder.is_none())
     }
 
     fn may_lose_run(&self, span: Span) -> bool {
-        let is_fatal = |harm: &Harm| matches!(harm.effect, Effect::Fatal | Effect::Severed);
-        self.any(|harm| span.has(harm.site) && is_fatal(harm) && harm.from >= span.job_began)
-            || self.has_silent_node(span, |harm| span.has(harm.site) && self.silences(harm, span))
+        let is_fatal =
+            |fault: &LoggedFault| matches!(fault.effect, Effect::Fatal | Effect::TooLate);
+        self.any(|fault| span.has(fault.site) && is_fatal(fault) && fault.from >= span.job_began)
+            || self
+                .has_silent_node(span, |fault| span.has(fault.site) && self.silences(fault, span))
     }
 
-    /// Whether `harm` counts toward a node's silence. A node without the catalog is silent only if it
+    /// Whether `fault` counts toward a node's silence. A node without the catalog is silent only if it
     /// reaches no server either, since it may then have no way to renew a lease.
-    fn silences(&self, harm: &Harm, span: Span) -> bool {
+    fn silences(&self, fault: &LoggedFault, span: Span) -> bool {
         let has_no_server = |moment| {
             let mut servers = self.cluster.servers.iter().filter(|server| !server.retired);
-            let is_out = |harm: &Harm| harm.is_out_at(moment, Some(span.lane));
+            let is_out = |fault: &LoggedFault| fault.is_out_at(moment, Some(span.lane));
             servers.all(|server| self.any(|h| h.site == Site::Server(server.id) && is_out(h)))
         };
-        harm.effect != Effect::CutFromCatalog
-            || self.onsets(harm.from).filter(|onset| *onset <= harm.until).any(has_no_server)
+        fault.effect != Effect::CutFromCatalog
+            || self.onsets(fault.from).filter(|onset| *onset <= fault.until).any(has_no_server)
     }
 
     fn finds_no_catalog(&self, span: Span) -> bool {
-        span.is_join && self.has_silent_node(span, |harm| span.is_near(harm.site))
+        span.is_join && self.has_silent_node(span, |fault| span.is_near(fault.site))
     }
 
     /// Cuts from the job's own nodes count only if they last for 20 s.
     fn has_too_few(&self, span: Span) -> bool {
-        let is_own = |harm: &Harm| {
-            (span.has(harm.site) && self.silences(harm, span)) || harm.lane == Some(span.lane)
+        let is_own = |fault: &LoggedFault| {
+            (span.has(fault.site) && self.silences(fault, span)) || fault.lane == Some(span.lane)
         };
         self.is_ever_short(span, self.has_silent_node(span, is_own))
     }
@@ -165,8 +176,9 @@ impl Harms {
         let in_service = self.cluster.servers.iter().filter(|server| !server.retired);
         let domains: BTreeSet<_> = in_service.map(|server| &server.failure_domain).collect();
         let is_short_at = |moment: Duration| {
-            let is_out = |harm: &Harm| harm.is_out_at(moment, counts_own_cuts.then_some(span.lane));
-            let is_gone = |site| self.any(|harm| harm.site == site && is_out(harm));
+            let is_out =
+                |fault: &LoggedFault| fault.is_out_at(moment, counts_own_cuts.then_some(span.lane));
+            let is_gone = |site| self.any(|fault| fault.site == site && is_out(fault));
             // A job that runs its own aggregators never lacks one.
             let listed = &self.cluster.aggregators;
             self.domains(is_out).len() > parity.min(domains.len() - parity - 1)
@@ -175,38 +187,43 @@ impl Harms {
         self.onsets(span.call_began).any(is_short_at)
     }
 
-    /// The moments, from `since` on, at which things may have been at their worst.
+    /// The moments, from `since` on, at which a fault began. Only then can things have become
+    /// worse.
     pub(super) fn onsets(&self, since: Duration) -> impl Iterator<Item = Duration> {
-        self.all.lock().iter().map(|harm| harm.from.max(since)).collect::<Vec<_>>().into_iter()
+        self.all.lock().iter().map(|fault| fault.from.max(since)).collect::<Vec<_>>().into_iter()
     }
 
     /// Whether the outages that `pick` picks have lasted for a silence at any one node of the job.
     /// An outage of the catalog counts at every node, and so does any slowing.
-    fn has_silent_node(&self, span: Span, pick: impl Fn(&Harm) -> bool) -> bool {
-        let ends = |harm: &Harm| [Some(harm.site), harm.peer].into_iter().flatten();
+    fn has_silent_node(&self, span: Span, pick: impl Fn(&LoggedFault) -> bool) -> bool {
+        let ends = |fault: &LoggedFault| [Some(fault.site), fault.peer].into_iter().flatten();
         let sites: BTreeSet<_> = self.all.lock().iter().flat_map(ends).collect();
         sites.into_iter().filter(|site| span.is_near(*site)).any(|node| {
-            let is_at_node = |harm: &Harm| {
-                ends(harm).any(|end| end == node || end == Site::Catalog) || !harm.delay().is_zero()
+            let is_at_node = |fault: &LoggedFault| {
+                ends(fault).any(|end| end == node || end == Site::Catalog)
+                    || !fault.delay().is_zero()
             };
-            self.longest_silence(span.job_began, |harm| pick(harm) && is_at_node(harm)) >= SILENCE
+            self.longest_silence(span.job_began, |fault| pick(fault) && is_at_node(fault))
+                >= SILENCE
         })
     }
 
-    /// The longest time, `since` then, that the pauses and cuts which `pick` picks have lasted
-    /// without a break. Where a site is slowed, a round trip is added to each outage, and to each break.
+    /// The longest time after `since` that the pauses and cuts which `pick` picks have lasted
+    /// without a break. Where a site is slowed, a round trip is added to each outage, and to each
+    /// break.
     pub(super) fn longest_silence(
         &self,
         since: Duration,
-        pick: impl Fn(&Harm) -> bool,
+        pick: impl Fn(&LoggedFault) -> bool,
     ) -> Duration {
-        let mut harms = self.all.lock().clone();
-        harms.retain(|harm| pick(harm) && harm.until > since);
-        harms.sort_by_key(|harm| harm.from);
+        let mut faults = self.all.lock().clone();
+        faults.retain(|fault| pick(fault) && fault.until > since);
+        faults.sort_by_key(|fault| fault.from);
         let (mut longest, mut stretch) = (Duration::ZERO, since..since);
-        for outage in harms.iter().filter(|harm| harm.delay().is_zero()) {
-            let slow = harms.iter().filter(|h| h.from <= outage.until && h.is_felt(outage.from));
-            let round_trip = 2 * slow.map(|harm| harm.delay()).max().unwrap_or_default();
+        for outage in faults.iter().filter(|fault| fault.delay().is_zero()) {
+            let slow =
+                faults.iter().filter(|h| h.from <= outage.until && h.has_effect_at(outage.from));
+            let round_trip = 2 * slow.map(|fault| fault.delay()).max().unwrap_or_default();
             if stretch.is_empty() || outage.from > stretch.end + SHORTEST_BREAK + round_trip {
                 stretch.start = outage.from.max(since);
             }
@@ -216,21 +233,21 @@ impl Harms {
         longest
     }
 
-    /// How long, in all, those harms last that `pick` picks and that are felt `since`.
-    pub(super) fn total(&self, since: Duration, pick: impl Fn(&Harm) -> bool) -> Duration {
+    /// The total length of the faults that `pick` picks and that still have an effect at `since`.
+    pub(super) fn total(&self, since: Duration, pick: impl Fn(&LoggedFault) -> bool) -> Duration {
         let all = self.all.lock();
-        let harms = all.iter().filter(|harm| pick(harm) && harm.is_felt(since));
-        harms.map(|harm| harm.until - harm.from).sum()
+        let faults = all.iter().filter(|fault| pick(fault) && fault.has_effect_at(since));
+        faults.map(|fault| fault.until - fault.from).sum()
     }
 }
 
-impl Harm {
-    /// Whether it keeps its site from being used at `moment`. Of the cuts from compute nodes, only
-    /// those from the nodes of `lane` count.
+impl LoggedFault {
+    /// Whether this fault keeps its site from being used at `moment`. Of the cuts from compute
+    /// nodes, only those from the nodes of `lane` count.
     pub(super) fn is_out_at(&self, moment: Duration, lane: Option<usize>) -> bool {
         let is_usable = matches!(self.effect, Effect::Slowed(delay) if delay <= CRAWL);
         let is_noticed = self.lane.is_none() || self.lane == lane;
-        self.from <= moment && self.is_felt(moment) && is_noticed && !is_usable
+        self.from <= moment && self.has_effect_at(moment) && is_noticed && !is_usable
     }
 
     fn delay(&self) -> Duration {

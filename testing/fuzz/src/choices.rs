@@ -11,9 +11,9 @@ use sheaf_core::codec::{decode, encode};
 use sheaf_core::extents::Extents;
 
 #[derive(Clone)]
-pub struct Dice(Bytes);
+pub struct Choices(Bytes);
 
-impl Dice {
+impl Choices {
     pub fn new(input: &[u8]) -> Self {
         Self(Bytes::copy_from_slice(input))
     }
@@ -37,7 +37,7 @@ impl Dice {
         self.0.split_to(count.min(self.0.len()))
     }
 
-    /// Dice of their own, so that how many are thrown does not shift later choices.
+    /// Splits off separate choices, so that how many of them are drawn does not shift later ones.
     pub fn split(&mut self, count: usize) -> Self {
         Self(self.take(count))
     }

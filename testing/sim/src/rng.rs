@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-/// Draws that all follow from one seed.
-pub struct Dice(Mutex<fastrand::Rng>);
+/// A random number generator that all parts of one simulation share.
+pub struct SharedRng(Mutex<fastrand::Rng>);
 
-impl Dice {
+impl SharedRng {
     pub fn new(seed: u64) -> Self {
         Self(Mutex::new(fastrand::Rng::with_seed(sheaf_core::codec::scramble(seed))))
     }
@@ -35,7 +35,7 @@ impl Dice {
         self.within(0..=limit >> shift)
     }
 
-    /// From a thousandth of `limit` up to `limit`, skewed likewise.
+    /// From a thousandth of `limit` up to `limit`, distributed as [`Self::skewed`] is.
     pub fn time(&self, limit: Duration) -> Duration {
         limit * (1 + self.skewed(999) as u32) / 1000
     }

@@ -1,0 +1,131 @@
+//! The course of one simulation: jobs run under faults, the faults heal, and the cluster is
+//! checked.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use sheaf_coordinator::StoreClient;
+use sheaf_core::Cluster;
+use sheaf_net::Host;
+
+use crate::Scenario;
+use crate::after_faults::check_after_faults;
+use crate::faults::FaultInjector;
+use crate::lanes::{LANES, run_drafts, run_lane};
+use crate::pattern::File;
+use crate::phase::Phase;
+use crate::scripted::{
+    dead_aggregators, disk_losses, lost_rebuild, lost_server, no_catalog, no_quorum, outages,
+    paused_rank, recovery, silent_node, stalled_jobs,
+};
+use crate::times::{FOR_EVER, START_UP};
+use crate::world::{Site, Trigger, World};
+
+pub async fn drive(world: Arc<World>, host: Host, scenario: Scenario) {
+    if world.cluster.folder.is_some() {
+        return crate::folder::drive(world, host).await;
+    }
+    let Cluster { servers, aggregators, parity, stripe, keep, .. } = &*world.cluster;
+    let (servers, aggregators, width) = (servers.len(), aggregators.len(), world.cluster.width());
+    tracing::info!(servers, aggregators, width, parity, stripe, keep, "the cluster");
+    world.start_cluster(&host);
+    // `OldDisk` also injects faults while the cluster starts.
+    if scenario != Scenario::OldDisk {
+        host.sleep(START_UP).await;
+    }
+    if host.timeout(FOR_EVER, play(&world, &host, scenario)).await.is_none() {
+        world.report_hang();
+    }
+}
+
+async fn play(world: &Arc<World>, host: &Host, scenario: Scenario) {
+    let rng = &world.rng;
+    let names = rng.pick(&[&["climate"][..], &["climate"], &["climate", "ocean"]]);
+    // Groups that are twice as wide need files that are twice as long.
+    let unit = world.cluster.stripe * if scenario == Scenario::Wide { 2 } else { 1 };
+    let files: Vec<_> = names.iter().map(|name| File::draw(rng, name, unit)).collect();
+    match scenario {
+        Scenario::DiskLosses => return disk_losses::play(world, host, &files[0]).await,
+        Scenario::LostRebuild => return lost_rebuild::play(world, host, &files[0]).await,
+        Scenario::StalledJobs => return stalled_jobs::play(world, host, &files[0]).await,
+        Scenario::DeadAggregators => return dead_aggregators::play(world, host).await,
+        Scenario::PausedRank => return paused_rank::play(world, host).await,
+        Scenario::Recovery | Scenario::Partition | Scenario::OldDisk => {
+            return recovery::play(world, host, scenario).await;
+        }
+        Scenario::LostServer => return lost_server::play(world, host).await,
+        Scenario::SilentNode => return silent_node::play(world, host).await,
+        Scenario::Outages => return outages::play(world).await,
+        Scenario::NoQuorum => return no_quorum::play(world).await,
+        Scenario::NoCatalog => return no_catalog::play(world).await,
+        _ => run_round(world, host, &files, scenario).await,
+    }
+    // What has been repaired must stand up to fresh losses.
+    while !world.fault_log.exceeds_parity() && rng.one_in(8) {
+        world.count("second rounds");
+        run_round(world, host, &files, scenario).await;
+    }
+}
+
+async fn run_round(world: &Arc<World>, host: &Host, files: &[File], scenario: Scenario) {
+    let (rng, injector) = (&world.rng, FaultInjector::new(world));
+    let work = async {
+        let has_drafts = |lane| match scenario {
+            Scenario::Drafts => lane == 0 || rng.one_in(2),
+            Scenario::Retiring | Scenario::Wide => rng.one_in(4),
+            _ => false,
+        };
+        let run = async |lane| match has_drafts(lane) {
+            true => run_drafts(world, lane, files).await,
+            false => run_lane(world, lane, files).await,
+        };
+        let lanes = join_all((0..rng.pick(&[1, 1, 2, 2, LANES])).map(run));
+        tokio::join!(biased; lanes, remove_a_file(world, host, files), borrow_retired_servers(world));
+        // Maintenance goes on working after the jobs, and can be hit by faults as well.
+        host.sleep(rng.time(Duration::from_secs(8))).await;
+        injector.phase.enter(Phase::Ending);
+        host.sleep(Duration::from_secs(rng.pick(&[0, 0, 0, 0, 0, 0, 5, 35]))).await;
+        injector.phase.enter(Phase::Healing);
+    };
+    tokio::join!(biased; injector.run(), work);
+    check_after_faults(world, host, files).await;
+}
+
+/// Sometimes removes a file while the jobs run. That may fail, since the model of the files follows
+/// whatever the catalog does.
+async fn remove_a_file(world: &Arc<World>, host: &Host, files: &[File]) {
+    let World { rng, triggers, cluster, .. } = &**world;
+    let success = host.timeout(Duration::from_secs(5), triggers.wait_for(Trigger::Success, 0));
+    if rng.one_in(8) && success.await.is_some() {
+        host.sleep(rng.time(Duration::from_millis(200))).await;
+        let name = rng.pick(files).key();
+        let removed =
+            StoreClient::new(host, cluster.clone(), world.ledger(host)).remove(&name).await;
+        tracing::info!("removing {name}: {removed:?}");
+    }
+}
+
+/// Puts the retired servers, if there are any, into service for a while.
+async fn borrow_retired_servers(world: &World) {
+    let mut enlarged = (*world.cluster).clone();
+    enlarged.servers.iter_mut().for_each(|server| server.retired = false);
+    if enlarged != *world.cluster {
+        for cluster in [Arc::new(enlarged), world.cluster.clone()] {
+            world.sleep(world.rng.time(Duration::from_secs(4))).await;
+            distribute(world, &cluster).await;
+        }
+    }
+}
+
+/// Copies a cluster file to all machines, each in its own time.
+async fn distribute(world: &World, cluster: &Arc<Cluster>) {
+    let spread = world.rng.time(Duration::from_secs(2));
+    let copy = async |site| {
+        world.sleep(world.rng.time(spread)).await;
+        tracing::info!("{site} gets a new cluster file");
+        world.replace_copy(site, cluster);
+    };
+    let sites = [world.servers(), world.aggregators(), vec![Site::Driver]].concat();
+    join_all(sites.into_iter().map(copy)).await;
+}
