@@ -29,7 +29,7 @@ const MAX_SEGMENT: u64 = 1 << 40;
 pub const MAX_LAYERS: usize = 1 << 20;
 
 /// Where one stripe is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stripe {
     /// The server that holds it.
     pub server: ServerId,
@@ -42,7 +42,7 @@ pub struct Stripe {
 }
 
 /// Data stripes of equal length and their parity, each in a different failure domain.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Group {
     /// Bytes of data.
@@ -66,6 +66,11 @@ impl Group {
     /// How many of the stripes are data.
     pub fn width(&self) -> usize {
         self.length.div_ceil(self.stripe_length.max(1)) as usize
+    }
+
+    /// How many of the stripes are parity.
+    pub fn parity(&self) -> usize {
+        self.stripes.len() - self.width()
     }
 
     /// How many bytes are stored of the stripe at `index`.

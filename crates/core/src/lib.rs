@@ -11,6 +11,7 @@ mod error;
 pub mod extents;
 pub mod fingerprint;
 pub mod folder;
+pub mod hedge;
 mod ids;
 pub mod image;
 pub mod last_seen;

@@ -27,7 +27,9 @@ impl fmt::Display for Piece {
 }
 
 /// The bytes from `start` up to, but without, `end`. Empty unless `start < end`.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(remote = "Self")]
 pub struct ByteRange {
     /// The first byte.

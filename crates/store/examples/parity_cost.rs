@@ -3,7 +3,7 @@
 //! The data is far larger than the caches. Each figure is the best of five passes.
 
 #[allow(dead_code)]
-#[path = "../src/parity.rs"]
+#[path = "../src/servers/parity.rs"]
 mod parity;
 
 use std::hint::black_box;

@@ -223,7 +223,7 @@ pub struct Counters {
 }
 
 /// Why a server did not do as it was asked.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum ServerError {
     /// The epoch has been revoked, or the attempt is not open.
     #[error("the writer has been fenced")]

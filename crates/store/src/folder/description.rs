@@ -1,6 +1,6 @@
 //! `FILE.sheaf.json`: where the named arrays of a flat file are, for programs that do not link Sheaf.
 //!
-//! Two files cannot be replaced at one stroke. So if the arrays change, the description is first
+//! Two files cannot be replaced atomically. So if the arrays change, the description is first
 //! replaced by one that has none, and if only their metadata does, by one that lacks that.
 //! A crash may leave that one, but never one that is wrong.
 

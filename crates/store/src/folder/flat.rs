@@ -109,7 +109,7 @@ impl Folder {
     }
 
     /// Makes sure that the checkpoint which `attempt` saved has durably taken the name of `file`,
-    /// unless it has had it before. The caller vouches that its commit is durable.
+    /// unless it has had it before. The caller must know that its commit is durable.
     pub async fn publish(&self, attempt: AttemptId, file: &FileName) -> Result<(), SheafError> {
         let (files, target) = (&self.files, flat_path(file)?);
         let ([before, after], description) = (staged_descriptions(attempt), description_of(target));
@@ -153,15 +153,15 @@ impl Folder {
         let (staged, description) = (staged_path(attempt), description_of(target));
         // If this only took the staged name away and then died, the save's ranks would see success
         // while the file was still the checkpoint before, and a power cut could bring that name back.
-        self.publish(attempt, file).await.or_else(|failure| match failure.status {
+        self.publish(attempt, file).await.or_else(|error| match error.status {
             Status::Invalid | Status::NoSpace => Ok(()),
-            _ => Err(failure),
+            _ => Err(error),
         })?;
         for path in [&after, &staged, &before, &description, target] {
             // A directory in the place of a file is somebody else's.
-            self.remove(path).await.or_else(|failure| match failure.status {
+            self.remove(path).await.or_else(|error| match error.status {
                 Status::Invalid => Ok(()),
-                _ => Err(failure),
+                _ => Err(error),
             })?;
         }
         let synced = if_present(self.files.sync_dir(parent_dir(target)).await);

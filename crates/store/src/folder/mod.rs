@@ -4,7 +4,7 @@
 //!
 //! - Every attempt writes only in a directory of its own, which only its coordinator makes.
 //! - In `segments`, every grant writes files of its own, and a manifest names only those of grants
-//!   that were accepted. Their writers had finished and synced by then.
+//!   whose results were accepted. Their writers had finished and synced by then.
 //! - In `flat`, all grants of an attempt write one new file, in which each offset has only one
 //!   possible value. Nobody writes a byte that is not in its window.
 
@@ -17,13 +17,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use sheaf_core::folder::{DATA_DIR, Format, attempt_dir, object_path, parse_attempt, parse_object};
+use sheaf_core::folder::{DATA_DIR, attempt_dir, object_path, parse_attempt, parse_object};
 use sheaf_core::{AttemptId, ObjectId, SheafError};
 use sheaf_net::{FileSystem, Host, InjectedBug, if_present};
-
-use self::reader::FolderReader;
-use self::writer::FolderWriter;
-use crate::{SegmentReader, SegmentWriter};
 
 /// The data in a folder. It keeps no state, and clones are cheap.
 #[derive(Clone)]
@@ -37,16 +33,6 @@ impl Folder {
     /// The folder that `host` saves to, if it saves to one.
     pub fn of(host: &Host, stripe: u64) -> Option<Self> {
         host.file_system().map(|files| Self { host: host.clone(), files, stripe })
-    }
-
-    /// A reader of either format.
-    pub fn reader(&self) -> Arc<dyn SegmentReader> {
-        Arc::new(FolderReader::new(self.clone()))
-    }
-
-    /// A writer of `object`, whose attempt has [begun](Self::begin).
-    pub fn writer(&self, object: ObjectId, format: Format) -> Arc<dyn SegmentWriter> {
-        Arc::new(FolderWriter::new(self.clone(), object, format))
     }
 
     /// Makes the directory of an attempt, which the catalog must already have as open.

@@ -1,32 +1,27 @@
 //! Reading from a folder. Whole blocks are read, and each is compared with its checksum.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use sheaf_core::codec::checksum;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::object_path;
 use sheaf_core::image::{Blob, Entry, FileSpan};
 use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
 use sheaf_net::{Buffer, OpenFile, OpenMode};
-use tokio::sync::OnceCell;
 
 use super::Folder;
 use crate::SegmentReader;
+use crate::recently_used::RecentlyUsed;
 
 /// The files that one reader keeps open. Each may take two descriptors.
 const OPEN_FILES: usize = 16;
 
-type Opening = Arc<OnceCell<Arc<dyn OpenFile>>>;
-
-pub struct FolderReader {
+struct FolderReader {
     folder: Folder,
-    /// The most recently used first.
-    open: Mutex<VecDeque<(ObjectId, Opening)>>,
+    open: RecentlyUsed<Arc<dyn OpenFile>>,
     traffic: AtomicU64,
 }
 
@@ -37,20 +32,15 @@ fn blocks_around(stored: &FileSpan, span: ByteRange) -> ByteRange {
     ByteRange::new((span.start / block * block).min(end), end)
 }
 
+impl Folder {
+    /// A reader of either format.
+    pub fn reader(&self) -> Arc<dyn SegmentReader> {
+        let (open, traffic) = (RecentlyUsed::new(OPEN_FILES), AtomicU64::new(0));
+        Arc::new(FolderReader { folder: self.clone(), open, traffic })
+    }
+}
+
 impl FolderReader {
-    pub fn new(folder: Folder) -> Self {
-        Self { folder, open: Mutex::default(), traffic: AtomicU64::new(0) }
-    }
-
-    fn opening(&self, object: ObjectId) -> Opening {
-        let mut open = self.open.lock();
-        let used = open.iter().position(|(id, _)| *id == object).and_then(|at| open.remove(at));
-        let used = used.unwrap_or_else(|| (object, Opening::default()));
-        open.push_front(used.clone());
-        open.truncate(OPEN_FILES);
-        used.1
-    }
-
     /// `extents` are those of the entry that `blob` belongs to, if it belongs to one.
     async fn read(
         &self,
@@ -59,8 +49,9 @@ impl FolderReader {
         span: ByteRange,
         place: Option<Buffer>,
     ) -> Result<Bytes, SheafError> {
-        let foreign = || Status::Corrupt.because("an index names bytes that no folder can have");
-        let Blob::File(stored) = blob else { return Err(foreign()) };
+        let not_in_folder =
+            || Status::Corrupt.because("an index names bytes that no folder can have");
+        let Blob::File(stored) = blob else { return Err(not_in_folder()) };
         let blocks = blocks_around(stored, span);
         let Some(span) = span.intersect(blocks) else { return Ok(Bytes::new()) };
         let places = match (stored.offset, extents) {
@@ -68,7 +59,7 @@ impl FolderReader {
                 [ByteRange::at(offset + blocks.start, blocks.len())].into_iter().collect()
             }
             (None, Some(extents)) => extents.within(extents.unpack(blocks)).collect(),
-            (None, None) => return Err(foreign()),
+            (None, None) => return Err(not_in_folder()),
         };
         let place = place.filter(|_| blocks == span);
         let buffer = place.unwrap_or_else(|| Buffer::new(blocks.len() as usize));
@@ -83,10 +74,9 @@ impl FolderReader {
         places: Extents,
         buffer: Buffer,
     ) -> Result<Bytes, SheafError> {
-        let (files, path, opening) =
-            (&self.folder.files, object_path(object), self.opening(object));
+        let (files, path) = (&self.folder.files, object_path(object));
         let read = async {
-            let file = opening.get_or_try_init(|| files.open(&path, OpenMode::Read)).await?;
+            let file = self.open.get_or_open(object, || files.open(&path, OpenMode::Read)).await?;
             file.read(places, buffer).await
         };
         let buffer = read.await.map_err(files.error("read", &path))?;

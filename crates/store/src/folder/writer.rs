@@ -18,64 +18,66 @@ use super::Folder;
 use crate::SegmentWriter;
 
 /// Checksums in a stripe. A small read fetches one block, and a block takes four bytes of index.
-const BLOCKS_A_STRIPE: u64 = 16;
+const BLOCKS_PER_STRIPE: u64 = 16;
 /// Pages in a stripe. Each blob starts on a page of its own, so that it can be written directly.
-const PAGES_A_STRIPE: u64 = 256;
+const PAGES_PER_STRIPE: u64 = 256;
 
-pub struct FolderWriter {
+struct FolderWriter {
     folder: Folder,
     /// The file that no other writer has. In a flat checkpoint it holds only the index.
-    own: Target,
+    own: LazyFile,
     /// Where the next blob starts in that file.
     end: AtomicU64,
-    image: Option<Target>,
+    /// The image that all writers share, if the format is flat.
+    image: Option<LazyFile>,
 }
 
 /// A file that is opened when it is first written to.
-struct Target {
+struct LazyFile {
     object: ObjectId,
     mode: OpenMode,
     file: OnceCell<Arc<dyn OpenFile>>,
     written: AtomicU64,
 }
 
-impl Target {
+impl LazyFile {
     fn new(object: ObjectId, mode: OpenMode) -> Self {
         Self { object, mode, file: OnceCell::new(), written: AtomicU64::new(0) }
     }
 }
 
-/// A write can be made again from the ranks' buffers, so it never finds anything corrupt.
-fn as_write_failure(failure: SheafError) -> SheafError {
-    match failure.status {
-        Status::Corrupt => Status::Unavailable.because(failure.message),
-        _ => failure,
+/// A file that has vanished during a write is no corruption, because the ranks still have its bytes.
+fn as_write_error(error: SheafError) -> SheafError {
+    match error.status {
+        Status::Corrupt => Status::Unavailable.because(error.message),
+        _ => error,
     }
 }
 
 impl Folder {
+    /// A writer of `object`, whose attempt has [begun](Self::begin).
+    pub fn writer(&self, object: ObjectId, format: Format) -> Arc<dyn SegmentWriter> {
+        let image = LazyFile::new(flat_image(object.attempt), OpenMode::Write);
+        Arc::new(FolderWriter {
+            folder: self.clone(),
+            own: LazyFile::new(object, OpenMode::Create),
+            end: AtomicU64::new(0),
+            image: (format == Format::Flat).then_some(image),
+        })
+    }
+
     /// What an index says of `bytes` in `object`. In a flat image they have no `offset` of their own.
     pub fn blob(&self, object: ObjectId, offset: Option<u64>, bytes: &[u8]) -> Blob {
-        let (length, block) = (bytes.len() as u64, (self.stripe / BLOCKS_A_STRIPE) as u32);
+        let (length, block) = (bytes.len() as u64, (self.stripe / BLOCKS_PER_STRIPE) as u32);
         let checksums = bytes.chunks(block as usize).map(checksum).collect();
         Blob::File(FileSpan { object, offset, length, block, checksums })
     }
 }
 
 impl FolderWriter {
-    pub fn new(folder: Folder, object: ObjectId, format: Format) -> Self {
-        let image = Target::new(flat_image(object.attempt), OpenMode::Write);
-        Self {
-            folder,
-            own: Target::new(object, OpenMode::Create),
-            end: AtomicU64::new(0),
-            image: (format == Format::Flat).then_some(image),
-        }
-    }
-
     async fn write(
         &self,
-        target: &Target,
+        target: &LazyFile,
         places: Extents,
         offset: Option<u64>,
         bytes: Bytes,
@@ -86,19 +88,19 @@ impl FolderWriter {
             let file = target.file.get_or_try_init(|| files.open(&path, target.mode)).await?;
             file.write(places, bytes).await
         };
-        write.await.map_err(files.error("write", &path)).map_err(as_write_failure)?;
+        write.await.map_err(files.error("write", &path)).map_err(as_write_error)?;
         target.written.fetch_add(blob.length(), Relaxed);
         Ok(blob)
     }
 
-    async fn sync(&self, target: Option<&Target>) -> Result<Option<Part>, SheafError> {
+    async fn sync(&self, target: Option<&LazyFile>) -> Result<Option<Part>, SheafError> {
         let Some((target, file)) = target.and_then(|it| Some((it, it.file.get()?))) else {
             return Ok(None);
         };
         let path = object_path(target.object);
         if !self.folder.host.has_bug(InjectedBug::UnsyncedFiles) {
             let synced = file.sync().await.map_err(self.folder.files.error("sync", &path));
-            synced.map_err(as_write_failure)?;
+            synced.map_err(as_write_error)?;
         }
         Ok(Some(Part::in_folder(target.object, target.written.load(Relaxed))))
     }
@@ -111,7 +113,7 @@ impl SegmentWriter for FolderWriter {
     }
 
     async fn put(&self, bytes: Bytes) -> Result<Blob, SheafError> {
-        let (length, page) = (bytes.len() as u64, (self.folder.stripe / PAGES_A_STRIPE).max(1));
+        let (length, page) = (bytes.len() as u64, (self.folder.stripe / PAGES_PER_STRIPE).max(1));
         let offset = self.end.fetch_add(length.next_multiple_of(page), Relaxed);
         let place = [ByteRange::at(offset, length)].into_iter().collect();
         self.write(&self.own, place, Some(offset), bytes).await

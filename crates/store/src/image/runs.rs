@@ -1,4 +1,4 @@
-//! Reading a window that is stored as it is wanted, so that it need not be painted.
+//! Reading a window that is stored as it is wanted, so that it need not be copied.
 //!
 //! That is the usual case in a restart: the window is a few *runs*, each of which is consecutive
 //! bytes of one entry. Their stripes can be passed on as they arrive, or received into their places.
@@ -9,13 +9,13 @@ use sheaf_core::extents::Extents;
 use sheaf_core::{ByteRange, SheafError};
 use sheaf_net::{Budget, Buffer, Permit};
 
-use super::{Image, Stroke, meeting, slices_meeting};
+use super::{EntryRange, Image, meeting, slices_meeting};
 
-/// A window of more runs than this is painted, since all its runs would be fetched at once.
+/// A window of more runs than this is copied instead, since all its runs would be fetched at once.
 const MAX_RUNS: usize = 8;
 
 struct Run {
-    stroke: Stroke,
+    part: EntryRange,
     /// Which of the entry's data it is.
     span: ByteRange,
     /// Where in the window it starts.
@@ -23,7 +23,7 @@ struct Run {
 }
 
 impl Image {
-    /// The `wanted` bytes in order, and the room that they take, unless they have to be painted.
+    /// The `wanted` bytes in order, and the room that they take, unless they are not a few runs.
     ///
     /// They are received into their places in `window` if that is possible. If any chunk lies
     /// elsewhere, or this fails, a late answer may still be written to `window`.
@@ -34,7 +34,7 @@ impl Image {
         memory: &Budget,
     ) -> Result<Option<(Vec<Bytes>, Permit)>, SheafError> {
         let Some(runs) = self.runs(wanted).await? else { return Ok(None) };
-        let room = |run: &Run| self.reader.footprint(&run.stroke.entry().data, run.span);
+        let room = |run: &Run| self.reader.footprint(&run.part.entry().data, run.span);
         let permit = memory.reserve(runs.iter().map(room).sum()).await;
         let place_of = |run: &Run| {
             let place = ByteRange::at(run.position, run.span.len());
@@ -42,7 +42,7 @@ impl Image {
         };
         let reads = runs
             .iter()
-            .map(|run| self.reader.read_entry(run.stroke.entry(), run.span, place_of(run)));
+            .map(|run| self.reader.read_entry(run.part.entry(), run.span, place_of(run)));
         Ok(Some((try_join_all(reads).await?.concat(), permit)))
     }
 
@@ -55,8 +55,8 @@ impl Image {
                 for index in meeting(&entries, slice.range) {
                     let hull = entries[index].extents.hull();
                     let range = hull.intersect(slice.range).unwrap_or_default();
-                    let stroke = Stroke { entries: entries.clone(), index, range };
-                    if !stroke.add_to(&mut runs, wanted) {
+                    let part = EntryRange { entries: entries.clone(), index, range };
+                    if !part.add_to(&mut runs, wanted) {
                         return Ok(None);
                     }
                 }
@@ -68,7 +68,7 @@ impl Image {
     }
 }
 
-impl Stroke {
+impl EntryRange {
     /// Adds its run, if it has any of `wanted`. Fails if what it has is not one run.
     fn add_to(self, runs: &mut Vec<Run>, wanted: &Extents) -> bool {
         let mut copies = self.copies(wanted, wanted);
@@ -78,7 +78,7 @@ impl Stroke {
         });
         drop(copies);
         let Some(length) = length else { return false };
-        runs.push(Run { stroke: self, span: ByteRange::at(start, length), position });
+        runs.push(Run { part: self, span: ByteRange::at(start, length), position });
         runs.len() <= MAX_RUNS
     }
 }

@@ -1,4 +1,4 @@
-//! Giving a segment its full redundancy back.
+//! Rebuilding the lost stripes of a segment on other servers, so that it has all its parity again.
 
 use std::sync::Arc;
 
@@ -7,9 +7,10 @@ use sheaf_core::image::{Blob, Group, LostParts, Segment, Stripe};
 use sheaf_core::{ByteRange, SheafError};
 use sheaf_net::{Budget, Buffer};
 
-use crate::group::GroupRead;
-use crate::parity::Summed;
-use crate::{Reader, SegmentReader, SegmentWriter, Writer};
+use super::parity::ChecksummedStripe;
+use super::reader::{Reader, RebuildMemory, data_ranges};
+use super::writer::Writer;
+use crate::{SegmentReader, SegmentWriter};
 
 /// A segment with the same bytes as `segment`, that uses none of the `lost` parts.
 pub async fn rebuild_segment(
@@ -23,10 +24,10 @@ pub async fn rebuild_segment(
     const AT_ONCE: usize = 8;
     let mut entries = reader.entries(segment).await?;
     let blobs = entries.iter_mut().map(|entry| &mut entry.data);
-    let harmed = blobs.filter(|blob| blob.stripes().any(|stripe| is_lost(stripe, lost)));
-    let mends = stream::iter(harmed.map(Ok).collect::<Vec<_>>());
-    mends
-        .try_for_each_concurrent(AT_ONCE, |blob| mend_blob(blob, lost, reader, writer, memory))
+    let damaged = blobs.filter(|blob| blob.stripes().any(|stripe| is_lost(stripe, lost)));
+    let to_rebuild = stream::iter(damaged.map(Ok).collect::<Vec<_>>());
+    to_rebuild
+        .try_for_each_concurrent(AT_ONCE, |blob| rebuild_blob(blob, lost, reader, writer, memory))
         .await?;
     writer.finish(&entries, &segment.parts).await
 }
@@ -35,7 +36,7 @@ fn is_lost(stripe: &Stripe, lost: &LostParts) -> bool {
     lost.contains(&(stripe.server, stripe.object))
 }
 
-async fn mend_blob(
+async fn rebuild_blob(
     blob: &mut Blob,
     lost: &LostParts,
     reader: &Reader,
@@ -48,9 +49,9 @@ async fn mend_blob(
         // A rebuild reads at most the whole group, and has two stripes of its own.
         let room = stripe * (group.stripes.len() + 2);
         let permit = memory.reserve(room).await;
-        let mended = replace_lost_stripes(group, lost, reader, writer).await?;
+        let rebuilt = replace_lost_stripes(group, lost, reader, writer).await?;
         drop(permit);
-        match mended {
+        match rebuilt {
             Some(group) => groups.push(group),
             None => {
                 let _permit = memory.reserve(room + group.length as usize).await;
@@ -76,8 +77,9 @@ async fn replace_lost_stripes(
         return Ok(None);
     }
     let wanted = gone.iter().map(|&index| (index, ByteRange::at(0, group.stored_length(index))));
-    let stripes = GroupRead::new(reader, group).stripes(wanted.collect()).await?;
-    let stripes: Vec<_> = stripes.into_iter().map(Summed::new).collect();
+    let wanted: Vec<_> = wanted.collect();
+    let stripes = reader.read_group(group, &wanted, None, RebuildMemory::Reserved).await?;
+    let stripes: Vec<_> = stripes.into_iter().map(ChecksummedStripe::new).collect();
     let Some(placed) = writer.place(&stripes, beside).await? else { return Ok(None) };
     let mut group = group.clone();
     gone.into_iter().zip(placed).for_each(|(index, stripe)| group.stripes[index] = stripe);
@@ -90,7 +92,7 @@ async fn regroup(
     reader: &Reader,
     writer: &Writer,
 ) -> Result<Vec<Group>, SheafError> {
-    let all = ByteRange::at(0, group.length.into());
-    let data = GroupRead::new(reader, group).data(all).await?.concat();
+    let all = data_ranges(group, ByteRange::at(0, group.length.into()));
+    let data = reader.read_group(group, &all, None, RebuildMemory::Reserved).await?.concat();
     writer.put_groups(data.into()).await
 }

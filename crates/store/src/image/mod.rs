@@ -1,7 +1,7 @@
 //! Finding the bytes of a file among the layers of a manifest.
 //!
-//! A window is *painted*: each layer in turn, the oldest first, copies what it has over what is
-//! there. Nothing is built that grows with the number of pieces.
+//! To fill a window, each layer in turn, the oldest first, copies its bytes over what is there.
+//! So nothing is built that grows with the number of pieces.
 
 mod runs;
 
@@ -12,14 +12,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Manifest, Segment, Slice, bands, slices_within};
-use sheaf_core::{ByteRange, ObjectId, SheafError, Status};
+use sheaf_core::{ByteRange, SheafError, Status};
 use sheaf_net::{Budget, Permit};
-use tokio::sync::OnceCell;
 
 use crate::SegmentReader;
+use crate::recently_used::RecentlyUsed;
 
 type Entries = Arc<Vec<Entry>>;
 
@@ -30,28 +29,27 @@ pub struct Image {
     manifest: Manifest,
     /// From the image's first byte to its last. Entries outside this are not kept.
     hull: ByteRange,
-    /// How many indexes are kept: about two for each segment that can meet one window.
-    capacity: usize,
-    /// The indexes that were last used.
-    recent: Mutex<VecDeque<(ObjectId, Arc<OnceCell<Entries>>)>>,
+    /// The indexes that were last used: about two for each segment that can meet one window.
+    indexes: RecentlyUsed<Entries>,
 }
 
-/// What one entry adds to a window.
-struct Stroke {
+/// One entry of an index, within the range of the slice that names it.
+struct EntryRange {
     entries: Entries,
     index: usize,
     /// The range of the file in which it counts.
     range: ByteRange,
 }
 
-/// A window that is cleared only where painting passes it by.
-struct Canvas<'a> {
+/// A window that is being filled. To save time, only the gaps between copies are zeroed.
+struct Output<'a> {
     window: &'a mut [u8],
-    /// From here on it still holds whatever its last user left.
+    /// From here on the window still holds whatever its last user left in it.
     ready: usize,
 }
 
-impl Canvas<'_> {
+impl Output<'_> {
+    /// The bytes in `range`, for the caller to overwrite.
     fn claim(&mut self, range: ByteRange) -> &mut [u8] {
         let range = range.indices();
         self.window[self.ready.min(range.start)..range.start].fill(0);
@@ -71,8 +69,7 @@ impl Image {
             reader,
             manifest,
             hull: hull.unwrap_or_default(),
-            capacity,
-            recent: Mutex::default(),
+            indexes: RecentlyUsed::new(capacity),
         }
     }
 
@@ -82,24 +79,15 @@ impl Image {
     }
 
     async fn entries(&self, segment: &Segment) -> Result<Entries, SheafError> {
-        let cell = {
-            let mut recent = self.recent.lock();
-            let position = recent.iter().position(|(id, _)| *id == segment.id);
-            let used = position.and_then(|position| recent.remove(position));
-            let used = used.unwrap_or_else(|| (segment.id, Arc::default()));
-            recent.push_front(used.clone());
-            recent.truncate(self.capacity);
-            used.1
-        };
         let read = async || {
             let mut entries = self.reader.entries(segment).await?;
             Ok(Arc::new(Vec::from_iter(entries.drain(meeting(&entries, self.hull)))))
         };
-        cell.get_or_try_init(read).await.cloned()
+        self.indexes.get_or_open(segment.id, read).await
     }
 
-    /// About the first `limit` extents that a layer has in `range`, and up to where that is all it
-    /// has.
+    /// About the first `limit` extents that a layer has in `range`, and the offset up to which that
+    /// list is complete.
     pub async fn list(
         &self,
         layer: usize,
@@ -176,9 +164,9 @@ impl Image {
         window: &mut [u8],
         memory: &Budget,
     ) -> Result<(), SheafError> {
-        let mut canvas = Canvas { window, ready: 0 };
-        self.paint_on(&mut canvas, wanted, wanted, memory).await?;
-        canvas.window[canvas.ready..].fill(0);
+        let mut target = Output { window, ready: 0 };
+        self.copy_layers(&mut target, wanted, wanted, memory).await?;
+        target.window[target.ready..].fill(0);
         Ok(())
     }
 
@@ -191,12 +179,12 @@ impl Image {
         window: &mut [u8],
         memory: &Budget,
     ) -> Result<(), SheafError> {
-        self.paint_on(&mut Canvas { ready: window.len(), window }, wanted, layout, memory).await
+        self.copy_layers(&mut Output { ready: window.len(), window }, wanted, layout, memory).await
     }
 
-    async fn paint_on(
+    async fn copy_layers(
         &self,
-        canvas: &mut Canvas<'_>,
+        target: &mut Output<'_>,
         wanted: &Extents,
         layout: &Extents,
         memory: &Budget,
@@ -205,9 +193,9 @@ impl Image {
         let firsts = self.manifest.layers.iter().flat_map(|layer| first_band(layer));
         self.open_indexes(firsts.filter(|slice| has_any(slice, wanted)).collect()).await?;
         let mut fetching = FuturesOrdered::new();
-        let mut apply = |(stroke, mut chunks): (Stroke, Chunks)| {
-            for (length, from, to) in stroke.copies(wanted, layout) {
-                chunks.copy(from, canvas.claim(ByteRange::at(to, length)));
+        let mut apply = |(part, mut chunks): (EntryRange, Chunks)| {
+            for (length, from, to) in part.copies(wanted, layout) {
+                chunks.copy(from, target.claim(ByteRange::at(to, length)));
             }
         };
         for layer in self.manifest.layers.iter().rev() {
@@ -218,12 +206,12 @@ impl Image {
                 for index in meeting(&entries, slice.range) {
                     let range =
                         entries[index].extents.hull().intersect(slice.range).unwrap_or_default();
-                    let stroke = Stroke { entries: entries.clone(), index, range };
-                    let Some(span) = stroke.span(wanted, layout) else { continue };
+                    let part = EntryRange { entries: entries.clone(), index, range };
+                    let Some(span) = part.span(wanted, layout) else { continue };
                     let room = self.reader.footprint(&entries[index].data, span);
                     let room = memory.reserve(room.max(self.reader.stripe() as usize / 4));
                     let permit = meanwhile(room, &mut fetching, &mut apply).await?;
-                    fetching.push_back(self.fetch(stroke, span, permit));
+                    fetching.push_back(self.fetch(part, span, permit));
                 }
             }
         }
@@ -242,12 +230,12 @@ impl Image {
 
     async fn fetch(
         &self,
-        stroke: Stroke,
+        part: EntryRange,
         span: ByteRange,
         permit: Permit,
-    ) -> Result<(Stroke, Chunks), SheafError> {
-        let chunks = self.reader.read_entry(stroke.entry(), span, None).await?;
-        Ok((stroke, Chunks { chunks: chunks.into(), start: span.start, _permit: permit }))
+    ) -> Result<(EntryRange, Chunks), SheafError> {
+        let chunks = self.reader.read_entry(part.entry(), span, None).await?;
+        Ok((part, Chunks { chunks: chunks.into(), start: span.start, _permit: permit }))
     }
 }
 
@@ -291,7 +279,7 @@ fn meeting(entries: &[Entry], range: ByteRange) -> std::ops::Range<usize> {
     first..entries.partition_point(|entry| entry.extents.hull().start < range.end).max(first)
 }
 
-impl Stroke {
+impl EntryRange {
     fn entry(&self) -> &Entry {
         &self.entries[self.index]
     }

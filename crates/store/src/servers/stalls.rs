@@ -45,7 +45,8 @@ impl Stalls {
             || (stall >= timeouts::hung_disk(&self.cluster) && !self.are_many_stalling(now))
     }
 
-    /// More than one failure domain beyond parity, or so many that the rest cannot hold a group.
+    /// Whether the failure domains that have stalled recently outnumber the parity stripes by more
+    /// than one, or are so many that the rest cannot hold a group.
     fn are_many_stalling(&self, now: Duration) -> bool {
         let memory = timeouts::stall_memory(&self.cluster);
         let (mut stalling, mut working) = (BTreeSet::new(), BTreeSet::new());

@@ -2,7 +2,7 @@
 //! is the sum of 2^i times data stripe i, in the field GF(2^8).
 //!
 //! A stripe that is shorter than the others counts as padded with zeros. Each byte of parity depends
-//! only on the bytes at the same offset, so any band of a stripe can be rebuilt by itself.
+//! only on the bytes at the same offset, so any range of a stripe can be rebuilt by itself.
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
@@ -15,18 +15,18 @@ const BLOCK: usize = 8 << 10;
 
 /// A stripe and its checksum, which serves both the index and the transport.
 #[derive(Clone)]
-pub struct Summed {
+pub struct ChecksummedStripe {
     pub bytes: Bytes,
     pub checksum: u32,
 }
 
-impl Summed {
+impl ChecksummedStripe {
     pub fn new(bytes: Bytes) -> Self {
         Self { checksum: checksum(&bytes), bytes }
     }
 }
 
-/// The shape of a group, or of a band of one.
+/// The shape of a group, or of the same range of each of its stripes.
 #[derive(Debug, Clone, Copy)]
 pub struct Shape {
     pub width: usize,
@@ -37,14 +37,16 @@ pub struct Shape {
 impl Shape {
     /// The stripes of `data`, and then their parity. A group is larger than a core's cache, so
     /// parity and checksums are made in one pass.
-    pub fn complete(self, mut data: Vec<Bytes>) -> Vec<Summed> {
+    pub fn complete(self, mut data: Vec<Bytes>) -> Vec<ChecksummedStripe> {
         let mut digests = vec![Digest::new(CrcAlgorithm::Crc32Iscsi); self.width + self.parity];
         let visit = |stripe: usize, block: &[u8]| digests[stripe].update(block);
         let (p, q) = self.encode(&data, self.parity == 2, visit);
         data.extend([p].into_iter().chain(q).map(Buffer::freeze));
-        let summed =
-            |(bytes, digest): (_, Digest)| Summed { bytes, checksum: digest.finalize() as u32 };
-        data.into_iter().zip(digests).map(summed).collect()
+        let with_checksum = |(bytes, digest): (_, Digest)| ChecksummedStripe {
+            bytes,
+            checksum: digest.finalize() as u32,
+        };
+        data.into_iter().zip(digests).map(with_checksum).collect()
     }
 
     /// The stripe at `target`, from any `width` others with their places.
@@ -54,7 +56,7 @@ impl Shape {
         let unread = (0..q_at).find(|at| *at != target && stripe(*at).is_none()).unwrap_or(q_at);
         let data: Vec<_> = (0..p_at).map(|at| stripe(at).cloned().unwrap_or_default()).collect();
 
-        // What the known stripes leave over of P and Q is due to the two that are not known.
+        // Once the known stripes are subtracted from P and Q, the rest is due to the two unknown ones.
         let (mut p, q) = self.encode(&data, unread != q_at, |_, _| ());
         stripe(p_at).inspect(|stored| add(&mut p, stored));
         let Some(mut q) = q else { return p.freeze() };
@@ -185,12 +187,12 @@ mod tests {
 
     proptest! {
         #[test]
-        fn any_band_of_any_stripe_is_rebuilt_from_any_others(
+        fn any_range_of_any_stripe_is_rebuilt_from_any_others(
             data in prop::collection::vec(any::<u8>(), 1..2000),
             width in 1..=16usize,
             parity in 1..=2usize,
             lost in prop::sample::subsequence((0..18usize).collect::<Vec<_>>(), 2).prop_shuffle(),
-            (start, length_of_band) in (0..2000usize, 1..200usize),
+            (start, range_length) in (0..2000usize, 1..200usize),
         ) {
             let length = data.len().div_ceil(width).next_multiple_of(2);
             let stripes: Vec<_> = data.chunks(length).map(Bytes::copy_from_slice).collect();
@@ -198,14 +200,14 @@ mod tests {
             let stripes: Vec<_> = shape.complete(stripes).into_iter().map(|one| one.bytes).collect();
 
             let start = start % length;
-            let end = (start + length_of_band).min(length);
-            let band = |stripe: &Bytes| stripe.slice(start.min(stripe.len())..end.min(stripe.len()));
+            let end = (start + range_length).min(length);
+            let cut = |stripe: &Bytes| stripe.slice(start.min(stripe.len())..end.min(stripe.len()));
             let lost: Vec<_> = lost[..parity].iter().map(|index| index % stripes.len()).collect();
-            let others = stripes.iter().map(band).enumerate().filter(|(at, _)| !lost.contains(at));
+            let others = stripes.iter().map(cut).enumerate().filter(|(at, _)| !lost.contains(at));
             let others: Vec<_> = others.take(shape.width).collect();
 
             let shape = Shape { length: end - start, ..shape };
-            let mut expected = band(&stripes[lost[0]]).to_vec();
+            let mut expected = cut(&stripes[lost[0]]).to_vec();
             expected.resize(shape.length, 0);
             prop_assert_eq!(shape.rebuild(lost[0], &others), expected);
         }

@@ -1,6 +1,6 @@
 //! One server, as its clients reach it. Every request to a server goes through here.
 //!
-//! - Every request has a deadline, from [`crate::limits`].
+//! - Every request has a deadline, from [`timeouts`].
 //! - A server whose disk has hung counts as down, like one that is silent, until it reports that
 //!   the disk works again. [`Stalls`] decides when a disk has hung.
 //! - A request that is late or abandoned starts a monitor, which probes the server for as long as
@@ -18,7 +18,7 @@ use sheaf_core::message::server::Probe;
 use sheaf_core::{Cluster, ServerId, timeouts};
 use sheaf_net::{Bulk, Host, LinkError, Peer};
 
-use crate::stalls::Stalls;
+use super::stalls::Stalls;
 
 /// A storage server that may come and go, and whose disk may hang.
 pub struct Remote {
@@ -35,7 +35,7 @@ pub struct Remote {
 
 impl Remote {
     /// Server `id`, to which `peer` makes links. All servers of a cluster share `stalls`.
-    pub(crate) fn new(
+    pub(super) fn new(
         host: &Host,
         cluster: &Arc<Cluster>,
         id: ServerId,
@@ -83,7 +83,7 @@ impl Remote {
     }
 
     /// If it seems down only because a connection broke, gives a new one a moment to be made.
-    pub(crate) async fn reconnect(&self) {
+    pub(super) async fn reconnect(&self) {
         if matches!(self.last_error(), Some(LinkError::Broken(_))) {
             self.host.timeout(timeouts::server_reconnect(&self.cluster), self.peer.link()).await;
         }
@@ -110,8 +110,8 @@ impl Remote {
     /// Completes when a request has waited long enough. A server whose disk is known to have hung
     /// is asked only as a last resort, and part of that disk may still work. So the request still
     /// gets as long as it would with a silent server.
-    async fn give_up(&self, deadline: u32) -> LinkError {
-        for ticks in 1..=deadline {
+    async fn give_up(&self, deadline_ticks: u32) -> LinkError {
+        for ticks in 1..=deadline_ticks {
             self.host.sleep(timeouts::request_tick(&self.cluster)).await;
             if ticks >= timeouts::TICKS_BEFORE_PROBING {
                 self.monitor(Duration::ZERO);
@@ -122,14 +122,12 @@ impl Remote {
                 return error;
             }
         }
-        LinkError::Overdue(format!(
-            "no answer within {:?}",
-            timeouts::request_tick(&self.cluster) * deadline
-        ))
+        let waited = timeouts::request_tick(&self.cluster) * deadline_ticks;
+        LinkError::Overdue(format!("no answer within {waited:?}"))
     }
 
     /// Takes the stall that the server has reported to someone's probe.
-    pub(crate) fn note_stall(&self, stall: Duration) {
+    pub(super) fn note_stall(&self, stall: Duration) {
         let tick = timeouts::request_tick(&self.cluster);
         self.stalls.lock().report(self.id, stall, self.host.now());
         if stall >= tick {
@@ -155,7 +153,7 @@ impl Remote {
         self.host.spawn(monitor.boxed());
     }
 
-    /// Probes once, and says when to do so again. Otherwise the monitor has ended.
+    /// Probes once. Gives the time until the next probe, or `None` if the stall is over.
     async fn check_disk(&self, was_hung: &mut bool) -> Option<Duration> {
         if let Some(stall) = self.probe().await {
             self.note_stall(stall);
@@ -204,8 +202,8 @@ struct MonitorOnDrop<'a>(Option<&'a Remote>);
 impl Drop for MonitorOnDrop<'_> {
     fn drop(&mut self) {
         if let Some(remote) = self.0 {
-            remote
-                .monitor(timeouts::request_tick(&remote.cluster) * timeouts::TICKS_BEFORE_PROBING);
+            let tick = timeouts::request_tick(&remote.cluster);
+            remote.monitor(tick * timeouts::TICKS_BEFORE_PROBING);
         }
     }
 }

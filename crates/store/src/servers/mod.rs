@@ -1,4 +1,12 @@
-//! One process's links to all the servers, and the questions that go to all of them at once.
+//! The backend of storage servers: one process's links to them, and the requests that go to many of
+//! them at once.
+
+mod parity;
+mod reader;
+mod rebuild;
+mod remote;
+mod stalls;
+mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,24 +29,28 @@ use sheaf_core::quorum::{Copies, Quorums};
 use sheaf_core::{AttemptId, Cluster, Epoch, ObjectId, ServerId, SheafError, Status, timeouts};
 use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
-use crate::Remote;
-use crate::stalls::Stalls;
+pub use self::reader::Reader;
+pub use self::rebuild::rebuild_segment;
+pub use self::remote::Remote;
+use self::stalls::Stalls;
+pub use self::writer::Writer;
 
-/// Enough to rebuild in six whole groups at a time.
+/// Memory, in stripes, with which reads of six whole groups can rebuild at the same time.
 const REBUILDING_STRIPES: usize = 24;
 
-/// Parts that were not vouched for, with the server's reason if it answered at all.
+/// Parts that their servers did not confirm, each with the server's error if it answered at all.
 pub type UnconfirmedParts = BTreeMap<(ServerId, ObjectId), Option<ServerError>>;
 
 /// The storage servers of a cluster, as one process sees them.
 pub struct Servers {
-    pub(crate) host: Host,
-    pub(crate) cluster: Arc<Cluster>,
-    pub(crate) placement: Mutex<Placement>,
+    host: Host,
+    cluster: Arc<Cluster>,
+    placement: Mutex<Placement>,
     /// The name under which this process takes locks.
-    pub(crate) client: u64,
-    /// Room for the stripes that reads fetch only to rebuild others. It is taken after any other.
-    pub(crate) rebuilding: Budget,
+    client: u64,
+    /// Memory for the stripes that reads fetch only to rebuild others. To avoid deadlock, whoever
+    /// holds some waits for no other budget.
+    rebuilding: Budget,
     peers: BTreeMap<ServerId, Arc<Remote>>,
 }
 
@@ -68,7 +80,7 @@ impl Servers {
         &self.cluster
     }
 
-    /// One of them.
+    /// The server with this id.
     pub fn peer(&self, id: ServerId) -> Result<&Remote, LinkError> {
         let unknown = || LinkError::Broken(format!("the cluster file has no server {id}"));
         self.peers.get(&id).map(Arc::as_ref).ok_or_else(unknown)
@@ -79,18 +91,18 @@ impl Servers {
         self.peer(id).map_or(true, Remote::is_down)
     }
 
-    /// All those that are down.
+    /// The servers that are down.
     pub fn down(&self) -> BTreeSet<ServerId> {
         self.peers.keys().copied().filter(|id| self.is_down(*id)).collect()
     }
 
-    /// Adds to a failure for want of servers what is wrong with the first that is down.
-    pub fn explain(&self, failure: SheafError) -> SheafError {
+    /// If `error` says that too few servers are available, adds why the first of them is down.
+    pub fn explain(&self, error: SheafError) -> SheafError {
         match self.peers.iter().find_map(|(id, peer)| Some((id, peer.last_error()?))) {
-            Some((id, why)) if failure.status == Status::Unavailable => {
-                failure.status.because(format!("{failure} (server {id} is down: {why})"))
+            Some((id, why)) if error.status == Status::Unavailable => {
+                error.status.because(format!("{error} (server {id} is down: {why})"))
             }
-            _ => failure,
+            _ => error,
         }
     }
 
@@ -152,7 +164,7 @@ impl Servers {
     /// passed, the `needed` copies will do. `parity` is the catalog's, if it has one yet.
     ///
     /// Also gives the positions of the servers that have gone further and, without a quorum, of
-    /// those that answer but did not vouch.
+    /// those that answer but did not confirm.
     pub async fn replicate(
         &self,
         request: Replicate,
@@ -179,12 +191,12 @@ impl Servers {
             () = enough => {}
         }
         let copies = copies.read(|copies| *copies);
-        let doubters = quorums
+        let behind = quorums
             .servers()
             .filter(|id| copies < Copies::Quorum && !holders.contains(id) && !self.is_down(*id));
         let position =
             async |id| Some(self.host.timeout(limit / 2, self.ask(id, Probe)).await??.position);
-        let positions: Vec<_> = doubters.map(position).collect();
+        let positions: Vec<_> = behind.map(position).collect();
         (copies, join_all(positions).await.into_iter().flatten().chain(further).collect())
     }
 
@@ -210,9 +222,9 @@ impl Servers {
         self.host.timeout(timeouts::fence_lease(&self.cluster), told).await;
     }
 
-    /// Makes `parts` durable, but for those that it returns.
+    /// Makes `parts` durable. Returns the parts for which that failed.
     pub async fn seal(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
-        self.vouch(parts, Seal).await
+        self.check(parts, Seal).await
     }
 
     /// As [`Self::seal`], but gives each server's answer as it comes.
@@ -220,54 +232,56 @@ impl Servers {
         &self,
         parts: impl Iterator<Item = Part>,
     ) -> impl Stream<Item = (ServerId, UnconfirmedParts)> + Unpin {
-        let seal = |(server, parts)| self.vouch_on(server, parts, &Seal).map(move |l| (server, l));
+        let seal = |(server, parts)| self.check_on(server, parts, &Seal).map(move |l| (server, l));
         by_server(parts).into_iter().map(seal).collect::<FuturesUnordered<_>>()
     }
 
-    /// Has each server confirm afresh that it holds its `parts`, but for those that it returns.
+    /// Has each server confirm afresh that it holds its `parts`. Returns the parts for which that failed.
     pub async fn confirm(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
-        self.vouch(parts, Confirm).await
+        self.check(parts, Confirm).await
     }
 
     /// Has each server read its `parts` against their checksums, and returns those that fail.
     pub async fn scrub(&self, parts: impl Iterator<Item = Part>) -> UnconfirmedParts {
         let scrub = |parts: Vec<Part>| Scrub(parts.iter().map(|part| part.object).collect());
-        self.vouch(parts, scrub).await
+        self.check(parts, scrub).await
     }
 
-    async fn vouch<R: Request<Reply = PartErrors>>(
+    /// Sends each server a `request` about its `parts`, and gives those that it does not confirm.
+    async fn check<R: Request<Reply = PartErrors>>(
         &self,
         parts: impl Iterator<Item = Part>,
         request: impl Fn(Vec<Part>) -> R,
     ) -> UnconfirmedParts {
-        let ask = |(server, parts)| self.vouch_on(server, parts, &request);
+        let ask = |(server, parts)| self.check_on(server, parts, &request);
         let asked: Vec<_> = by_server(parts).into_iter().map(ask).collect();
         join_all(asked).await.into_iter().flatten().collect()
     }
 
-    /// One batch at a time, so that neither a server's memory nor a deadline limits the parts.
-    async fn vouch_on<R: Request<Reply = PartErrors>>(
+    /// Sends one batch at a time, so that neither the server's memory nor a request's deadline
+    /// limits the number of parts.
+    async fn check_on<R: Request<Reply = PartErrors>>(
         &self,
         server: ServerId,
         parts: Vec<Part>,
         request: &impl Fn(Vec<Part>) -> R,
     ) -> UnconfirmedParts {
-        let mut lacking = UnconfirmedParts::new();
+        let mut unconfirmed = UnconfirmedParts::new();
         for batch in parts.chunks(MAX_BATCH) {
-            lacking.extend(self.vouch_for_batch(server, batch, request(batch.to_vec())).await);
+            unconfirmed.extend(self.check_batch(server, batch, request(batch.to_vec())).await);
         }
-        lacking
+        unconfirmed
     }
 
-    async fn vouch_for_batch<R: Request<Reply = PartErrors>>(
+    async fn check_batch<R: Request<Reply = PartErrors>>(
         &self,
         server: ServerId,
         batch: &[Part],
         request: R,
     ) -> UnconfirmedParts {
         match self.ask(server, request).await {
-            Some(PartErrors(refused)) => {
-                refused.into_iter().map(|(object, why)| ((server, object), Some(why))).collect()
+            Some(PartErrors(errors)) => {
+                errors.into_iter().map(|(object, why)| ((server, object), Some(why))).collect()
             }
             None => batch.iter().map(|part| ((server, part.object), None)).collect(),
         }

@@ -1,13 +1,11 @@
-//! Bytes become stripes with parity.
+//! Writing to servers: bytes become stripes with parity.
 //!
-//! Every stripe is placed by itself, written once from its start, and never touched again. One
-//! that is refused, or is much slower than the rest of its group, is written to another server;
-//! whichever copy is answered first is the one that the group names.
+//! Every stripe is placed by itself, written once from its start, and never touched again.
+//! [`GroupWrite`] decides when a stripe is written to a second server.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,16 +13,19 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use sheaf_core::hedge::{GroupWrite, WriteAction};
 use sheaf_core::image::{Blob, Group, Part, Stripe};
 use sheaf_core::message::server::{ServerError, Write};
 use sheaf_core::placement::Ticket;
 use sheaf_core::{Boot, ObjectId, ServerId, SheafError, Status, timeouts};
 use sheaf_net::Bulk;
 
-use crate::parity::{Shape, Summed};
-use crate::{SegmentWriter, Servers};
+use super::Servers;
+use super::parity::{ChecksummedStripe, Shape};
+use crate::SegmentWriter;
 
-/// Stands for "more than one boot". No server has it, so none will seal the part.
+/// Marks a part whose server restarted between two writes. No server has this boot, so none will
+/// seal the part.
 const MIXED_BOOTS: Boot = Boot(0);
 
 /// What one server has been sent of the object.
@@ -33,12 +34,12 @@ struct Sent {
     slots: u32,
     bytes: u64,
     boot: Option<Boot>,
-    /// Why it gets nothing more, if it does not.
-    refusal: Option<ServerError>,
+    /// The error that it has answered with, if any. It is then sent nothing more.
+    error: Option<ServerError>,
 }
 
 impl Sent {
-    fn taken(&mut self, bytes: u64, boot: Boot) {
+    fn note_stored(&mut self, bytes: u64, boot: Boot) {
         self.bytes += bytes;
         self.boot =
             Some(if self.boot.is_none_or(|first| first == boot) { boot } else { MIXED_BOOTS });
@@ -81,7 +82,7 @@ impl Writer {
     }
 
     /// Stores `bytes`, in groups as wide as the servers that are up allow.
-    pub(crate) async fn put_groups(&self, mut bytes: Bytes) -> Result<Vec<Group>, SheafError> {
+    pub(super) async fn put_groups(&self, mut bytes: Bytes) -> Result<Vec<Group>, SheafError> {
         let (cluster, mut groups) = (&self.servers.cluster, Vec::new());
 
         // Each failure rules a server out, so this is enough unless servers keep coming back.
@@ -89,8 +90,11 @@ impl Writer {
         while !bytes.is_empty() {
             let width = self.width().await;
             let is_narrow = width < cluster.width_with(self.parity);
-            if width == 0 || tries == 0 || (is_narrow && !self.may_narrow && self.full() > 0) {
-                return Err(self.shortage());
+            if width == 0
+                || tries == 0
+                || (is_narrow && !self.may_narrow && self.full_servers() > 0)
+            {
+                return Err(self.too_few_servers());
             }
             let length = bytes.len().min(width * cluster.stripe as usize);
             match self.put_group(bytes.slice(..length), width).await? {
@@ -104,16 +108,16 @@ impl Writer {
         Ok(groups)
     }
 
-    /// The most data stripes that a group can have just now. Before it says none, servers get time
-    /// to be dialled again: one may seem down only because a link outlived its last life.
+    /// The most data stripes that a group can have just now. Before this gives zero, it waits
+    /// a little for servers that are down to be dialled again.
     async fn width(&self) -> usize {
-        const LOOKS: u32 = 8;
+        const CHECKS: u32 = 8;
         let Servers { host, cluster, .. } = &*self.servers;
         let (full, parity) = (cluster.width_with(self.parity), usize::from(self.parity));
-        for _ in 0..LOOKS {
+        for _ in 0..CHECKS {
             match self.choose(full + parity, &[]).len().saturating_sub(parity) {
                 0 if !self.servers.down().is_empty() => {
-                    host.sleep(timeouts::too_few_servers(cluster) / LOOKS).await
+                    host.sleep(timeouts::too_few_servers(cluster) / CHECKS).await
                 }
                 width => return width,
             }
@@ -121,7 +125,8 @@ impl Writer {
         0
     }
 
-    /// Small groups get fewer stripes rather than tiny ones.
+    /// Stores one group, unless too few servers take its stripes. Little data gets fewer stripes
+    /// rather than tiny ones.
     async fn put_group(&self, data: Bytes, width: usize) -> Result<Option<Group>, SheafError> {
         let stripe = self.servers.cluster.stripe as usize;
         let width = width.min(data.len().div_ceil(stripe / 16));
@@ -139,71 +144,59 @@ impl Writer {
 
     /// Writes `stripes`, each to a failure domain of its own that none of `beside` is in.
     /// Gives `None` if there are too few of those.
-    pub(crate) async fn place(
+    pub(super) async fn place(
         &self,
-        stripes: &[Summed],
-        mut beside: Vec<ServerId>,
+        stripes: &[ChecksummedStripe],
+        beside: Vec<ServerId>,
     ) -> Result<Option<Vec<Stripe>>, SheafError> {
-        let (host, mut writes) = (&self.servers.host, FuturesUnordered::new());
-        let (started, patience) = (host.now(), timeouts::lone_stripe_hedge(&self.servers.cluster));
-        let mut hedge_at = (stripes.len() == 1).then_some(started + patience);
-        let (mut placed, mut in_flight) = (vec![None; stripes.len()], vec![0; stripes.len()]);
-        let mut to_send: Vec<_> = (0..stripes.len()).collect();
-        while placed.contains(&None) {
-            if !to_send.is_empty() {
-                let chosen = self.choose(to_send.len(), &beside);
-                for (index, server) in to_send.drain(..).zip(chosen) {
-                    beside.push(server);
-                    in_flight[index] += 1;
-                    let write = self.write(server, stripes[index].clone());
-                    writes.push(async move { (index, write.await) });
-                }
-            }
-            let unplaced = (0..stripes.len()).filter(|index| placed[*index].is_none());
-            if unplaced.clone().any(|index| in_flight[index] == 0) {
-                return Ok(None);
-            }
-            let hedge = hedge_at.map(|at: Duration| host.sleep(at.saturating_sub(host.now())));
-            tokio::select! {
-                biased;
-                Some((index, written)) = writes.next() => {
-                    in_flight[index] -= 1;
-                    match written? {
-                        Some(stripe) => _ = placed[index].get_or_insert(stripe),
-                        None if placed[index].is_none() => to_send.push(index),
-                        None => {}
-                    }
-                    if placed.iter().flatten().count() == stripes.len().div_ceil(2) {
-                        hedge_at = Some(host.now() + timeouts::straggler_hedge(host.now() - started));
+        let Servers { host, cluster, .. } = &*self.servers;
+        let lone_limit = timeouts::lone_stripe_hedge(cluster);
+        let mut group = GroupWrite::new(stripes.len(), beside, lone_limit, host.now());
+        let mut pending = FuturesUnordered::new();
+        loop {
+            match group.next_action(|count, used| self.choose(count, used))? {
+                WriteAction::Send(writes) => {
+                    for (index, server) in writes {
+                        let write = self.write(server, stripes[index].clone());
+                        pending.push(async move { (index, write.await) });
                     }
                 }
-                Some(()) = OptionFuture::from(hedge) => (to_send, hedge_at) = (unplaced.collect(), None),
+                WriteAction::Wait(hedge_at) => {
+                    let timer = hedge_at.map(|at| host.sleep(at.saturating_sub(host.now())));
+                    tokio::select! {
+                        biased;
+                        Some((index, stored)) = pending.next() => group.finished(index, stored?, host.now())?,
+                        Some(()) = OptionFuture::from(timer) => group.hedge(),
+                    }
+                }
+                WriteAction::Done(stored) => return Ok(Some(stored)),
+                WriteAction::TooFewServers => return Ok(None),
             }
         }
-        Ok(placed.into_iter().collect())
     }
 
-    pub(crate) fn choose(&self, count: usize, beside: &[ServerId]) -> Vec<ServerId> {
+    /// Up to `count` servers that can take a stripe, in failure domains that none of `beside` is in.
+    pub(super) fn choose(&self, count: usize, beside: &[ServerId]) -> Vec<ServerId> {
         let sent = self.sent.lock();
         let usable = |server| {
             !self.avoid.contains(&server)
-                && sent.get(&server).is_none_or(|sent| sent.refusal.is_none())
+                && sent.get(&server).is_none_or(|sent| sent.error.is_none())
                 && !self.servers.is_down(server)
         };
         self.servers.placement.lock().choose(count, beside, usable, self.servers.host.now())
     }
 
-    /// Writes one stripe. Gives `None` if this server will not do.
+    /// Writes one stripe. Gives `None` if it has to go to another server.
     fn write(
         &self,
         server: ServerId,
-        Summed { bytes, checksum }: Summed,
+        ChecksummedStripe { bytes, checksum }: ChecksummedStripe,
     ) -> impl Future<Output = Result<Option<Stripe>, SheafError>> {
         let slot = self.note(server, |sent| {
             sent.slots += 1;
             sent.slots - 1
         });
-        let mut flight = Flight::start(&self.servers, server);
+        let mut timed = TimedWrite::start(&self.servers, server);
         self.traffic.fetch_add(bytes.len() as u64, Relaxed);
         async move {
             let (object, length) = (self.object, bytes.len() as u64);
@@ -214,22 +207,23 @@ impl Writer {
             let reply = async { self.servers.peer(server)?.exchange(&request, bulk).await };
             match reply.await {
                 Ok((Ok(boot), _)) => {
-                    flight.answered();
-                    self.note(server, |sent| sent.taken(length, boot));
+                    timed.note_answer();
+                    self.note(server, |sent| sent.note_stored(length, boot));
                     return Ok(Some(stripe));
                 }
-                // A server whose cluster file names an old catalog says that of every attempt.
+                // One such answer is not believed, because a server whose cluster file names an old
+                // catalog takes every attempt for fenced.
                 Ok((Err(ServerError::Fenced), _)) => {
-                    self.note(server, |sent| sent.refusal = Some(ServerError::Fenced));
-                    if self.refusals(&ServerError::Fenced) > self.parity.into() {
+                    self.note(server, |sent| sent.error = Some(ServerError::Fenced));
+                    if self.servers_with(&ServerError::Fenced) > self.parity.into() {
                         let why = format!("server {server} has fenced {object}");
                         return Err(Status::Unavailable.because(why));
                     }
                 }
-                Ok((Err(refusal), _)) => {
-                    let (event, reason) = ("stripe_error", &refusal);
+                Ok((Err(error), _)) => {
+                    let (event, reason) = ("stripe_error", &error);
                     tracing::warn!(event, server = server.0, %reason, "a stripe was refused");
-                    self.note(server, |sent| sent.refusal = Some(refusal));
+                    self.note(server, |sent| sent.error = Some(error));
                 }
                 Err(error) => tracing::debug!("server {server} did not take a stripe: {error}"),
             }
@@ -242,16 +236,16 @@ impl Writer {
     }
 
     /// How many servers have refused a stripe for lack of space.
-    fn full(&self) -> usize {
-        self.refusals(&ServerError::NoSpace)
+    fn full_servers(&self) -> usize {
+        self.servers_with(&ServerError::NoSpace)
     }
 
-    fn refusals(&self, refusal: &ServerError) -> usize {
-        self.sent.lock().values().filter(|sent| sent.refusal.as_ref() == Some(refusal)).count()
+    fn servers_with(&self, error: &ServerError) -> usize {
+        self.sent.lock().values().filter(|sent| sent.error.as_ref() == Some(error)).count()
     }
 
-    fn shortage(&self) -> SheafError {
-        let full = self.full();
+    fn too_few_servers(&self) -> SheafError {
+        let full = self.full_servers();
         let (all, needed) = (self.servers.cluster.servers.len(), self.parity + 1);
         let status = if full > 0 { Status::NoSpace } else { Status::Unavailable };
         status.because(format!(
@@ -289,24 +283,24 @@ impl SegmentWriter for Writer {
 }
 
 /// Tells the placement how long a write took, also if it is abandoned.
-struct Flight<'a> {
+struct TimedWrite<'a> {
     servers: &'a Servers,
     ticket: Ticket,
     answered: bool,
 }
 
-impl<'a> Flight<'a> {
+impl<'a> TimedWrite<'a> {
     fn start(servers: &'a Servers, server: ServerId) -> Self {
         let ticket = servers.placement.lock().started(server, servers.host.now());
         Self { servers, ticket, answered: false }
     }
 
-    fn answered(&mut self) {
+    fn note_answer(&mut self) {
         self.answered = true;
     }
 }
 
-impl Drop for Flight<'_> {
+impl Drop for TimedWrite<'_> {
     fn drop(&mut self) {
         self.servers.placement.lock().ended(self.ticket, self.answered, self.servers.host.now());
     }

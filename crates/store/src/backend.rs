@@ -1,6 +1,6 @@
-//! The seam between what every backend shares and what each does in its own way.
+//! The traits that every backend implements.
 //!
-//! Above it are windows, indexes, manifests and images. Below it are stripes and parity on servers,
+//! Above them are windows, indexes, manifests and images. Below them are stripes and parity on servers,
 //! or files in a folder. A backend only stores a string of bytes, and reads a range of it back.
 
 use std::collections::BTreeSet;
@@ -57,7 +57,7 @@ pub trait SegmentReader: Send + Sync {
 /// Writes one segment or one manifest, under a name that nothing else has.
 #[async_trait]
 pub trait SegmentWriter: Send + Sync {
-    /// That name.
+    /// The name under which it writes.
     fn object(&self) -> ObjectId;
 
     /// Stores an index or a manifest.

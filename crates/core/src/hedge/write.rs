@@ -1,0 +1,197 @@
+//! Writing one group: each stripe to a server, and to another if the first fails or is late.
+//!
+//! The group names whichever copy of a stripe was answered first.
+//!
+//! # Invariants
+//!
+//! 1. No server is sent two stripes of a group, or one stripe twice. The caller chooses servers, and
+//!    extends this rule to failure domains.
+//! 2. The write never waits for nothing: each stripe that is not stored has a request outstanding.
+//! 3. Every request is answered at most once.
+
+use std::time::Duration;
+
+use crate::image::Stripe;
+use crate::{ServerId, SheafError, invariant, timeouts};
+
+/// What the caller of [`GroupWrite::next_action`] must do.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum WriteAction {
+    /// Write the stripes with these indexes to these servers, and report each to
+    /// [`GroupWrite::finished`]. Every write must have a deadline.
+    Send(Vec<(usize, ServerId)>),
+    /// Wait for a write to end. If none has by this time, call [`GroupWrite::hedge`].
+    Wait(Option<Duration>),
+    /// Every stripe is stored, at these places.
+    Done(Vec<Stripe>),
+    /// Some stripe has no server left to take it.
+    TooFewServers,
+}
+
+/// One write of one group, or of those stripes of it that are being replaced.
+#[derive(Debug, Clone)]
+pub struct GroupWrite {
+    began: Duration,
+    hedge_at: Option<Duration>,
+    stored: Vec<Option<Stripe>>,
+    /// For each stripe, how many writes of it are outstanding.
+    outstanding: Vec<u32>,
+    to_send: Vec<usize>,
+    /// The servers that have, or have been sent, a stripe of the group.
+    used: Vec<ServerId>,
+}
+
+impl GroupWrite {
+    /// A write of `count` stripes, of a group whose other stripes are on the `used` servers. A single
+    /// stripe is late after `lone_limit`.
+    pub fn new(count: usize, used: Vec<ServerId>, lone_limit: Duration, now: Duration) -> Self {
+        Self {
+            began: now,
+            hedge_at: (count == 1).then_some(now + lone_limit),
+            stored: vec![None; count],
+            outstanding: vec![0; count],
+            to_send: (0..count).collect(),
+            used,
+        }
+    }
+
+    /// What to do next. `choose` gives up to so many servers, apart from those that are used.
+    ///
+    /// # Errors
+    ///
+    /// If an invariant does not hold.
+    pub fn next_action(
+        &mut self,
+        choose: impl FnOnce(usize, &[ServerId]) -> Vec<ServerId>,
+    ) -> Result<WriteAction, SheafError> {
+        if !self.stored.contains(&None) {
+            return Ok(WriteAction::Done(self.stored.iter().flatten().copied().collect()));
+        }
+        if !self.to_send.is_empty() {
+            let servers = choose(self.to_send.len(), &self.used);
+            let writes: Vec<_> = self.to_send.drain(..).zip(servers).collect();
+            for (stripe, server) in &writes {
+                invariant!(!self.used.contains(server), "a server has one stripe of a group");
+                self.used.push(*server);
+                self.outstanding[*stripe] += 1;
+            }
+            if !self.is_stranded() {
+                return Ok(WriteAction::Send(writes));
+            }
+        }
+        Ok(if self.is_stranded() {
+            WriteAction::TooFewServers
+        } else {
+            WriteAction::Wait(self.hedge_at)
+        })
+    }
+
+    /// A write of the stripe at `index` has ended. It is `stored` there, unless the write failed.
+    ///
+    /// # Errors
+    ///
+    /// If an invariant does not hold.
+    pub fn finished(
+        &mut self,
+        index: usize,
+        stored: Option<Stripe>,
+        now: Duration,
+    ) -> Result<(), SheafError> {
+        let is_outstanding = self.outstanding.get(index).is_some_and(|count| *count > 0);
+        invariant!(is_outstanding, "a write ends once, after it was sent");
+        self.outstanding[index] -= 1;
+        self.stored[index] = self.stored[index].or(stored);
+        if self.stored[index].is_none() {
+            self.to_send.push(index);
+        }
+        if self.stored.iter().flatten().count() == self.stored.len().div_ceil(2) {
+            self.hedge_at = Some(now + timeouts::straggler_hedge(now.saturating_sub(self.began)));
+        }
+        Ok(())
+    }
+
+    /// The time has come at which the stripes that are not yet stored are late.
+    pub fn hedge(&mut self) {
+        (self.to_send, self.hedge_at) = (self.unstored().collect(), None);
+    }
+
+    fn unstored(&self) -> impl Iterator<Item = usize> {
+        (0..self.stored.len()).filter(|index| self.stored[*index].is_none())
+    }
+
+    /// Whether some stripe is neither stored nor on its way to a server.
+    fn is_stranded(&self) -> bool {
+        self.unstored().any(|index| self.outstanding[index] == 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::WriteAction::{Done, Send, TooFewServers, Wait};
+    use super::*;
+    use crate::ByteRange;
+    use crate::testing::segment;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn write(stripes: usize) -> GroupWrite {
+        GroupWrite::new(stripes, Vec::new(), SECOND, Duration::ZERO)
+    }
+
+    /// The next action in a cluster of so many `servers`.
+    fn next(write: &mut GroupWrite, servers: u16) -> WriteAction {
+        let choose = |count, used: &[_]| {
+            (0..servers).map(ServerId).filter(|it| !used.contains(it)).take(count).collect()
+        };
+        write.next_action(choose).unwrap()
+    }
+
+    fn on(server: u16) -> Stripe {
+        let object = segment(0, ByteRange::at(0, 1), 1).id;
+        Stripe { server: ServerId(server), object, slot: 0, checksum: 0 }
+    }
+
+    #[test]
+    fn a_single_stripe_does_not_wait_for_itself() {
+        let mut write = write(1);
+        assert_eq!(next(&mut write, 2), Send(vec![(0, ServerId(0))]));
+        assert_eq!(next(&mut write, 2), Wait(Some(SECOND)));
+        write.hedge();
+        assert_eq!(next(&mut write, 2), Send(vec![(0, ServerId(1))]));
+        write.finished(0, Some(on(1)), SECOND).unwrap();
+        assert_eq!(next(&mut write, 2), Done(vec![on(1)]));
+    }
+
+    #[test]
+    fn late_stripes_are_sent_again_and_the_first_answer_counts() {
+        let mut write = write(4);
+        next(&mut write, 6);
+        write.finished(0, Some(on(0)), SECOND).unwrap();
+        assert_eq!(next(&mut write, 6), Wait(None));
+        write.finished(1, Some(on(1)), SECOND).unwrap();
+        assert_eq!(next(&mut write, 6), Wait(Some(3 * SECOND)));
+        write.hedge();
+        assert_eq!(next(&mut write, 6), Send(vec![(2, ServerId(4)), (3, ServerId(5))]));
+        for (stripe, server) in [(2, 4), (2, 2), (3, 3)] {
+            write.finished(stripe, Some(on(server)), 4 * SECOND).unwrap();
+        }
+        assert_eq!(next(&mut write, 6), Done([0, 1, 4, 3].map(on).into()));
+    }
+
+    #[test]
+    fn without_a_spare_server_a_late_stripe_is_waited_for_and_a_failed_one_ends_the_write() {
+        let mut write = write(2);
+        next(&mut write, 2);
+        write.finished(0, Some(on(0)), SECOND).unwrap();
+        write.hedge();
+        assert_eq!([next(&mut write, 2), next(&mut write, 2)], [Send(vec![]), Wait(None)]);
+        write.finished(1, None, SECOND).unwrap();
+        assert_eq!(next(&mut write, 2), TooFewServers);
+    }
+
+    #[test]
+    fn a_server_that_is_chosen_twice_fails_the_write() {
+        let error = write(2).next_action(|_, _| vec![ServerId(7); 2]).unwrap_err();
+        assert!(error.is_broken_invariant());
+    }
+}

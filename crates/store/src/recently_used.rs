@@ -1,0 +1,40 @@
+//! A small cache of things that are slow to open, such as files and indexes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use sheaf_core::ObjectId;
+use tokio::sync::OnceCell;
+
+/// Keeps a value for each of the objects that were used last.
+pub struct RecentlyUsed<T> {
+    capacity: usize,
+    /// The most recently used is first.
+    cells: Mutex<VecDeque<(ObjectId, Arc<OnceCell<T>>)>>,
+}
+
+impl<T: Clone> RecentlyUsed<T> {
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity, cells: Mutex::default() }
+    }
+
+    /// The value for `object`. Callers that need it at the same time share one call of `open`.
+    /// An error is not kept.
+    pub async fn get_or_open<E, F: Future<Output = Result<T, E>>>(
+        &self,
+        object: ObjectId,
+        open: impl FnOnce() -> F,
+    ) -> Result<T, E> {
+        self.cell(object).get_or_try_init(open).await.cloned()
+    }
+
+    fn cell(&self, object: ObjectId) -> Arc<OnceCell<T>> {
+        let mut cells = self.cells.lock();
+        let known = cells.iter().position(|(id, _)| *id == object).and_then(|at| cells.remove(at));
+        let cell = known.map_or_else(Arc::default, |(_, cell)| cell);
+        cells.push_front((object, cell.clone()));
+        cells.truncate(self.capacity);
+        cell
+    }
+}

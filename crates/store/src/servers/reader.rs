@@ -1,0 +1,246 @@
+//! Stripes become bytes again, from parity where need be.
+//!
+//! Every read names the checksum that the index has for its stripe, and the server refuses if it
+//! holds anything else. So a server with an old or wrong disk can fail a read, but not falsify it.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::{Either, join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use sheaf_core::hedge::{GroupRead, ReadAction, ReadEvent, StoreError};
+use sheaf_core::image::{Blob, Entry, Group};
+use sheaf_core::message::server::Read;
+use sheaf_core::{ByteRange, ObjectId, ServerId, SheafError, Status, timeouts};
+use sheaf_net::{Buffer, Bulk, Permit};
+
+use super::Servers;
+use super::parity::Shape;
+use crate::SegmentReader;
+
+/// A range of the stripe with some index in its group.
+type StripeRange = (usize, ByteRange);
+
+/// Who provides the memory for any stripes that a read has to rebuild.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum RebuildMemory {
+    /// The read reserves it, if and when it is needed.
+    OnDemand,
+    /// The caller has reserved it.
+    Reserved,
+}
+
+/// Reads blobs.
+pub struct Reader {
+    servers: Arc<Servers>,
+    suspects: BTreeSet<ServerId>,
+    traffic: AtomicU64,
+}
+
+impl Reader {
+    /// A reader that asks `suspects`, like servers that are down, only as a last resort.
+    pub fn new(servers: &Arc<Servers>, suspects: BTreeSet<ServerId>) -> Self {
+        Self { servers: servers.clone(), suspects, traffic: AtomicU64::new(0) }
+    }
+
+    /// The bytes of `blob` in `range`, in order, in several chunks.
+    pub async fn read(&self, blob: &Blob, range: ByteRange) -> Result<Vec<Bytes>, SheafError> {
+        self.read_into(blob, range, None).await
+    }
+
+    /// As [`Self::read`]. What comes straight from a server is received into its part of `place`.
+    async fn read_into(
+        &self,
+        blob: &Blob,
+        range: ByteRange,
+        mut place: Option<Buffer>,
+    ) -> Result<Vec<Bytes>, SheafError> {
+        let Blob::Groups(groups) = blob else {
+            return Err(Status::Corrupt.because("an index names bytes that no server can have"));
+        };
+        let mut chunks = Vec::new();
+        for (group, range) in cut(groups.iter().map(|group| group.length.into()), range) {
+            let (group, memory) = (&groups[group], RebuildMemory::OnDemand);
+            let wanted = data_ranges(group, range);
+            chunks.extend(self.read_group(group, &wanted, place.as_ref(), memory).await?);
+            place = place.and_then(|place| place.part(range.len() as usize..place.len()));
+        }
+        Ok(chunks)
+    }
+
+    /// Reads the `wanted` ranges by carrying out the actions of a [`GroupRead`]. `place` is for
+    /// those ranges back to back.
+    pub(super) async fn read_group(
+        &self,
+        group: &Group,
+        wanted: &[StripeRange],
+        place: Option<&Buffer>,
+        memory: RebuildMemory,
+    ) -> Result<Vec<Bytes>, SheafError> {
+        let Servers { host, cluster, .. } = &*self.servers;
+        let (permit, mut pending) = (OnceLock::new(), FuturesUnordered::new());
+        let mut read =
+            GroupRead::new(group, wanted, timeouts::lone_stripe_hedge(cluster), host.now());
+        loop {
+            match read.next_action(host.now(), |stripe| self.is_suspect(group, stripe))? {
+                ReadAction::Fetch(id, stripe, range) => {
+                    let into = place.and_then(|place| part_for(place, wanted, (stripe, range)));
+                    let fetch = self.fetch(group, stripe, range, into);
+                    pending.push(Either::Left(fetch.map(move |got| ReadEvent::Fetched(id, got))));
+                }
+                ReadAction::StartTimer(id, limit) => {
+                    let timer = host.sleep(limit).map(move |()| ReadEvent::TimerFired(id));
+                    pending.push(Either::Right(Either::Left(timer)));
+                }
+                ReadAction::ReserveMemory if memory == RebuildMemory::Reserved => {
+                    read.handle(ReadEvent::MemoryReserved)?;
+                }
+                ReadAction::ReserveMemory => {
+                    pending
+                        .push(Either::Right(Either::Right(self.reserve(group, wanted, &permit))));
+                }
+                ReadAction::Rebuild { stripe, length, sources } => {
+                    let (width, parity, length) = (group.width(), group.parity(), length as usize);
+                    let bytes = Shape { width, parity, length }.rebuild(stripe, &sources);
+                    read.handle(ReadEvent::Rebuilt(stripe, bytes))?;
+                }
+                // Everything that is ready is taken, so that an answer beats a timer that ran out
+                // while this process was busy or paused.
+                ReadAction::Wait => {
+                    let mut ready = pending.next().await;
+                    while let Some(event) = ready {
+                        read.handle(event)?;
+                        ready = pending.next().now_or_never().flatten();
+                    }
+                }
+                ReadAction::Done(chunks) => return Ok(chunks),
+            }
+        }
+    }
+
+    /// Puts in `permit` the memory that rebuilding may need on top of the `wanted` ranges.
+    async fn reserve(
+        &self,
+        group: &Group,
+        wanted: &[StripeRange],
+        permit: &OnceLock<Permit>,
+    ) -> ReadEvent {
+        let direct = wanted.iter().map(|(_, range)| Buffer::footprint(range.len() as usize)).sum();
+        let one = Buffer::footprint(group.stripe_length as usize).min(direct);
+        // Every stripe as a source, a result for each parity stripe, and two for the arithmetic.
+        let most = one * (group.stripes.len() + group.parity() + 2);
+        _ = permit.set(self.servers.rebuilding.reserve(most.saturating_sub(direct)).await);
+        ReadEvent::MemoryReserved
+    }
+
+    /// Checks that each server has, for its stripe of `blob`, the checksum that the index has.
+    pub async fn mismatches(&self, blob: &Blob) -> Vec<(ServerId, ObjectId)> {
+        let mut mismatches = Vec::new();
+        for group in blob.groups() {
+            let reachable =
+                (0..group.stripes.len()).filter(|index| !self.is_suspect(group, *index));
+            let check = |index| {
+                self.fetch(group, index, ByteRange::at(0, 1), None).map(move |read| (index, read))
+            };
+            for (index, read) in join_all(reachable.map(check)).await {
+                let stripe = group.stripes[index];
+                mismatches.extend(read.is_err().then_some((stripe.server, stripe.object)));
+            }
+        }
+        mismatches
+    }
+
+    fn is_suspect(&self, group: &Group, index: usize) -> bool {
+        let server = group.stripes[index].server;
+        self.suspects.contains(&server) || self.servers.is_down(server)
+    }
+
+    /// Reads a range of one stripe from its server, which must have all of that range.
+    async fn fetch(
+        &self,
+        group: &Group,
+        index: usize,
+        range: ByteRange,
+        reply_into: Option<Buffer>,
+    ) -> Result<Bytes, StoreError> {
+        let stripe = group.stripes[index];
+        let offset = u64::from(stripe.slot) * self.servers.cluster.stripe + range.start;
+        let checksum = Some(stripe.checksum);
+        let request = Read { object: stripe.object, offset, length: range.len() as u32, checksum };
+        let bulk = Bulk { parts: Vec::new(), checksum: None, reply_into };
+        let reply = async { self.servers.peer(stripe.server)?.exchange(&request, bulk).await };
+        match reply.await {
+            Ok((Ok(()), bytes)) if bytes.len() as u64 == range.len() => {
+                self.traffic.fetch_add(range.len(), Relaxed);
+                Ok(bytes)
+            }
+            Ok((Ok(()), _)) => Err(StoreError::NoAnswer(stripe.server, "a short answer".into())),
+            Ok((Err(error), _)) => Err(StoreError::Server(stripe.server, error)),
+            Err(error) => Err(StoreError::NoAnswer(stripe.server, error.to_string())),
+        }
+    }
+}
+
+/// Where in `place` a `fetch` belongs, if it is one of the `wanted` and not only for a rebuild.
+fn part_for(place: &Buffer, wanted: &[StripeRange], fetch: StripeRange) -> Option<Buffer> {
+    let before = &wanted[..wanted.iter().position(|it| *it == fetch)?];
+    let start = before.iter().map(|(_, range)| range.len()).sum();
+    place.part(ByteRange::at(start, fetch.1.len()).indices())
+}
+
+fn data_lengths(group: &Group) -> impl Iterator<Item = u64> {
+    (0..group.width()).map(|index| group.stored_length(index))
+}
+
+/// The ranges of stripes that hold `range` of the group's data.
+pub(super) fn data_ranges(group: &Group, range: ByteRange) -> Vec<StripeRange> {
+    cut(data_lengths(group), range).collect()
+}
+
+/// Cuts `range` of a string that is made of parts with these `lengths`. Gives the index of each part
+/// that it meets, and the range within that part.
+fn cut(
+    lengths: impl Iterator<Item = u64>,
+    range: ByteRange,
+) -> impl Iterator<Item = (usize, ByteRange)> {
+    let spans = lengths.scan(0, |next, length| {
+        Some(ByteRange::at(std::mem::replace(next, *next + length), length))
+    });
+    spans.enumerate().filter_map(move |(index, span)| {
+        Some((index, span.intersect(range)?.relative_to(span.start)))
+    })
+}
+
+#[async_trait]
+impl SegmentReader for Reader {
+    async fn read_entry(
+        &self,
+        entry: &Entry,
+        span: ByteRange,
+        place: Option<Buffer>,
+    ) -> Result<Vec<Bytes>, SheafError> {
+        self.read_into(&entry.data, span, place).await
+    }
+
+    async fn read_whole(&self, blob: &Blob) -> Result<Vec<u8>, SheafError> {
+        Ok(self.read(blob, ByteRange::at(0, blob.length())).await?.concat())
+    }
+
+    /// This leaves out what rebuilding needs, which has a budget of its own.
+    fn footprint(&self, blob: &Blob, span: ByteRange) -> usize {
+        let stripes = blob.groups().iter().flat_map(data_lengths);
+        cut(stripes, span).map(|(_, range)| Buffer::footprint(range.len() as usize)).sum()
+    }
+
+    fn stripe(&self) -> u64 {
+        self.servers.cluster.stripe
+    }
+
+    fn traffic(&self) -> u64 {
+        self.traffic.load(Relaxed)
+    }
+}
