@@ -11,7 +11,7 @@ use sheaf_core::folder::FilePolicy;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
-    AttemptId, Epoch, FileName, Outcome, Report, ServerId, SheafError, Status, timeouts,
+    AttemptId, Epoch, FileName, ObjectId, Outcome, Report, ServerId, SheafError, Status, timeouts,
 };
 use sheaf_format::Stored;
 use sheaf_net::Step;
@@ -40,11 +40,8 @@ pub struct Attempt<'a> {
     /// The policy of its file, once it has been opened in a folder.
     pub file_policy: Option<FilePolicy>,
     pub last_epoch: Epoch,
-    /// Servers that answer, but have kept failing to make this attempt's objects durable.
-    pub shunned: BTreeSet<ServerId>,
-    /// Servers whose sync was late, and whose parts are rebuilt elsewhere. They may well be in
-    /// order, so they are used again as soon as anything else goes wrong.
-    pub late: BTreeSet<ServerId>,
+    /// Servers that answer, but get no more writes because their syncs have failed or been late.
+    pub avoided: BTreeSet<ServerId>,
     pub report: Report,
     pub retry: RetryPolicy<'a>,
     pub cleanup: Cleanup,
@@ -57,7 +54,7 @@ impl<'a> Attempt<'a> {
         id: AttemptId,
         silence: Duration,
     ) -> Self {
-        let (yielding, last_epoch, shunned, late, report) = Default::default();
+        let (yielding, last_epoch, avoided, report) = Default::default();
         let retry = RetryPolicy::new(context, silence);
         let (is_open, policy) = (false, Policy::of(&context.cluster));
         Self {
@@ -71,8 +68,7 @@ impl<'a> Attempt<'a> {
             yielding,
             proposed: None,
             last_epoch,
-            shunned,
-            late,
+            avoided,
             report,
             retry,
             cleanup: Cleanup::new(context, id),
@@ -158,8 +154,14 @@ impl<'a> Attempt<'a> {
     }
 
     /// Servers that nothing may be written to.
-    pub fn avoid(&self) -> BTreeSet<ServerId> {
-        &(&self.context.servers.down() | &self.shunned) | &self.late
+    pub fn servers_to_avoid(&self) -> BTreeSet<ServerId> {
+        &self.context.servers.down() | &self.avoided
+    }
+
+    /// The name of an object that the coordinator writes itself, under an epoch of its own.
+    pub fn new_object(&mut self) -> ObjectId {
+        self.last_epoch.0 += 1;
+        ObjectId { attempt: self.id, epoch: self.last_epoch, serial: 0 }
     }
 
     /// Reads a manifest, waiting a while for servers to return if that is what it takes.

@@ -5,14 +5,13 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::folder::Format;
 use sheaf_core::image::{Manifest, Root};
 use sheaf_core::layers::stack;
 use sheaf_core::message::aggregator::Done;
 use sheaf_core::message::job::Node;
-use sheaf_core::plan::{Census, Domains};
+use sheaf_core::plan::Domains;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::{
@@ -21,25 +20,13 @@ use sheaf_core::{
 use sheaf_net::Step;
 
 use crate::attempt::Attempt;
-use crate::dispatch::PlannedTask;
-use crate::durable::Fallback;
 use crate::hold::Hold;
 use crate::planner::{Planner, SavePlan};
 use crate::pool::AggregatorPool;
 use crate::retry::RetryPolicy;
-use crate::{Context, Proxy, events};
-
-/// The job's tree, as far as the coordinator needs it.
-pub trait JobTree: Sync {
-    /// How much of each cell the ranks hold. Never ends if a node has been lost.
-    fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census>;
-
-    /// Ends once every rank has answered, and so never if one has been lost.
-    fn ping(&self) -> BoxFuture<'_, ()>;
-
-    /// For each leader below the root, a request to renew `id`, which is sent when it is awaited.
-    fn renewers(&self, id: AttemptId) -> Vec<Proxy<'_>>;
-}
+use crate::task::PlannedTask;
+use crate::tree::JobTree;
+use crate::{Context, events};
 
 /// Conducts the calls of one run.
 pub struct Coordinator {
@@ -77,7 +64,7 @@ impl Coordinator {
     ) -> Outcome {
         self.follow_cluster_file().await;
         let host = &self.context.host;
-        self.pool.startup_check();
+        self.pool.dial_all();
         let mut attempt = Attempt::new(&self.context, &self.pool, id, self.silence);
         attempt.proposed = Some(&self.proposed);
         let to_reclaim = summary.as_ref().ok().and_then(|demand| match &demand.intent {
@@ -214,16 +201,16 @@ impl<'a> Conduct<'a> {
         *self.checked = fingerprint;
         self.attempt.context.host.step(Step::Written).await;
 
-        let written: Vec<_> =
-            tasks.iter().zip(done).flat_map(|(task, done)| task.slices(done)).collect();
+        let saved = tasks.iter().zip(done).filter_map(|(task, done)| Some((task.cell()?, done)));
+        let written: Vec<_> = saved.flat_map(|(cell, done)| cell.slices(done)).collect();
         // If nothing was written, the top layer is an old one, and no chore can make it again.
         let redoable = if written.is_empty() { &[] } else { &tasks[..] };
         let manifest = stack(&old, &folds, written.into_iter());
         drop((old, folds));
-        let mut roots = self.attempt.make_durable(vec![manifest], Fallback::Redo(redoable)).await?;
+        let root = self.attempt.make_durable(manifest, redoable).await?;
         self.attempt.report.phases.sync = self.end_phase();
         self.attempt.context.host.step(Step::Confirmed).await;
-        Ok(roots.remove(0))
+        Ok(root)
     }
 
     /// Opens a read. A checkpoint that is known by its attempt was committed once, so if it is

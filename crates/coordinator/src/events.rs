@@ -1,11 +1,14 @@
 //! The log's account of a call. Programs read these fields: `docs/watching.md` lists them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use sheaf_core::message::aggregator::AggregatorError;
 use sheaf_core::plan::Grant;
-use sheaf_core::{AggregatorId, AttemptId, Epoch, FileName, NodeId, Report, RunId, SheafError};
+use sheaf_core::{
+    AggregatorId, AttemptId, Epoch, FileName, NodeId, ObjectId, Report, RunId, ServerId, SheafError,
+};
 use tracing::field::display;
 
 /// What is saved to a draft is no checkpoint yet, and so has an event of its own.
@@ -87,4 +90,18 @@ pub fn revoked(
             tracing::info!(event, %attempt, epoch, aggregator, reason = "overtaken", "a race ended")
         }
     }
+}
+
+/// A round of making durable has found this many `parts` lacking.
+pub fn rebuilding(attempt: AttemptId, parts: usize, reason: &SheafError) {
+    tracing::warn!(event = "rebuild", %attempt, parts, %reason, "rebuilding lost parts");
+}
+
+pub fn late_seal(attempt: AttemptId, parts: usize, servers: &BTreeSet<ServerId>) {
+    tracing::info!(event = "late_seal", %attempt, parts, ?servers, "rebuilding beside a late sync");
+}
+
+/// A repair has left a segment as it was.
+pub fn left_degraded(segment: ObjectId, reason: &SheafError) {
+    tracing::error!(event = "rebuild_error", %segment, %reason, "cannot rebuild a segment for now");
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use sheaf_core::arrays::Contents;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{Format, flat_path};
-use sheaf_core::image::{Entry, Manifest, Root, Slice};
+use sheaf_core::image::{Entry, Manifest, Slice};
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, ByteRange, FileName, ObjectId, Outcome, SheafError, Status};
 use sheaf_net::{Backoff, Budget, Buffer, InjectedBug, Step};
@@ -87,43 +87,18 @@ impl Attempt<'_> {
             match step().await {
                 Ok(done) => return Ok(done),
                 Err(failure) => {
-                    let failure = self.make_room_after(failure).await;
+                    self.make_room_after(&failure).await;
                     tries.wait_or_fail(failure).await?
                 }
             }
         }
     }
 
-    async fn make_room_after(&self, failure: SheafError) -> SheafError {
+    /// Frees what is garbage, if `failure` says that the folder is full.
+    pub async fn make_room_after(&self, failure: &SheafError) {
         if failure.status == Status::NoSpace {
             self.context.make_room(self.id, &BTreeSet::new(), false).await.ok();
         }
-        failure
-    }
-
-    fn new_object(&mut self) -> ObjectId {
-        self.last_epoch.0 += 1;
-        ObjectId { attempt: self.id, epoch: self.last_epoch, serial: 0 }
-    }
-
-    /// Stores `manifest`, and makes sure that it and all that it names will survive a loss of power.
-    pub async fn make_durable_in(
-        &mut self,
-        folder: &Folder,
-        manifest: &Manifest,
-    ) -> Result<Root, SheafError> {
-        let (first, host) = (self.new_object(), &self.context.host);
-        let serials = AtomicU32::new(0);
-        let try_once = async || {
-            let serial = serials.fetch_add(1, Relaxed);
-            let writer = folder.writer(ObjectId { serial, ..first }, Format::Segments);
-            let root = writer.root(manifest).await?;
-            folder.sync_names(first.attempt).await?;
-            host.step(Step::Sealed).await;
-            folder.confirm(manifest.parts().iter().map(|part| part.object).collect()).await?;
-            Ok(root)
-        };
-        self.retrying(&try_once).await
     }
 
     /// Copies the first `size` bytes of `source` into the attempt's flat image, through this process.

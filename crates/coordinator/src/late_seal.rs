@@ -1,125 +1,70 @@
-//! Hedging a late seal: a save does not wait for the last server if it can do without it.
+//! Racing a late seal against a rebuild of its parts. [`SealProgress`] decides when to begin.
 //!
-//! A server whose sync is much later than all others may be dead, cut off, or on a crawling disk.
-//! There is no need to find out which. Its new stripes are rebuilt on other servers while the seal
-//! stays outstanding, and whichever succeeds first counts.
-//!
-//! - This decides only where stripes lie. What was rebuilt is sealed and confirmed in a new round.
-//! - A rebuild that fails is forgotten, and the seal is waited for as usual.
-//! - It is never begun if it would make groups narrower. So it wins only a few times in one save.
+//! A rebuild that fails is forgotten, and the seal is then waited for as usual.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::OptionFuture;
-use sheaf_core::cluster::ServerConfig;
-use sheaf_core::image::{LostParts, Manifest, Part};
-use sheaf_core::{ServerId, timeouts};
-use sheaf_store::UnconfirmedParts;
+use sheaf_core::durable::{Event, SealProgress, UnconfirmedParts};
+use sheaf_core::image::{LostParts, Part};
+use sheaf_core::message::aggregator::Task;
 
+use crate::Context;
 use crate::attempt::Attempt;
-use crate::durable::Rebuilt;
-
-/// How the sealing of new parts has ended.
-pub enum Sealed {
-    /// Every server has answered or been given up on, and these parts are not durable.
-    Answered(UnconfirmedParts),
-    /// The segments with parts on late servers were rebuilt first.
-    Rebuilt(Vec<Rebuilt>),
-}
-
-/// The bytes of new parts on each of some servers.
-type Holdings = BTreeMap<ServerId, u64>;
-
-fn sum(holdings: &Holdings) -> u64 {
-    holdings.values().copied().fold(0, u64::saturating_add)
-}
+use crate::events;
 
 impl Attempt<'_> {
-    /// Seals the `new` parts of `manifests`, or else rebuilds those that are on late servers.
-    pub async fn seal_or_rebuild(&mut self, manifests: &[Manifest], new: &[&Part]) -> Sealed {
-        let (host, servers) = (&self.context.host, &self.context.servers);
-        let (mut awaited, mut lacking) = (Holdings::new(), UnconfirmedParts::new());
-        for part in new {
-            let bytes = awaited.entry(part.server).or_default();
-            *bytes = bytes.saturating_add(part.bytes);
-        }
-        let (began, total) = (host.now(), sum(&awaited));
-        let (mut answers, mut patience) = (servers.seal_each(new.iter().copied().copied()), None);
+    /// Seals `parts`, or else runs the `rebuild_tasks` for those that are on late servers.
+    pub async fn seal_or_rebuild(
+        &mut self,
+        parts: &[&Part],
+        rebuild_tasks: impl FnOnce(&LostParts) -> Vec<Task>,
+    ) -> Event {
+        let (Context { host, cluster, servers, .. }, transfer) =
+            (self.context, self.report.phases.transfer);
+        let mut progress = SealProgress::new(cluster, self.policy.parity, parts, transfer);
+        let (began, mut hedge_after) = (host.now(), None);
+        let mut answers = servers.seal_each(parts.iter().copied().copied());
         loop {
             tokio::select! {
                 biased;
-                answer = answers.next() => {
-                    let Some((server, refused)) = answer else { return Sealed::Answered(lacking) };
-                    awaited.remove(&server);
-                    lacking.extend(refused);
-                }
-                Some(()) = OptionFuture::from(patience.map(|time| host.sleep(time))) => break,
+                answer = answers.next() => match answer {
+                    Some((server, lacking)) => progress.answered(server, lacking),
+                    None => return Event::Sealed(progress.into_lacking()),
+                },
+                Some(()) = OptionFuture::from(hedge_after.map(|time| host.sleep(time))) => break,
             }
-            patience = (lacking.is_empty() && self.can_do_without(&awaited))
-                .then(|| self.patience_for(&awaited, total, host.now() - began));
+            hedge_after = progress.hedge_after(host.now() - began, || self.servers_to_avoid());
         }
-
-        let late = new.iter().filter(|part| awaited.contains_key(&part.server));
-        let lost: LostParts = late.map(|part| (part.server, part.object)).collect();
-        let rest = answers.map(|(_, refused)| futures::stream::iter(refused)).flatten().collect();
-        let earlier = self.late.clone();
-        self.late.extend(awaited.keys());
-        let sealed = self.race(rest, manifests, &lost).await;
-        if matches!(sealed, Sealed::Answered(_)) {
-            self.late = earlier;
-        }
-        sealed
+        let late = progress.awaited_parts();
+        let rest = answers.flat_map(|(_, lacking)| futures::stream::iter(lacking)).collect();
+        self.race(rest, rebuild_tasks(&late), late).await
     }
 
-    /// Rebuilds the `lost` parts, unless the `seal` of all of them succeeds first.
+    /// Runs the `tasks` that rebuild the `late` parts, unless their `seal` succeeds first.
     async fn race(
         &mut self,
         seal: impl Future<Output = UnconfirmedParts>,
-        manifests: &[Manifest],
-        lost: &LostParts,
-    ) -> Sealed {
-        let (attempt, parts, servers) = (self.id, lost.len(), &self.late);
-        tracing::info!(event = "late_seal", %attempt, parts, ?servers, "rebuilding beside a late sync");
-        let (mut seal, mut rebuild) = (pin!(seal), pin!(self.rebuild(manifests, lost)));
-        let (lacking, rebuilt) = tokio::select! {
+        tasks: Vec<Task>,
+        late: LostParts,
+    ) -> Event {
+        let servers = late.iter().map(|(server, _)| *server).collect();
+        events::late_seal(self.id, late.len(), &servers);
+        self.avoided.extend(servers);
+        let (mut seal, mut rebuild) = (pin!(seal), pin!(self.rebuild(tasks)));
+        let (lacking, results) = tokio::select! {
             biased;
             lacking = &mut seal => match lacking.is_empty() {
-                true => return Sealed::Answered(lacking),
+                true => return Event::Sealed(lacking),
                 false => (Some(lacking), rebuild.await),
             },
-            rebuilt = &mut rebuild => (None, rebuilt),
+            results = &mut rebuild => (None, results),
         };
-        match (rebuilt, lacking) {
-            (Ok((rebuilt, failed)), _) if failed.is_empty() => Sealed::Rebuilt(rebuilt),
-            (_, Some(lacking)) => Sealed::Answered(lacking),
-            (_, None) => Sealed::Answered(seal.await),
+        match (results.and_then(|results| results.into_iter().collect()), lacking) {
+            (Ok(rebuilt), _) => Event::RebuiltInstead { late, rebuilt },
+            (Err(_), Some(lacking)) => Event::Sealed(lacking),
+            (Err(_), None) => Event::Sealed(seal.await),
         }
-    }
-
-    /// Whether parity covers the `late` servers, and the others have room for full groups.
-    fn can_do_without(&self, late: &Holdings) -> bool {
-        let (cluster, parity) = (&self.context.cluster, usize::from(self.policy.parity));
-        let is_late = |server: &&ServerConfig| late.contains_key(&server.id);
-        let domains: BTreeSet<_> =
-            cluster.servers.iter().filter(is_late).map(ServerConfig::domain).collect();
-        if !(1..=parity).contains(&domains.len()) {
-            return false;
-        }
-        let avoid = self.avoid();
-        let usable = cluster.in_service().filter(|s| !(is_late(s) || avoid.contains(&s.id)));
-        let others: BTreeSet<_> = usable.map(ServerConfig::domain).collect();
-        others.len() >= cluster.width_with(self.policy.parity) + parity
-    }
-
-    /// How much longer `late` servers get, when the others took `elapsed`. A rebuild loads the
-    /// whole cluster, so the more it would have to read, the later it begins.
-    fn patience_for(&self, late: &Holdings, total: u64, elapsed: Duration) -> Duration {
-        let width = self.context.cluster.width_with(self.policy.parity) as f64;
-        let share_to_read = width * sum(late) as f64 / total.max(1) as f64;
-        let rebuilding = self.report.phases.transfer.mul_f64(share_to_read.min(1.0));
-        elapsed.max(timeouts::LATE_SEAL_GRACE) + rebuilding / 2
     }
 }

@@ -11,7 +11,6 @@ mod client;
 mod dispatch;
 mod durable;
 mod events;
-mod fencer;
 mod folder;
 mod hold;
 mod late_seal;
@@ -25,16 +24,17 @@ mod reclaim;
 mod replicas;
 mod retry;
 mod space;
+mod task;
+mod tree;
 
 use std::sync::Arc;
 
-pub use call::{Coordinator, JobTree};
+pub use call::Coordinator;
 pub use client::{
     CheckedImage, Draft, DraftAccess, DraftChange, DraftTicket, FlatAttempt, OpenCheckpoint,
     RecoveryReport, StoreClient, VerifyReport,
 };
 pub use maintenance::Maintenance;
-pub use proxies::Proxy;
 pub use reclaim::ReclaimBacklog;
 use sheaf_catalog::Ledger;
 pub use sheaf_catalog::OpenFlags;
@@ -42,6 +42,7 @@ use sheaf_core::records::RunOutcomes;
 use sheaf_core::{AttemptId, Cluster, RunId, ServerId, timeouts};
 use sheaf_net::Host;
 use sheaf_store::{Folder, Reader, SegmentReader, Servers};
+pub use tree::{JobTree, Proxy};
 
 use crate::replicas::ServerReplicas;
 

@@ -1,17 +1,15 @@
 //! Turning a call into tasks for the aggregators: by gathering on each node, or by the exchange.
 
-use std::sync::Arc;
-
 use sheaf_core::fingerprint::Fingerprint;
 use sheaf_core::image::Manifest;
 use sheaf_core::layers::{Compaction, plan_compactions};
-use sheaf_core::message::aggregator::{Cell, Task};
-use sheaf_core::plan::gather::{self, Holdings, NodeCell};
+use sheaf_core::message::aggregator::Task;
+use sheaf_core::plan::gather::{self, Holdings};
 use sheaf_core::plan::{self, CellStats, Census, Domains, Sketch};
 use sheaf_core::{ByteRange, Cluster};
 
-use crate::call::JobTree;
-use crate::dispatch::PlannedTask;
+use crate::task::PlannedTask;
+use crate::tree::JobTree;
 
 /// Plans the calls of one run.
 pub struct Planner<'a> {
@@ -30,20 +28,6 @@ pub struct SavePlan {
     pub folds: Vec<Compaction>,
     /// The pieces that are known not to overlap once all tasks have succeeded.
     pub fingerprint: Option<Fingerprint>,
-}
-
-fn task(
-    kind: fn(Cell) -> Task,
-    range: ByteRange,
-    mut stats: CellStats,
-    image: Manifest,
-) -> PlannedTask {
-    let cell = Cell { range, nodes: std::mem::take(&mut stats.nodes), image };
-    PlannedTask { task: Arc::new(kind(cell)), stats, owner: None }
-}
-
-fn node_task(kind: fn(Cell) -> Task, cell: NodeCell, image: Manifest) -> PlannedTask {
-    PlannedTask { owner: Some(cell.owner), ..task(kind, cell.range, cell.stats, image) }
 }
 
 impl Planner<'_> {
@@ -68,15 +52,17 @@ impl Planner<'_> {
                 true => Vec::new(),
                 false => gather::checks(self.cluster, &cells),
             };
-            let save = |cell| node_task(Task::Save, cell, Manifest::default());
-            let check = |(range, stats)| task(Task::Check, range, stats, Manifest::default());
+            let save = |cell| PlannedTask::for_node(Task::Save, cell, Manifest::default());
+            let check = |(range, stats)| {
+                PlannedTask::for_range(Task::Check, range, stats, Manifest::default())
+            };
             let tasks = gathered.into_iter().map(save).chain(checks.into_iter().map(check));
             return SavePlan { tasks: tasks.collect(), old, folds: Vec::new(), fingerprint };
         }
         let folds = plan_compactions(self.cluster, &old, &cells);
         let save = |Compaction { range, mut stats, absorbed, .. }| {
             stats.bytes = stats.bytes.max(absorbed.estimated_bytes());
-            task(Task::Save, range, stats, absorbed)
+            PlannedTask::for_range(Task::Save, range, stats, absorbed)
         };
         SavePlan { tasks: folds.iter().cloned().map(save).collect(), old, folds, fingerprint }
     }
@@ -97,7 +83,7 @@ impl Planner<'_> {
             let inherited = if is_covered { Manifest::default() } else { old.cut_to(range) };
             let has_bytes = stats.bytes > 0 || !inherited.layers.is_empty();
             stats.bytes = stats.bytes.max(inherited.estimated_bytes());
-            has_bytes.then(|| task(Task::Save, range, stats, inherited))
+            has_bytes.then(|| PlannedTask::for_range(Task::Save, range, stats, inherited))
         };
         let (tasks, (old, folds)) = (cells.into_iter().filter_map(save).collect(), <_>::default());
         SavePlan { tasks, old, folds, fingerprint: None }
@@ -111,14 +97,15 @@ impl Planner<'_> {
             && let Some(cells) =
                 gather::mirror(&image, bands, self.tree.census(bands.clone()).await)
         {
-            let load = |(cell, image)| node_task(Task::Load, cell, image);
+            let load = |(cell, image)| PlannedTask::for_node(Task::Load, cell, image);
             return cells.into_iter().map(load).collect();
         }
         let (mut cells, _) = self.survey(sketch, &image, size).await;
         if image.is_interleaved() {
             cells = gather::coarsen(self.cluster, &cells);
         }
-        let load = |(range, stats)| task(Task::Load, range, stats, image.cut_to(range));
+        let load =
+            |(range, stats)| PlannedTask::for_range(Task::Load, range, stats, image.cut_to(range));
         cells.into_iter().filter(|(_, stats)| stats.bytes > 0).map(load).collect()
     }
 

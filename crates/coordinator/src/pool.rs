@@ -6,56 +6,47 @@ use sheaf_core::cluster::AggregatorConfig;
 use sheaf_core::codec::encode;
 use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask};
 use sheaf_core::message::job::Node;
-use sheaf_core::{NodeId, timeouts};
+use sheaf_core::{AggregatorId, NodeId, timeouts};
 use sheaf_net::{Budget, Link, LinkError, Peer};
 use tokio::sync::Mutex;
 
 use crate::Context;
 
-/// The bytes that introductions may take. For 6,250 nodes and half as many aggregators they come to
-/// 600 MB.
-const INTRODUCING: usize = 8 << 20;
+/// The most bytes of introductions that are being sent at once. Each is a copy of the list of nodes,
+/// and for 6,250 nodes and half as many aggregators all of them together would be 600 MB.
+const MAX_INTRODUCTION_BYTES: usize = 8 << 20;
 
 /// Every aggregator of the cluster, in the order of the cluster file, or else of the run's nodes.
 pub struct AggregatorPool {
-    pub workers: Vec<Worker>,
+    pub aggregators: Vec<AggregatorLink>,
     introduction: Introduce,
-    /// How many may be on their way at once, since each is a copy of its own.
+    /// One unit for each introduction that may be on its way.
     introducing: Budget,
 }
 
-pub struct Worker {
+pub struct AggregatorLink {
+    id: AggregatorId,
     pub peer: Peer,
-    /// The node of the run that it is on, if it is on one.
+    /// The node of the run that the aggregator is on, if it is on one.
     pub home: Option<NodeId>,
+    /// The link on which the aggregator has been told the run's nodes. A new link needs that again.
     introduced_on: Mutex<Option<Link>>,
-}
-
-/// Why a task has no result.
-pub enum Setback {
-    /// The aggregator never had it, so there is nothing to fence.
-    Unsent(LinkError),
-    /// The aggregator may still be at it.
-    Unanswered(LinkError),
-    Failed(AggregatorError),
 }
 
 impl AggregatorPool {
     pub fn new(context: &Context, nodes: Vec<Node>) -> Self {
+        let Context { host, cluster, .. } = context;
         let numbered = nodes.iter().enumerate().rev();
         let places: BTreeMap<_, _> = numbered.map(|(place, node)| (&node.name, place)).collect();
-        let worker = |aggregator: &AggregatorConfig| Worker {
-            peer: Peer::new(
-                &context.host,
-                &aggregator.address,
-                timeouts::link_silence(&context.cluster),
-            ),
+        let link = |aggregator: &AggregatorConfig| AggregatorLink {
+            id: aggregator.id,
+            peer: Peer::new(host, &aggregator.address, timeouts::link_silence(cluster)),
             home: places.get(&aggregator.node).map(|place| NodeId(*place as _)),
             introduced_on: Mutex::default(),
         };
-        let workers = context.cluster.aggregators.iter().map(worker).collect();
-        let introducing = Budget::new((INTRODUCING / encode(&nodes).len()).max(1));
-        Self { workers, introduction: Introduce(nodes), introducing }
+        let aggregators = cluster.aggregators.iter().map(link).collect();
+        let introducing = Budget::new((MAX_INTRODUCTION_BYTES / encode(&nodes).len()).max(1));
+        Self { aggregators, introduction: Introduce(nodes), introducing }
     }
 
     /// The nodes of the run.
@@ -63,20 +54,24 @@ impl AggregatorPool {
         self.introduction.0.clone()
     }
 
-    /// Starts to dial those that have no link, so that it is known who is up when work is dealt.
-    pub fn startup_check(&self) {
-        self.workers.iter().for_each(|worker| drop(worker.peer.link()));
+    /// Starts to dial the aggregators that have no link, so that it is known which are up by the
+    /// time that tasks are assigned.
+    pub fn dial_all(&self) {
+        self.aggregators.iter().for_each(|aggregator| drop(aggregator.peer.link()));
     }
 
-    pub async fn assign(&self, worker: usize, task: RunTask) -> Result<Done, Setback> {
-        let worker = &self.workers[worker];
-        let link = self.introduced(worker).await.map_err(Setback::Unsent)?;
-        link.call(&task).await.map_err(Setback::Unanswered)?.map_err(Setback::Failed)
+    /// Has the aggregator at `index` run a task. Dropping the future withdraws the task.
+    pub async fn run_task(&self, index: usize, request: RunTask) -> Result<Done, AggregatorError> {
+        let aggregator = &self.aggregators[index];
+        let link = self.introduced_link(aggregator).await;
+        let link = link.map_err(|why| AggregatorError::NotSent(aggregator.id, why.to_string()))?;
+        let reply = link.call(&request).await;
+        reply.map_err(|why| AggregatorError::NotAnswered(aggregator.id, why.to_string()))?
     }
 
-    async fn introduced(&self, worker: &Worker) -> Result<Link, LinkError> {
-        let link = worker.peer.link().await?;
-        let mut introduced_on = worker.introduced_on.lock().await;
+    async fn introduced_link(&self, aggregator: &AggregatorLink) -> Result<Link, LinkError> {
+        let link = aggregator.peer.link().await?;
+        let mut introduced_on = aggregator.introduced_on.lock().await;
         if introduced_on.as_ref() != Some(&link) {
             let _turn = self.introducing.reserve(1).await;
             link.call(&self.introduction).await?;

@@ -8,20 +8,17 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use sheaf_core::AttemptId;
 use sheaf_core::message::Renew;
 
-use crate::{Context, JobTree};
+use crate::Context;
+use crate::tree::{JobTree, Proxy};
 
 /// The most leaders, and the most servers, that are asked in one round. If the catalog is down,
 /// every job asks them in vain.
 const MAX_ASKED: usize = 8;
-
-/// A request to one other process. It gives whether the catalog answered that process.
-pub type Proxy<'a> = BoxFuture<'a, bool>;
 
 impl Context {
     /// Has `id` renewed about `every` so often whenever the catalog does not answer this process.

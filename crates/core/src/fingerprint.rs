@@ -16,7 +16,9 @@ use crate::ByteRange;
 /// Stands for some bytes of a file, each as often as it is covered. The default is none.
 ///
 /// Lists that differ have the same fingerprint by a chance of about one in 2^128.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Fingerprint(pub [u8; 16]);
 
 impl Fingerprint {

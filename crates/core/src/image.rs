@@ -84,7 +84,7 @@ impl Group {
 }
 
 /// Bytes in one file of a folder, with their checksums.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct FileSpan {
     /// The file.
@@ -108,7 +108,7 @@ checked! {
 }
 
 /// A stored string of bytes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub enum Blob {
     /// On the servers, in these groups.
@@ -211,7 +211,7 @@ checked! {
 }
 
 /// Where a segment's entries, in file order, are encoded.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Index {
     /// In the manifest, because there are few.
     Inline(Bytes),
@@ -220,7 +220,7 @@ pub enum Index {
 }
 
 /// Consecutive windows, written together: the unit of inheriting and mending.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Segment {
     /// The object that was made for it, which serves as its name.
@@ -242,7 +242,7 @@ checked! {
 }
 
 /// What a checkpoint uses of a segment.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Slice {
     /// The segment counts only within this range.
     pub range: ByteRange,
@@ -279,7 +279,7 @@ impl Slice {
 ///
 /// The slices of a layer are sorted, and no two have the same byte. Their ranges are disjoint or
 /// else equal: such a *band* has the interleaved bytes of several nodes.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Manifest {
     /// A byte has the value given by the first layer that holds it.
@@ -401,7 +401,7 @@ pub fn bands(layer: &[Slice]) -> impl Iterator<Item = &[Slice]> {
 }
 
 /// Where a manifest is stored. This is all that the catalog knows of a checkpoint's bytes.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Root {
     /// The encoded manifest.
     pub blob: Blob,

@@ -7,6 +7,7 @@ pub mod catalog_log;
 pub mod cluster;
 pub mod codec;
 pub mod draft;
+pub mod durable;
 mod error;
 pub mod extents;
 pub mod fingerprint;
@@ -24,6 +25,7 @@ pub mod quorum;
 mod range;
 pub mod records;
 mod report;
+pub mod retry;
 pub mod summary;
 pub mod table;
 #[cfg(test)]

@@ -17,4 +17,5 @@ mod servers;
 pub use backend::{SegmentReader, SegmentWriter, used_by};
 pub use folder::Folder;
 pub use image::Image;
-pub use servers::{Reader, Remote, Servers, UnconfirmedParts, Writer, rebuild_segment};
+pub use servers::{Reader, Remote, Servers, Writer, rebuild_segment};
+pub use sheaf_core::durable::UnconfirmedParts;

@@ -6,7 +6,7 @@ use sheaf_core::records::KeptCheckpoint;
 use stateright::Property;
 
 use crate::Scenario;
-use crate::job::{Job, Standing};
+use crate::job::{GrantState, Job, Remedy};
 use crate::reclaimer::Needs;
 use crate::world::{Sight, World};
 
@@ -38,6 +38,9 @@ fn succeeded(job: &Job) -> bool {
 pub fn always() -> Vec<Promise> {
     vec![
         Promise::always(ONE_OUTCOME, |_, world| world.jobs.iter().all(|job| job.told.len() <= 1)),
+        Promise::always("making durable keeps its invariants", |_, world| {
+            world.jobs.iter().all(|job| !job.broke_invariant)
+        }),
         Promise::always(DURABLE, |_, world| is_durable(world)),
         Promise::always(INVISIBLE, |_, world| {
             let mut failed = world.jobs.iter().filter(|job| job.told.iter().any(Option::is_some));
@@ -75,7 +78,7 @@ fn is_durable(world: &World) -> bool {
 fn is_revoked(world: &World, Part { object, .. }: &Part) -> bool {
     let writer = world.jobs.iter().find(|job| job.id == object.attempt);
     writer.is_some_and(|job| {
-        job.aggregators[object.epoch.0 as usize - 1].standing >= Standing::Revoked
+        job.grants.aggregators[object.epoch.0 as usize - 1].state >= GrantState::Revoked
     })
 }
 
@@ -89,13 +92,19 @@ pub fn sometimes(scenario: &Scenario) -> impl Iterator<Item = Promise> {
     let Scenario { jobs, epochs, faults, reclaims, .. } = *scenario;
     let success = Promise::sometimes("a save succeeds", |_, world| succeeded(&world.jobs[0]));
     let replaced = Promise::sometimes("a replacement's work is committed", |_, world| {
-        succeeded_with(world, [Standing::Fenced, Standing::Finished])
+        succeeded_with(world, [GrantState::Fenced, GrantState::Finished])
     });
     let overtook = Promise::sometimes("a grant beats its rival", |_, world| {
-        succeeded_with(world, [Standing::Finished, Standing::Fenced])
+        succeeded_with(world, [GrantState::Finished, GrantState::Fenced])
     });
-    let mended = Promise::sometimes("a loss is mended before the commit", |_, world| {
-        succeeded_with(world, [Standing::Finished, Standing::Finished])
+    let rebuilt = Promise::sometimes("a lost part is rebuilt before the commit", |_, world| {
+        succeeded_by(world, Remedy::Rebuild)
+    });
+    let redone = Promise::sometimes("a cell that lost both copies is saved again", |_, world| {
+        succeeded_by(world, Remedy::Redo)
+    });
+    let hedged = Promise::sometimes("a rebuild overtakes a late seal", |_, world| {
+        succeeded_by(world, Remedy::Hedge)
     });
     let one_loss = Promise::sometimes("a disk is lost after it has confirmed", |_, world| {
         succeeded(&world.jobs[0]) && world.excused.iter().any(|(save, _)| *save == world.jobs[0].id)
@@ -116,7 +125,9 @@ pub fn sometimes(scenario: &Scenario) -> impl Iterator<Item = Promise> {
         (epochs > 1, sight!("a write gets in under an old lease", WriteUnderOldLease)),
         (epochs > 1, replaced),
         (epochs > 1, overtook),
-        (epochs > 1 && faults.restarts + faults.wipes > 0, mended),
+        (epochs > 1 && faults.restarts + faults.wipes > 0, rebuilt),
+        (epochs > 1 && faults.restarts + faults.wipes > 1, redone),
+        (epochs > 1, hedged),
         (faults.wipes > 0, one_loss),
         (jobs > 1, race),
         (jobs > 1, both),
@@ -129,7 +140,11 @@ pub fn sometimes(scenario: &Scenario) -> impl Iterator<Item = Promise> {
     possible.into_iter().filter_map(|(is_possible, property)| is_possible.then_some(property))
 }
 
-fn succeeded_with(world: &World, standings: [Standing; 2]) -> bool {
+fn succeeded_with(world: &World, states: [GrantState; 2]) -> bool {
     let job = &world.jobs[0];
-    succeeded(job) && job.aggregators.iter().map(|aggregator| aggregator.standing).eq(standings)
+    succeeded(job) && job.grants.aggregators.iter().map(|aggregator| aggregator.state).eq(states)
+}
+
+fn succeeded_by(world: &World, remedy: Remedy) -> bool {
+    succeeded(&world.jobs[0]) && world.jobs[0].remedy() == Some(remedy)
 }

@@ -15,7 +15,7 @@ pub const SERVERS: usize = 2;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Object {
-    /// The life of the server that took its bytes.
+    /// The boot in which the server took its bytes.
     boot: Boot,
     sealed: bool,
     bytes_synced: bool,
@@ -50,8 +50,8 @@ impl Server {
         Some(self.boot)
     }
 
-    /// One lease has gone by since the catalog recorded the fence of `id`.
-    pub fn outwait(&mut self, id: ObjectId) {
+    /// The catalog recorded the fence of `id` one lease ago, so any lease from before that is over.
+    pub fn expire_lease(&mut self, id: ObjectId) {
         self.leases.retain(|attempt, fenced| *attempt != id.attempt || fenced.contains(&id.epoch));
     }
 
@@ -68,12 +68,12 @@ impl Server {
         self.objects.get(&part.object).filter(|object| object.boot == part.boot)
     }
 
-    /// What the server says.
+    /// Whether the server says that it has the part. An injected bug can make that untrue.
     pub fn confirms(&self, part: &Part) -> bool {
         self.find(part).is_some_and(|object| object.sealed)
     }
 
-    /// What is so.
+    /// Whether the part would survive a loss of power.
     pub fn holds_durably(&self, part: &Part) -> bool {
         self.find(part).is_some_and(Object::is_durable)
     }

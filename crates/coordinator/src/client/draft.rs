@@ -23,7 +23,6 @@ use sheaf_net::JoinHandle;
 use super::DraftAccess;
 use super::{DraftTicket, StoreClient};
 use crate::attempt::Attempt;
-use crate::durable::Fallback;
 use crate::events;
 use crate::hold::Hold;
 
@@ -230,5 +229,5 @@ async fn secure_as(attempt: &mut Attempt<'_>, kept: &KeptCheckpoint) -> Result<R
 
 /// No rank has a draft's bytes any more, so what cannot be mended cannot be made again.
 async fn secure(attempt: &mut Attempt<'_>, manifest: Manifest) -> Result<Root, SheafError> {
-    Ok(attempt.make_durable(vec![manifest], Fallback::Redo(&[])).await?.remove(0))
+    attempt.make_durable(manifest, &[]).await
 }

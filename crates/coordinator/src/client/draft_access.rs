@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sheaf_core::draft::{JobDraft, Revision};
+use sheaf_core::durable::FIRST_RANK_EPOCH;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::Format;
 use sheaf_core::image::{Entry, Manifest, Part, Root, Segment};
@@ -26,9 +27,6 @@ use sheaf_net::Backoff;
 use sheaf_store::{Image, SegmentReader, SegmentWriter, Writer};
 
 use super::StoreClient;
-
-/// The epoch of rank zero. Those that a coordinator grants are all below it.
-pub const FIRST_RANK_EPOCH: Epoch = Epoch(1 << 31);
 
 /// What the ranks of an open must be told of it.
 #[derive(Debug, Clone, Serialize, Deserialize)]

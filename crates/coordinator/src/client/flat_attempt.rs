@@ -136,7 +136,7 @@ impl FlatAttempt {
         let slices: Vec<_> = segments.into_iter().map(Slice::whole).collect();
         let manifest = Manifest { layers: Vec::from_iter((!slices.is_empty()).then_some(slices)) };
         attempt.create_image(file, size, base, &arrays).await?;
-        let root = attempt.make_durable_in(self.client.flat_store(), &manifest).await?;
+        let root = attempt.make_durable(manifest, &[]).await?;
         attempt.commit_checkpoint(file, base, root, arrays).await.map(drop)
     }
 

@@ -17,7 +17,6 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 pub use draft::Draft;
-pub(crate) use draft_access::FIRST_RANK_EPOCH;
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
 pub use flat_attempt::{CheckedImage, FlatAttempt};
 pub use open_checkpoint::OpenCheckpoint;

@@ -17,7 +17,6 @@ use super::Maintenance;
 use crate::Context;
 use crate::attempt::Attempt;
 use crate::client::Degraded;
-use crate::durable::Fallback;
 
 /// What repairing remembers from round to round, so that a round costs only what has changed.
 #[derive(Default)]
@@ -154,7 +153,7 @@ async fn secure_and_repoint(
                 }
             }
         }
-        attempt.make_durable(manifests, Fallback::Leave).await
+        attempt.restore_redundancy(manifests).await
     };
     let roots = lease.during(secured).await?;
     let repoint = |file: &mut File, _keep| {

@@ -15,7 +15,8 @@ use crate::image::{LostParts, Manifest, Segment};
 use crate::plan::NodeSet;
 use crate::table::MAX_BUFFER;
 use crate::{
-    AttemptId, ByteRange, Epoch, NodeId, ObjectId, ServerId, SheafError, Status, Traffic, requests,
+    AggregatorId, AttemptId, ByteRange, Epoch, NodeId, ObjectId, ServerId, SheafError, Status,
+    Traffic, requests,
 };
 
 /// The most nodes that a run may have.
@@ -25,15 +26,15 @@ pub const MAX_NODES: usize = 1 << 17;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Introduce(#[serde(deserialize_with = "at_most::<MAX_NODES, _, _>")] pub Vec<Node>);
 
-/// A grant of work. Withdrawing the request stops it.
+/// Grants one task to an aggregator. Withdrawing the request stops the task.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct RunTask {
     /// The attempt that it is for.
     pub attempt: AttemptId,
-    /// The grant.
+    /// The epoch of the grant, which names all that the task writes.
     pub epoch: Epoch,
-    /// Servers that the coordinator could not get to confirm anything, and that must get nothing.
+    /// Servers that the task must not write to, because they are down or have failed to sync.
     pub avoid: BTreeSet<ServerId>,
     /// Parity stripes in each group that it writes, whatever the aggregator's cluster file says.
     pub parity: u8,
@@ -42,19 +43,20 @@ pub struct RunTask {
     pub may_narrow: bool,
     /// How it writes, if it writes to a folder.
     pub format: Format,
-    /// The work.
+    /// What to do.
     pub task: Arc<Task>,
-    /// The bytes that the attempt has for work of this kind, in all. Only ever shown.
+    /// The bytes of all the attempt's tasks of this kind. This is used to show progress, and to tell
+    /// a small call from a large one.
     pub goal: u64,
 }
 
 checked! {
     /// Its parity is one that a group can have.
-    task: RunTask => matches!(task.parity, 1 | 2)
+    request: RunTask => matches!(request.parity, 1 | 2)
 }
 
 impl RunTask {
-    /// The name of one of the segments that it writes.
+    /// The name of one of the segments that the task writes.
     pub fn object(&self, serial: u32) -> ObjectId {
         ObjectId { attempt: self.attempt, epoch: self.epoch, serial }
     }
@@ -74,7 +76,7 @@ pub enum Task {
 }
 
 impl Task {
-    /// Whether it cannot be done without `node`.
+    /// Whether the task needs lists or bytes from `node`.
     pub fn needs(&self, node: NodeId) -> bool {
         match self {
             Self::Save(cell) | Self::Load(cell) | Self::Check(cell) => cell.nodes.contains(node),
@@ -94,7 +96,7 @@ pub struct Cell {
     pub image: Manifest,
 }
 
-/// What a task came to. Nothing that it wrote is durable yet.
+/// What a task has done. Nothing that it wrote is durable yet.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Done {
@@ -111,7 +113,10 @@ checked! {
     done: Done => done.bytes.max(done.traffic.exchange).max(done.traffic.storage) <= MAX_BUFFER
 }
 
-/// Why a task failed.
+/// The result of a task. Only a rebuild can fail without failing the tasks beside it.
+pub type TaskResult = Result<Done, SheafError>;
+
+/// Why a task has no result.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum AggregatorError {
     /// The aggregator could not get what it needed from a node.
@@ -126,17 +131,23 @@ pub enum AggregatorError {
     /// The aggregator's link to this node failed. Its other tasks may still succeed.
     #[error("{1}")]
     Unreachable(NodeId, String),
+    /// The coordinator's link failed before the task was sent, so there is nothing to fence. This
+    /// is never sent itself: only the coordinator can know it.
+    #[serde(skip)]
+    #[error("aggregator {0}: {1}")]
+    NotSent(AggregatorId, String),
+    /// The coordinator's link failed after the task was sent, so the task may still be running.
+    #[serde(skip)]
+    #[error("aggregator {0}: {1}")]
+    NotAnswered(AggregatorId, String),
 }
 
 impl AggregatorError {
-    /// What the ranks are told if it does not pass.
+    /// What the ranks are told if retrying does not help.
     pub fn into_sheaf_error(self) -> SheafError {
         match self {
-            Self::Node(message) | Self::Unreachable(_, message) => {
-                Status::Unavailable.because(message)
-            }
-            Self::Failed(failure) => failure,
-            Self::Preempted => Status::Unavailable.because(self.to_string()),
+            Self::Failed(error) => error,
+            other => Status::Unavailable.because(other.to_string()),
         }
     }
 }

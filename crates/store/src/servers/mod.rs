@@ -18,6 +18,7 @@ use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
 use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::cluster::ServerConfig;
+use sheaf_core::durable::UnconfirmedParts;
 use sheaf_core::image::Part;
 use sheaf_core::message::Request;
 use sheaf_core::message::server::{
@@ -26,7 +27,7 @@ use sheaf_core::message::server::{
 };
 use sheaf_core::placement::Placement;
 use sheaf_core::quorum::{Copies, Quorums};
-use sheaf_core::{AttemptId, Cluster, Epoch, ObjectId, ServerId, SheafError, Status, timeouts};
+use sheaf_core::{AttemptId, Cluster, Epoch, ServerId, SheafError, Status, timeouts};
 use sheaf_net::{Budget, Host, LinkError, Peer, Watched};
 
 pub use self::reader::Reader;
@@ -37,9 +38,6 @@ pub use self::writer::Writer;
 
 /// Memory, in stripes, with which reads of six whole groups can rebuild at the same time.
 const REBUILDING_STRIPES: usize = 24;
-
-/// Parts that their servers did not confirm, each with the server's error if it answered at all.
-pub type UnconfirmedParts = BTreeMap<(ServerId, ObjectId), Option<ServerError>>;
 
 /// The storage servers of a cluster, as one process sees them.
 pub struct Servers {

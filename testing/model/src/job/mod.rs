@@ -1,50 +1,56 @@
-//! One job's save: its coordinator, the aggregators that it grants work to, and a rank that doubts.
+//! One job's save: its coordinator, the aggregators that it grants its task to, and a rank that may
+//! give up on it.
 //!
-//! Nobody is ever made to take a step, so every run in which a process dies or pauses is among
-//! those explored. An aggregator never learns that it was replaced, and writes whenever it likes.
+//! No process is ever made to take a step, so the runs in which one dies or pauses are among those
+//! explored. An aggregator never learns that it was replaced, and may write at any later time.
+
+mod durability;
+mod grants;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use sheaf_core::image::{Part, Root};
-use sheaf_core::plan::{Grant, Schedule};
+use sheaf_core::image::Part;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{
-    AttemptId, Boot, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, Report, RunId, ServerId,
+    AttemptId, Call, Checkpoint, Epoch, FileName, ObjectId, Outcome, Report, RunId, ServerId,
     Status,
 };
 use sheaf_format::Stored;
 use sheaf_net::InjectedBug;
 
+pub use self::durability::Remedy;
+use self::durability::{Durability, Next};
+pub use self::grants::GrantState;
+use self::grants::{A_WHILE, Aggregator, Grants, Input};
 use crate::catalog::Store;
 use crate::server::{SERVERS, Server};
 use crate::world::Sight;
 use crate::{Bug, Scenario};
 
-/// Longer than any rest, and than any grant is left without a rival.
-const A_WHILE: Duration = Duration::from_secs(3600);
-
 /// What one of a job's processes does. An epoch names the aggregator that has it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Move {
-    /// The coordinator takes its next step that is not a matter for the schedule.
+    /// The coordinator makes its next request to the catalog or to a server.
     Proceed,
-    /// It makes a grant: a first one, a replacement or a rival.
+    /// The coordinator finds the last server's seal late, and begins to rebuild that server's part.
+    Hedge,
+    /// The coordinator makes a grant: a first one, a replacement or a rival.
     Grant,
     /// An aggregator writes to its next server.
     Write(Epoch),
     /// The coordinator hears that an aggregator has finished.
     Finish(Epoch),
-    /// It stops waiting for one.
+    /// The coordinator stops waiting for an aggregator.
     Suspect(Epoch),
-    /// It records a revoked epoch in the catalog.
+    /// The coordinator records a revoked epoch in the catalog.
     Record(Epoch),
-    /// It has waited for the servers' leases to lapse.
-    Outwait(Epoch),
+    /// The coordinator has waited for the servers' leases to lapse.
+    AwaitLeases(Epoch),
     /// A rank gives up, and asks the catalog what became of the call.
     GiveUp,
 }
 
+/// What the coordinator is waiting for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Stage {
     Opening,
@@ -57,22 +63,6 @@ pub enum Stage {
     Over,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Standing {
-    Running,
-    Finished,
-    Revoked,
-    Recorded,
-    Fenced,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct Aggregator {
-    pub standing: Standing,
-    /// The servers that have taken its writes, by the life that each was in.
-    boots: Vec<Boot>,
-}
-
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Job {
     pub id: AttemptId,
@@ -81,12 +71,13 @@ pub struct Job {
     epochs: u32,
     pub stage: Stage,
     pub base: Option<AttemptId>,
-    manifest: BTreeSet<Part>,
-    lacking: BTreeSet<ObjectId>,
-    /// By epoch, from one.
-    pub aggregators: Vec<Aggregator>,
-    /// The epoch before the round of work in progress, and what its schedule has been told since.
-    round: (Epoch, Vec<Move>),
+    /// The parts that it inherits, until they are in a manifest.
+    inherited: Vec<Part>,
+    pub grants: Grants,
+    /// Set once the save has been written.
+    durability: Option<Durability>,
+    /// Whether the state machine has reported that one of its invariants does not hold.
+    pub broke_invariant: bool,
     /// What its ranks have returned. `None` is success.
     pub told: BTreeSet<Option<Status>>,
 }
@@ -110,7 +101,7 @@ impl Job {
     pub fn new(catalog: &mut Store, number: u64, inherits: bool, epochs: u32) -> Self {
         let id = AttemptId { run: RunId(number), call: Call(1) };
         catalog.call(false, async |ledger| ledger.start_run("j", id.run, None).await);
-        let (base, manifest, lacking, aggregators, round, told) = Default::default();
+        let (base, inherited, grants, durability, broke_invariant, told) = Default::default();
         let (number, stage) = (Checkpoint(number), Stage::Opening);
         Self {
             id,
@@ -119,22 +110,22 @@ impl Job {
             epochs,
             stage,
             base,
-            manifest,
-            lacking,
-            aggregators,
-            round,
+            inherited,
+            grants,
+            durability,
+            broke_invariant,
             told,
         }
     }
 
-    /// All that may be possible now. [`Self::make`] is the judge.
+    /// The moves that may be possible now. [`Self::make`] decides which of them are.
     pub fn moves(&self) -> impl Iterator<Item = Move> + '_ {
         let of_one = |(epoch, aggregator): (u32, &Aggregator)| {
             let (epoch, has_written) = (Epoch(epoch), aggregator.boots.len() == SERVERS);
-            let next = match aggregator.standing {
-                Standing::Running if self.stage == Stage::Writing => Some(Move::Suspect(epoch)),
-                Standing::Revoked => Some(Move::Record(epoch)),
-                Standing::Recorded => Some(Move::Outwait(epoch)),
+            let next = match aggregator.state {
+                GrantState::Running if self.stage == Stage::Writing => Some(Move::Suspect(epoch)),
+                GrantState::Revoked => Some(Move::Record(epoch)),
+                GrantState::Recorded => Some(Move::AwaitLeases(epoch)),
                 _ => None,
             };
             [if has_written { Move::Finish(epoch) } else { Move::Write(epoch) }]
@@ -142,7 +133,8 @@ impl Job {
                 .chain(next)
         };
         let own = [Move::Proceed, Move::Grant, Move::GiveUp];
-        own.into_iter().chain((1..).zip(&self.aggregators).flat_map(of_one))
+        let hedge = (self.stage == Stage::Sealing(SERVERS - 1)).then_some(Move::Hedge);
+        own.into_iter().chain(hedge).chain((1..).zip(&self.grants.aggregators).flat_map(of_one))
     }
 
     /// Whether a move is a call to the catalog.
@@ -155,12 +147,13 @@ impl Job {
     pub fn make(&mut self, step: Move, cluster: &mut Cluster<'_>) -> Option<()> {
         match step {
             Move::Proceed => self.proceed(cluster)?,
+            Move::Hedge => self.hedge()?,
             Move::Grant => self.grant()?,
             Move::Write(epoch) => self.write(epoch, cluster),
             Move::Finish(epoch) => self.finish(epoch, cluster.scenario)?,
-            Move::Suspect(_) => self.tell_schedule(step),
+            Move::Suspect(epoch) => self.grants.tell(Input::Failed(epoch))?,
             Move::Record(epoch) => self.record(epoch, cluster),
-            Move::Outwait(epoch) => self.outwait(epoch, cluster),
+            Move::AwaitLeases(epoch) => self.await_leases(epoch, cluster),
             Move::GiveUp => self.give_up(cluster),
         }
         Some(())
@@ -170,121 +163,113 @@ impl Job {
         ObjectId { attempt: self.id, epoch, serial: 0 }
     }
 
-    fn aggregator(&mut self, epoch: Epoch) -> &mut Aggregator {
-        &mut self.aggregators[epoch.0 as usize - 1]
-    }
-
-    /// A schedule can be neither copied nor hashed, so the state has its history instead. Gives
-    /// the grants that `step` makes or revokes after that, or `None` if the schedule will not have it.
-    fn ask_schedule(&self, step: Move) -> Option<Vec<Grant>> {
-        let (before, history) = &self.round;
-        let mut schedule = Schedule::new(&[1], vec![vec![0], Vec::new()], 1, *before);
-        let (mut grants, mut answer) = (Vec::<Grant>::new(), None);
-        for (now, step) in (1..).map(|count| A_WHILE * count).zip(history.iter().chain([&step])) {
-            answer = match *step {
-                Move::Grant => {
-                    schedule.grant(now).inspect(|new| grants.push(*new)).map(|new| vec![new])
-                }
-                Move::Finish(epoch) => schedule.finished(epoch, now),
-                Move::Suspect(epoch) => Some(schedule.failed(epoch, now)),
-                _ => {
-                    let fenced = grants.iter().find(|grant| *step == Move::Outwait(grant.epoch));
-                    fenced.map(|grant| schedule.fenced(*grant)).map(|()| Vec::new())
-                }
-            };
-        }
-        answer
-    }
-
-    fn tell_schedule(&mut self, step: Move) {
-        let Some(revoked) = self.ask_schedule(step) else { return };
-        revoked.iter().for_each(|grant| self.aggregator(grant.epoch).standing = Standing::Revoked);
-        self.round.1.push(step);
+    /// How the job last made up for parts that were lost or late.
+    pub fn remedy(&self) -> Option<Remedy> {
+        self.durability.as_ref()?.remedy
     }
 
     fn has_epochs_left(&self) -> bool {
-        self.aggregators.len() < self.epochs as usize
+        self.grants.aggregators.len() < self.epochs as usize
     }
 
     fn grant(&mut self) -> Option<()> {
         (self.stage == Stage::Writing && self.has_epochs_left()).then_some(())?;
-        self.ask_schedule(Move::Grant)?;
-        self.round.1.push(Move::Grant);
-        self.aggregators.push(Aggregator { standing: Standing::Running, boots: Vec::new() });
-        Some(())
+        self.grants.tell(Input::Grant)
+    }
+
+    fn may_hedge(&self) -> bool {
+        self.durability.as_ref().is_some_and(Durability::may_hedge)
+    }
+
+    fn hedge(&mut self) -> Option<()> {
+        (self.has_epochs_left() && self.may_hedge()).then_some(())?;
+        self.enter(Stage::Writing);
+        self.grant()
     }
 
     fn write(&mut self, epoch: Epoch, cluster: &mut Cluster<'_>) {
-        let (object, aggregator) = (self.object(epoch), self.aggregator(epoch));
+        let (object, aggregator) = (self.object(epoch), self.grants.of(epoch));
         let server = &mut cluster.servers[aggregator.boots.len()];
         let taken = server.write(object, cluster.catalog, cluster.scenario);
         aggregator.boots.extend(taken);
-        *cluster.sight = match (aggregator.standing, taken) {
-            (Standing::Fenced, Some(_)) => Some(Sight::FencedWriteTaken),
-            (Standing::Fenced, None) => Some(Sight::FencedWriteRefused),
-            (Standing::Recorded, Some(_)) => Some(Sight::WriteUnderOldLease),
+        *cluster.sight = match (aggregator.state, taken) {
+            (GrantState::Fenced, Some(_)) => Some(Sight::FencedWriteTaken),
+            (GrantState::Fenced, None) => Some(Sight::FencedWriteRefused),
+            (GrantState::Recorded, Some(_)) => Some(Sight::WriteUnderOldLease),
             _ => None,
         };
     }
 
-    /// The new object takes the place of all that was lacking.
     fn finish(&mut self, epoch: Epoch, scenario: &Scenario) -> Option<()> {
         (self.stage == Stage::Writing).then_some(())?;
-        if self.ask_schedule(Move::Finish(epoch)).is_some() {
-            self.tell_schedule(Move::Finish(epoch));
-            self.aggregator(epoch).standing = Standing::Finished;
-        } else if !scenario.has(Bug::HeedsRevoked) {
+        if self.grants.tell(Input::Finished(epoch)).is_none() && !scenario.has(Bug::HeedsRevoked) {
             return None;
         }
-        let (object, boots) = (self.object(epoch), self.aggregator(epoch).boots.clone());
-        let part = |(server, boot)| Part { server: ServerId(server), object, boot, bytes: 1 };
-        let lacking = std::mem::take(&mut self.lacking);
-        self.manifest.retain(|part| !lacking.contains(&part.object));
-        self.manifest.extend((0..).zip(boots).map(part));
-        let in_haste = scenario.is_flawed(InjectedBug::CommitBeforeSync);
-        self.enter(if in_haste { Stage::Committing } else { Stage::Sealing(0) });
+        let object = self.object(epoch);
+        let part =
+            |(id, boot): (_, &_)| Part { server: ServerId(id), object, boot: *boot, bytes: 1 };
+        let written: Vec<_> = (0..).zip(&self.grants.of(epoch).boots).map(part).collect();
+        let next = match &mut self.durability {
+            Some(durability) => durability.written(&written, scenario)?,
+            None => {
+                let inherited = std::mem::take(&mut self.inherited);
+                let (durability, next) = Durability::start(self.id, &written, &inherited, scenario);
+                self.durability = Some(durability);
+                next
+            }
+        };
+        self.follow(next);
         Some(())
     }
 
+    fn follow(&mut self, next: Next) {
+        let stage = match next {
+            Next::Write => Stage::Writing,
+            Next::Seal(server) => Stage::Sealing(server),
+            Next::Confirm(server) => Stage::Confirming(server),
+            Next::Commit => Stage::Committing,
+            Next::Fail(error) => {
+                self.broke_invariant |= error.is_broken_invariant();
+                Stage::Failing(error.status)
+            }
+        };
+        self.enter(stage);
+    }
+
     fn enter(&mut self, stage: Stage) {
-        (self.stage, self.round) = (stage, (Epoch(self.aggregators.len() as u32), Vec::new()));
+        self.stage = stage;
+        self.grants.end_round();
     }
 
     fn record(&mut self, epoch: Epoch, cluster: &mut Cluster<'_>) {
         let renew =
             async |ledger: &sheaf_catalog::Ledger| ledger.renew(self.id, &[epoch].into()).await;
         if cluster.catalog.call(cluster.strays, renew).is_some() {
-            self.aggregator(epoch).standing = Standing::Recorded;
+            self.grants.of(epoch).state = GrantState::Recorded;
         }
     }
 
-    fn outwait(&mut self, epoch: Epoch, cluster: &mut Cluster<'_>) {
+    fn await_leases(&mut self, epoch: Epoch, cluster: &mut Cluster<'_>) {
         if !cluster.scenario.has(Bug::NoLeaseWait) {
-            cluster.servers.iter_mut().for_each(|server| server.outwait(self.object(epoch)));
+            cluster.servers.iter_mut().for_each(|server| server.expire_lease(self.object(epoch)));
         }
-        self.aggregator(epoch).standing = Standing::Fenced;
-        self.tell_schedule(Move::Outwait(epoch));
+        self.grants.of(epoch).state = GrantState::Fenced;
+        self.grants.tell(Input::Fenced(epoch));
     }
 
     fn proceed(&mut self, cluster: &mut Cluster<'_>) -> Option<()> {
-        let on =
-            |server: usize| self.manifest.iter().filter(move |part| part.server.0 == server as u16);
         match self.stage {
             Stage::Opening => self.open(cluster),
+            // The late seal is answered after all, so the hedge is abandoned.
+            Stage::Writing if self.may_hedge() => self.enter(Stage::Sealing(SERVERS - 1)),
             Stage::Writing if self.has_epochs_left() => return None,
             Stage::Writing => self.enter(Stage::Failing(Status::Unavailable)),
-            Stage::Sealing(server) => {
-                on(server).for_each(|part| cluster.servers[server].seal(part, cluster.scenario));
-                let next = server + 1;
-                self.stage =
-                    if next < SERVERS { Stage::Sealing(next) } else { Stage::Confirming(0) };
+            Stage::Sealing(index) | Stage::Confirming(index) => {
+                let server = &mut cluster.servers[index];
+                let next = self.durability.as_mut()?.ask(index, server, cluster.scenario)?;
+                self.follow(next);
             }
-            Stage::Confirming(server) => {
-                let lacking = on(server).filter(|part| !cluster.servers[server].confirms(part));
-                self.lacking.extend(lacking.map(|part| part.object));
-                self.stage = self.after_confirming(server, cluster.scenario);
-            }
-            Stage::Committing => self.commit(cluster),
+            Stage::Committing => self.commit(cluster)?,
             Stage::Failing(status) => {
                 let (id, failure) = (self.id, Err(status.because("")));
                 let decide =
@@ -299,16 +284,6 @@ impl Job {
         Some(())
     }
 
-    fn after_confirming(&self, server: usize, scenario: &Scenario) -> Stage {
-        if server + 1 < SERVERS {
-            Stage::Confirming(server + 1)
-        } else if self.lacking.is_empty() || scenario.is_flawed(InjectedBug::NoRewrite) {
-            Stage::Committing
-        } else {
-            Stage::Writing
-        }
-    }
-
     fn open(&mut self, cluster: &mut Cluster<'_>) {
         let (id, purpose) = (self.id, Purpose::Save(self.number));
         let opened = cluster
@@ -317,7 +292,7 @@ impl Job {
         match opened {
             Some(Ok(sheaf_catalog::Opened { holds, .. })) => {
                 let inherited = holds.iter().filter(|_| self.inherits);
-                self.manifest.extend(inherited.flat_map(|base| &base.root.parts));
+                self.inherited.extend(inherited.flat_map(|base| &base.root.parts));
                 (self.base, self.stage) = (holds.last().map(|base| base.attempt), Stage::Writing);
             }
             Some(Err(failure)) => self.stage = Stage::Failing(failure.status),
@@ -325,9 +300,9 @@ impl Job {
         }
     }
 
-    fn commit(&mut self, cluster: &mut Cluster<'_>) {
+    fn commit(&mut self, cluster: &mut Cluster<'_>) -> Option<()> {
         let (id, number, name) = (self.id, self.number, file());
-        let root = Root { parts: self.manifest.iter().copied().collect(), ..Root::default() };
+        let root = self.durability.as_ref()?.root()?;
         let new = KeptCheckpoint {
             number,
             attempt: id,
@@ -356,6 +331,7 @@ impl Job {
             }
             None => {}
         }
+        Some(())
     }
 
     fn announce(&mut self, outcome: &Outcome) {

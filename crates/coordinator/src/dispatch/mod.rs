@@ -1,0 +1,228 @@
+//! Getting tasks done by aggregators that may fail. The [`Schedule`] decides, and this carries it out.
+
+mod assign;
+mod fencer;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{AbortHandle, abortable};
+use futures::stream::FuturesUnordered;
+use sheaf_core::message::aggregator::{AggregatorError, Done, RunTask, Task, TaskResult};
+use sheaf_core::plan::{Domains, Grant, Schedule};
+use sheaf_core::retry::{FailureStreak, may_pass};
+use sheaf_core::{Epoch, SheafError, Status};
+
+use self::fencer::Fencer;
+use crate::attempt::Attempt;
+use crate::events;
+use crate::task::PlannedTask;
+
+/// Some tasks, while the aggregators do them.
+struct Dispatch<'d, 'a> {
+    attempt: &'d mut Attempt<'a>,
+    tasks: &'d [PlannedTask],
+    schedule: Schedule,
+    results: Vec<Option<TaskResult>>,
+    /// For each running grant, the handle that withdraws its request.
+    withdrawals: BTreeMap<Epoch, AbortHandle>,
+    fencer: Fencer,
+    failures: FailureStreak,
+    /// For each aggregator, the bytes that it has moved and when it last finished a task.
+    output: BTreeMap<usize, (u64, Duration)>,
+    started: Duration,
+    /// See [`RunTask::goal`].
+    goal: u64,
+}
+
+impl Attempt<'_> {
+    /// Has the aggregators do all the `tasks`, and gives their results in order.
+    pub async fn dispatch(
+        &mut self,
+        tasks: &[PlannedTask],
+        domains: Domains,
+    ) -> Result<Vec<TaskResult>, SheafError> {
+        if self.pool.aggregators.is_empty() && !tasks.is_empty() {
+            return Err(Status::Unavailable.because("the cluster file has no server in service"));
+        }
+        let mut dispatch = Dispatch {
+            schedule: self.schedule(tasks, domains),
+            started: self.context.host.now(),
+            goal: self.goal(tasks),
+            fencer: Fencer::new(self.context, self.id),
+            attempt: self,
+            tasks,
+            results: vec![None; tasks.len()],
+            withdrawals: BTreeMap::new(),
+            failures: FailureStreak::default(),
+            output: BTreeMap::new(),
+        };
+        dispatch.run().await?;
+        Ok(dispatch.finish())
+    }
+
+    /// As [`Self::dispatch`], for tasks that rebuild segments.
+    pub async fn rebuild(&mut self, tasks: Vec<Task>) -> Result<Vec<TaskResult>, SheafError> {
+        let tasks: Vec<_> = tasks.into_iter().map(PlannedTask::on_servers).collect();
+        self.dispatch(&tasks, Domains::Local).await
+    }
+
+    /// The bytes that the ranks declared, or else the bytes to be rebuilt.
+    fn goal(&self, tasks: &[PlannedTask]) -> u64 {
+        match tasks.first().map(|first| &*first.task) {
+            Some(Task::Save(_) | Task::Load(_)) => self.report.bytes,
+            _ => tasks.iter().map(|task| task.stats.bytes).sum(),
+        }
+    }
+}
+
+impl Dispatch<'_, '_> {
+    async fn run(&mut self) -> Result<(), SheafError> {
+        let (host, pool) = (&self.attempt.context.host, self.attempt.pool);
+        let mut running = FuturesUnordered::new();
+        while !self.schedule.is_done() {
+            while let Some(grant) = self.next_grant() {
+                let request = self.request(grant);
+                let (answer, withdrawal) = abortable(pool.run_task(grant.aggregator, request));
+                self.withdrawals.insert(grant.epoch, withdrawal);
+                running.push(async move { (grant, answer.await) });
+            }
+            let now = host.now();
+            let wake = self.schedule.next_wake(now).map_or(self.attempt.silence, |wake| wake - now);
+            tokio::select! {
+                biased;
+                fenced = self.fencer.fenced() => {
+                    fenced.into_iter().for_each(|grant| self.schedule.fenced(grant));
+                }
+                () = self.attempt.cleanup.finished() => {}
+                Some((grant, answer)) = running.next() => {
+                    if let (Ok(answer), Some(_)) = (answer, self.withdrawals.remove(&grant.epoch)) {
+                        self.answered(grant, answer)?;
+                    }
+                }
+                () = host.sleep(wake) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn next_grant(&mut self) -> Option<Grant> {
+        // A repair runs few tasks at once even on an idle cluster, so that a call that arrives soon
+        // has the aggregators to itself.
+        let most = match self.attempt.yielding.map(|yielding| yielding.load(Relaxed)) {
+            Some(true) => 1,
+            Some(false) => self.attempt.pool.aggregators.len() + 1,
+            None => usize::MAX,
+        };
+        if self.schedule.running().len() >= most || self.attempt.cleanup.is_running() {
+            return None;
+        }
+        let grant = self.schedule.grant(self.attempt.context.host.now())?;
+        self.attempt.last_epoch = grant.epoch;
+        Some(grant)
+    }
+
+    fn request(&self, grant: Grant) -> RunTask {
+        RunTask {
+            attempt: self.attempt.id,
+            epoch: grant.epoch,
+            avoid: self.attempt.servers_to_avoid(),
+            parity: self.attempt.policy.parity,
+            may_narrow: self.attempt.cleanup.has_run(),
+            format: self.attempt.format(),
+            task: self.tasks[grant.task].task.clone(),
+            goal: self.goal,
+        }
+    }
+
+    fn answered(
+        &mut self,
+        grant: Grant,
+        answer: Result<Done, AggregatorError>,
+    ) -> Result<(), SheafError> {
+        let is_rebuild = matches!(*self.tasks[grant.task].task, Task::Rebuild(..));
+        match answer {
+            Ok(done) => self.finished(grant, Ok(done)),
+            // The caller has other ways to deal with a segment that cannot be rebuilt.
+            Err(AggregatorError::Failed(error)) if is_rebuild => self.finished(grant, Err(error)),
+            Err(AggregatorError::Failed(error)) if !may_pass(&error) => return Err(error),
+            Err(error) => return self.failed(grant, error),
+        }
+        Ok(())
+    }
+
+    fn finished(&mut self, grant: Grant, result: TaskResult) {
+        let now = self.attempt.context.host.now();
+        let Some(rivals) = self.schedule.finished(grant.epoch, now) else { return };
+        if let Ok(done) = &result {
+            let node = self.tasks[grant.task].stats.sole_holder();
+            events::task_done(self.attempt.id, grant, node, done.bytes, self.started..now);
+            self.attempt.report.traffic += done.traffic;
+            let (bytes, last) = self.output.entry(grant.aggregator).or_default();
+            (*bytes, *last) = (*bytes + done.bytes, now);
+        }
+        self.results[grant.task] = Some(result);
+        self.failures.succeeded();
+        self.revoke(rivals, None);
+    }
+
+    /// Has the task granted again, unless everything has been failing for too long.
+    fn failed(&mut self, grant: Grant, error: AggregatorError) -> Result<(), SheafError> {
+        let now = self.attempt.context.host.now();
+        let mut revoked = match error {
+            AggregatorError::Unreachable(node, _) => {
+                self.schedule.could_not_reach(grant.epoch, node, now)
+            }
+            _ => self.schedule.failed(grant.epoch, now),
+        };
+        if matches!(error, AggregatorError::NotSent(..)) {
+            revoked.extract_if(.., |it| *it == grant).for_each(|it| self.schedule.fenced(it));
+        }
+        self.revoke(revoked, Some(&error));
+        // The job's own nodes have stalled, which is for the job's tree to judge.
+        if error == AggregatorError::Preempted {
+            return Ok(());
+        }
+        let oldest = self.schedule.running().next().map(|grant| grant.since);
+        let failing_for = self.failures.failed(&self.attempt.context.cluster, oldest, now);
+        let error = error.into_sheaf_error();
+        if error.status == Status::NoSpace {
+            self.attempt.cleanup.start();
+        }
+        match self.attempt.retry.is_exhausted(failing_for, error.status) {
+            true => Err(error),
+            false => Ok(()),
+        }
+    }
+
+    /// Withdraws `grants`, and has them fenced. Grants that only read need no fence.
+    fn revoke(&mut self, grants: Vec<Grant>, error: Option<&AggregatorError>) {
+        let Some(first) = grants.first() else { return };
+        let aggregators = &self.attempt.context.cluster.aggregators;
+        for Grant { epoch, aggregator, .. } in &grants {
+            self.withdrawals.remove(epoch).iter().for_each(AbortHandle::abort);
+            self.attempt.cleanup.note_revoked(*epoch);
+            events::revoked(self.attempt.id, *epoch, aggregators[*aggregator].id, error);
+        }
+        self.attempt.report.revoked += grants.len() as u32;
+        match self.tasks[first.task].writes() {
+            true => self.fencer.add(grants),
+            false => grants.into_iter().for_each(|grant| self.schedule.fenced(grant)),
+        }
+    }
+
+    /// Notes the slowest aggregator in the report, and gives the results.
+    fn finish(self) -> Vec<TaskResult> {
+        self.fencer.detach();
+        let rate = |bytes, last: Duration| bytes as f64 / (last - self.started).as_secs_f64();
+        let busy = self.output.iter().filter(|(_, (bytes, _))| *bytes > 0);
+        let rates = busy.map(|(index, (bytes, last))| (rate(*bytes, *last) as u64, *index));
+        if let Some((rate, index)) = rates.min() {
+            let node = self.attempt.context.cluster.aggregators[index].node.clone();
+            self.attempt.report.slowest.get_or_insert((node, rate));
+        }
+        self.results.into_iter().flatten().collect()
+    }
+}

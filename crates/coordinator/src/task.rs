@@ -1,0 +1,58 @@
+//! A task, with what the coordinator needs in order to choose an aggregator for it.
+
+use std::sync::Arc;
+
+use sheaf_core::ByteRange;
+use sheaf_core::durable::SavedCell;
+use sheaf_core::fingerprint::Fingerprint;
+use sheaf_core::image::Manifest;
+use sheaf_core::message::aggregator::{Cell, Task};
+use sheaf_core::plan::CellStats;
+use sheaf_core::plan::gather::NodeCell;
+
+/// A task, and which nodes hold its bytes.
+#[derive(Clone)]
+pub struct PlannedTask {
+    pub task: Arc<Task>,
+    pub stats: CellStats,
+    /// If the task is for the bytes of one node, the fingerprint of all that node's pieces.
+    pub owner: Option<Fingerprint>,
+}
+
+impl PlannedTask {
+    /// A task of this `kind` for the bytes that all nodes have in `range`. It reads from `image`.
+    pub fn for_range(
+        kind: fn(Cell) -> Task,
+        range: ByteRange,
+        mut stats: CellStats,
+        image: Manifest,
+    ) -> Self {
+        let cell = Cell { range, nodes: std::mem::take(&mut stats.nodes), image };
+        Self { task: Arc::new(kind(cell)), stats, owner: None }
+    }
+
+    /// As [`Self::for_range`], for the bytes of one node.
+    pub fn for_node(kind: fn(Cell) -> Task, cell: NodeCell, image: Manifest) -> Self {
+        Self { owner: Some(cell.owner), ..Self::for_range(kind, cell.range, cell.stats, image) }
+    }
+
+    /// A task that needs no node, as a rebuild does not.
+    pub fn on_servers(task: Task) -> Self {
+        let bytes = if let Task::Rebuild(segment, _) = &task { segment.bytes } else { 0 };
+        let stats = CellStats { bytes, ..CellStats::default() };
+        Self { task: Arc::new(task), stats, owner: None }
+    }
+
+    /// The bytes that the task writes, if it is a save.
+    pub fn cell(&self) -> Option<SavedCell> {
+        match &*self.task {
+            Task::Save(cell) => Some(SavedCell { range: cell.range, owner: self.owner }),
+            Task::Load(_) | Task::Check(_) | Task::Rebuild(..) => None,
+        }
+    }
+
+    /// Whether the task writes objects, so that a revoked grant of it must be fenced.
+    pub fn writes(&self) -> bool {
+        matches!(*self.task, Task::Save(_) | Task::Rebuild(..))
+    }
+}

@@ -1,0 +1,78 @@
+//! Which servers the next round writes nothing to. This decides only where stripes lie, and never
+//! whether they count as durable.
+
+use std::collections::BTreeSet;
+
+use super::UnconfirmedParts;
+use crate::image::LostParts;
+use crate::message::server::ServerError;
+use crate::{AttemptId, Cluster, ServerId};
+
+/// What the cluster file and the rounds so far have shown about the servers.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub struct ServerStates {
+    listed: BTreeSet<ServerId>,
+    retired: BTreeSet<ServerId>,
+    /// Servers that are up, and have failed to make a new part durable in one round.
+    failed_once: BTreeSet<ServerId>,
+    /// Servers that have done so in two rounds, or that the cluster file does not list.
+    failing: BTreeSet<ServerId>,
+    /// Servers whose seal was overtaken by a rebuild.
+    late: BTreeSet<ServerId>,
+}
+
+impl ServerStates {
+    pub fn of(cluster: &Cluster) -> Self {
+        let servers = || cluster.servers.iter();
+        Self {
+            listed: servers().map(|server| server.id).collect(),
+            retired: servers().filter(|server| server.retired).map(|server| server.id).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn is_retired(&self, server: ServerId) -> bool {
+        self.retired.contains(&server)
+    }
+
+    pub fn to_avoid(&self) -> BTreeSet<ServerId> {
+        &self.failing | &self.late
+    }
+
+    pub fn note_late(&mut self, parts: &LostParts) {
+        self.late.extend(parts.iter().map(|(server, _)| *server));
+    }
+
+    /// A late server may well be in order, so it is used again as soon as anything else goes wrong.
+    pub fn forget_late(&mut self) {
+        self.late.clear();
+    }
+
+    /// Notes which servers lack parts that `attempt` wrote.
+    ///
+    /// A part that is only missing shows that its server has restarted, and that server is as good
+    /// as any. One that is `down` is avoided anyway while that lasts. An aggregator's cluster file
+    /// may list a server that this one does not, and such a server can never be asked to confirm.
+    pub fn note_lacking(
+        &mut self,
+        attempt: AttemptId,
+        lacking: &UnconfirmedParts,
+        down: &BTreeSet<ServerId>,
+    ) {
+        let has_failed = |server: &ServerId, error: &Option<ServerError>| match error {
+            Some(error) => *error != ServerError::Missing,
+            None => !self.listed.contains(server) || !down.contains(server),
+        };
+        let failed: BTreeSet<_> = (lacking.iter())
+            .filter(|((server, object), error)| {
+                object.attempt == attempt && has_failed(server, error)
+            })
+            .map(|((server, _), _)| *server)
+            .collect();
+        for server in failed {
+            if !self.listed.contains(&server) || !self.failed_once.insert(server) {
+                self.failing.insert(server);
+            }
+        }
+    }
+}
