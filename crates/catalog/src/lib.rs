@@ -18,8 +18,9 @@ pub use etcd::decode_as_etcd;
 pub use folder::{FolderCatalog, JobFile, JobFiles};
 pub use kv::{Catalog, CatalogError, Item, Selector, Swap, Version};
 pub use ledger::{
-    CopyUpdate, DraftStart, Ledger, OpenFlags, Opened, Recovery, Replicas, Sighting, Snapshot,
-    Update, allows_reading,
+    CopyUpdate, DraftStart, Ledger, OpenFlags, Opened, Recovery, Replicas, RunActivity,
+    allows_reading,
 };
 pub use member::{connect, format, probe_member, run_member};
 pub use memory::MemoryCatalog;
+pub use sheaf_core::snapshot::Snapshot;

@@ -17,13 +17,13 @@ pub struct LastSeen {
 
 /// What to do about a run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Judgement {
+pub enum Liveness {
     /// Nothing: it may well be alive.
-    Leave,
+    MayBeAlive,
     /// Record a suspicion.
     Suspect,
     /// Take it for dead.
-    GiveUp,
+    Dead,
 }
 
 impl LastSeen {
@@ -33,12 +33,12 @@ impl LastSeen {
     }
 
     /// Judges a run that shows life more often than once in `slack`.
-    pub fn judge(&self, today: u64, slack: Duration) -> Judgement {
+    pub fn liveness(&self, today: u64, slack: Duration) -> Liveness {
         match self.suspected {
-            _ if !self.is_old(today, slack) => Judgement::Leave,
-            None => Judgement::Suspect,
-            Some(since) if since.abs_diff(today) > slack.as_secs() => Judgement::GiveUp,
-            Some(_) => Judgement::Leave,
+            _ if !self.is_old(today, slack) => Liveness::MayBeAlive,
+            None => Liveness::Suspect,
+            Some(since) if since.abs_diff(today) > slack.as_secs() => Liveness::Dead,
+            Some(_) => Liveness::MayBeAlive,
         }
     }
 }
@@ -52,8 +52,8 @@ mod tests {
     /// What the last of two visitors decides, by the dates of the run and of each of them.
     fn is_given_up([date, first, second]: [u64; 3]) -> bool {
         let mut seen = LastSeen { date, suspected: None };
-        seen.suspected = (seen.judge(first, SLACK) == Judgement::Suspect).then_some(first);
-        seen.judge(second, SLACK) == Judgement::GiveUp
+        seen.suspected = (seen.liveness(first, SLACK) == Liveness::Suspect).then_some(first);
+        seen.liveness(second, SLACK) == Liveness::Dead
     }
 
     #[test]

@@ -23,9 +23,11 @@ pub mod placement;
 pub mod plan;
 pub mod quorum;
 mod range;
+pub mod reclaim;
 pub mod records;
 mod report;
 pub mod retry;
+pub mod snapshot;
 pub mod summary;
 pub mod table;
 #[cfg(test)]

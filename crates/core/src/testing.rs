@@ -1,10 +1,16 @@
 //! Fixtures for this crate's tests.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::cluster::{AggregatorConfig, ServerConfig};
-use crate::image::{Index, Segment};
-use crate::{AggregatorId, AttemptId, ByteRange, Call, Cluster, Epoch, ObjectId, RunId, ServerId};
+use crate::image::{Index, Part, Root, Segment};
+use crate::records::{File, KeptCheckpoint, OpenAttempt, Purpose};
+use crate::snapshot::Snapshot;
+use crate::{
+    AggregatorId, AttemptId, ByteRange, Call, Checkpoint, Cluster, Epoch, FileName, ObjectId,
+    RunId, ServerId,
+};
 
 pub fn cluster(servers: u16, aggregators: u16) -> Cluster {
     let server = |id| ServerConfig {
@@ -37,4 +43,41 @@ pub fn segment(serial: u32, hull: ByteRange, bytes: u64) -> Arc<Segment> {
         index: Index::Inline(Default::default()),
         parts: Vec::new(),
     })
+}
+
+/// The first call of run `run`.
+pub fn attempt(run: u64) -> AttemptId {
+    AttemptId { run: RunId(run), call: Call(1) }
+}
+
+pub fn object(run: u64, epoch: u32) -> ObjectId {
+    ObjectId { attempt: attempt(run), epoch: Epoch(epoch), serial: 0 }
+}
+
+pub fn file_name() -> FileName {
+    FileName::new("f").unwrap()
+}
+
+/// A checkpoint that run `number` saved. Its manifest is that run's object of epoch 1.
+pub fn checkpoint(number: u64, data: &[ObjectId]) -> KeptCheckpoint {
+    let attempts = data.iter().map(|object| object.attempt).chain([attempt(number)]).collect();
+    let root =
+        Root { parts: vec![Part::in_folder(object(number, 1), 1)], attempts, ..Root::default() };
+    let (size, declared, time, report, arrays) = Default::default();
+    let (attempt, number) = (attempt(number), Checkpoint(number));
+    KeptCheckpoint { number, attempt, size, declared, time, report, root, arrays }
+}
+
+/// An attempt on [`file_name`], with a lease of 30 s.
+pub fn open_attempt(run: u64, purpose: Purpose, holds: &[KeptCheckpoint]) -> OpenAttempt {
+    let (id, file, holds, lease) =
+        (attempt(run), file_name(), holds.to_vec(), Duration::from_secs(30));
+    OpenAttempt { id, purpose, file, holds, fenced: Default::default(), lease, renewals: 0 }
+}
+
+/// A catalog in which [`file_name`] has these `checkpoints`, or does not exist if there are none.
+pub fn snapshot(checkpoints: &[KeptCheckpoint], open: &[OpenAttempt]) -> Snapshot {
+    let file = File { checkpoints: checkpoints.to_vec(), ..File::default() };
+    let files = (!checkpoints.is_empty()).then(|| (file_name(), file)).into_iter().collect();
+    Snapshot { files, open: open.to_vec(), ..Snapshot::default() }
 }

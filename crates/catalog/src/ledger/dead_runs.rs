@@ -13,7 +13,7 @@ use crate::CatalogError;
 
 /// A run, as one read of the catalog found it.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Sighting {
+pub struct RunActivity {
     /// Which.
     pub run: RunId,
     /// Its last sign of life.
@@ -25,21 +25,21 @@ pub struct Sighting {
 
 impl Ledger {
     /// Every run in a folder's catalog. This may be stale.
-    pub async fn sightings(&self) -> Result<Vec<Sighting>, CatalogError> {
+    pub async fn run_activity(&self) -> Result<Vec<RunActivity>, CatalogError> {
         let found = self.look(&[Key::all_runs(), Key::all_open(), Key::all_seen()]).await?;
-        let (seen, mut sightings) = (found.seen()?, Vec::new());
+        let (seen, mut run_activity) = (found.seen()?, Vec::new());
         for (run, record) in found.runs()? {
             let (open, job) = (found.get(&Key::open(run))?, record.job);
-            sightings.extend(seen.get(&run).map(|&seen| Sighting { run, seen, open, job }));
+            run_activity.extend(seen.get(&run).map(|&seen| RunActivity { run, seen, open, job }));
         }
-        Ok(sightings)
+        Ok(run_activity)
     }
 
     /// Records that a run looked dead on this `date`.
-    pub async fn suspect(&self, sighting: &Sighting, date: u64) -> Result<(), CatalogError> {
-        let suspected = LastSeen { suspected: Some(date), ..sighting.seen };
-        self.if_unchanged(sighting, |transaction| {
-            transaction.put(&Key::seen(sighting.run), &suspected);
+    pub async fn suspect(&self, activity: &RunActivity, date: u64) -> Result<(), CatalogError> {
+        let suspected = LastSeen { suspected: Some(date), ..activity.seen };
+        self.if_unchanged(activity, |transaction| {
+            transaction.put(&Key::seen(activity.run), &suspected);
             Ok(())
         })
         .await
@@ -48,22 +48,22 @@ impl Ledger {
     /// Makes a run's attempt fail. If the run is alive after all, it may go on to its next call.
     pub async fn abort_silent(
         &self,
-        sighting: &Sighting,
+        activity: &RunActivity,
         why: &SheafError,
     ) -> Result<(), CatalogError> {
-        let Some(OpenAttempt { id, .. }) = sighting.open else { return Ok(()) };
+        let Some(OpenAttempt { id, .. }) = activity.open else { return Ok(()) };
         let abort = |it: &mut Transaction| Self::settle(it, id, || Err(why.clone())).map(drop);
-        self.if_unchanged(sighting, abort).await
+        self.if_unchanged(activity, abort).await
     }
 
     /// Removes the records of a run. If it is alive after all, it is lost.
-    pub async fn forget_silent(&self, sighting: &Sighting) -> Result<(), CatalogError> {
-        self.if_unchanged(sighting, |it| Self::forget(it, &sighting.job, sighting.run)).await
+    pub async fn forget_silent(&self, activity: &RunActivity) -> Result<(), CatalogError> {
+        self.if_unchanged(activity, |it| Self::forget(it, &activity.job, activity.run)).await
     }
 
     async fn if_unchanged(
         &self,
-        Sighting { run, seen, open, job }: &Sighting,
+        RunActivity { run, seen, open, job }: &RunActivity,
         change: impl Fn(&mut Transaction) -> Result<(), CatalogError>,
     ) -> Result<(), CatalogError> {
         let mut keys = Self::keys_of(*run, None);

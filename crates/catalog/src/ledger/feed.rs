@@ -1,11 +1,11 @@
 //! Reading only what has changed in the catalog: for the servers' copies, and for maintenance.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use sheaf_core::AttemptId;
 use sheaf_core::catalog_log::{Changes, Head, History, KEPT_CHANGES, LogEntry, LogPosition};
 use sheaf_core::quorum::Copies;
-use sheaf_core::records::{File, OpenAttempt};
-use sheaf_core::{AttemptId, FileName};
+use sheaf_core::snapshot::{Snapshot, SnapshotUpdate};
 
 use super::Ledger;
 use super::transaction::{Key, Transaction, file_of, is_replicated};
@@ -13,30 +13,6 @@ use crate::{CatalogError, Selector, Swap};
 
 /// How many entries past the known end of the log are asked for, in case it has grown.
 const READ_AHEAD: u64 = 4;
-
-/// Every file and every open attempt, at one moment. The default has yet to be read.
-#[derive(Debug, Clone, Default)]
-pub struct Snapshot {
-    /// How far the catalog had come.
-    pub head: Head,
-    /// The files.
-    pub files: BTreeMap<FileName, File>,
-    /// The attempts in progress.
-    pub open: Vec<OpenAttempt>,
-}
-
-/// How a [`Snapshot`] has changed.
-#[derive(Debug, Default)]
-pub struct Update {
-    /// Whether it had to be read whole. Then anything may have changed, and the rest is incomplete.
-    pub is_whole: bool,
-    /// The files that changed, as they were before. One that is new was empty.
-    pub files: BTreeMap<FileName, File>,
-    /// The attempts that were open before.
-    pub open: Vec<OpenAttempt>,
-    /// The attempts that have ended, and may have written objects.
-    pub ended: Vec<AttemptId>,
-}
 
 /// What one read of the catalog has for a server's copy.
 #[derive(Debug)]
@@ -124,7 +100,7 @@ impl Ledger {
 
     /// Brings `snapshot` up to date, at a cost that depends only on what has changed. The servers
     /// are not asked: see [`Self::make_durable`].
-    pub async fn update(&self, snapshot: &mut Snapshot) -> Result<Update, CatalogError> {
+    pub async fn update(&self, snapshot: &mut Snapshot) -> Result<SnapshotUpdate, CatalogError> {
         let (since, selectors) = (snapshot.head.position, [[Key::all_open()], [Key::all_files()]]);
         let is_file = |key: &str| file_of(key).is_some();
         let read = |at| self.read_since(at, Vec::new(), (&selectors[0], &selectors[1]), is_file);
@@ -134,8 +110,11 @@ impl Ledger {
             reading => reading?,
         };
         let (mut files, open) = (reading.found.files()?, reading.found.open()?);
-        let mut update =
-            Update { is_whole: reading.is_whole, ended: reading.ended(), ..Update::default() };
+        let mut update = SnapshotUpdate {
+            is_whole: reading.is_whole,
+            ended: reading.ended(),
+            ..SnapshotUpdate::default()
+        };
         if reading.is_whole {
             snapshot.files = files;
         } else {

@@ -36,9 +36,9 @@ use sheaf_core::records::{
 use sheaf_core::{AttemptId, Call, Epoch, FileName, Outcome, RunId, ServerId, SheafError, Status};
 use sheaf_net::Host;
 
-pub use self::dead_runs::Sighting;
+pub use self::dead_runs::RunActivity;
 pub use self::draft::{DraftStart, OpenFlags};
-pub use self::feed::{CopyUpdate, Snapshot, Update};
+pub use self::feed::CopyUpdate;
 pub use self::read_only::allows_reading;
 pub use self::recovery::Recovery;
 pub use self::replication::Replicas;

@@ -204,7 +204,7 @@ impl Draft {
     /// `spoils` it for the others.
     pub async fn leave(&self, spoils: bool) {
         let leave = || self.client.context.ledger.leave_draft(self.id.run, self.draft, spoils);
-        self.client.context.persistently(leave).await.ok();
+        self.client.context.retry_catalog(leave).await.ok();
     }
 
     /// Ends the attempt of an open that has left, and frees what it no longer needs. Whatever the
@@ -212,9 +212,7 @@ impl Draft {
     pub async fn clear_up(self) {
         let Self { client, id, .. } = &self;
         client.end(*id, Ok(())).await.ok();
-        if let Some(folder) = &client.context.folder {
-            client.context.reclaim_folder(folder, &[self.file.clone()].into()).await.ok();
-        }
+        client.context.reclaim_folder([self.file.clone()]).await.ok();
     }
 }
 

@@ -40,7 +40,7 @@ impl StoreClient {
         file: &FileName,
     ) -> Result<Option<Option<KeptCheckpoint>>, SheafError> {
         let Some(options) = self.context.cluster.folder else { return Ok(None) };
-        let mut record = self.context.persistently(|| self.context.ledger.file(file)).await?;
+        let mut record = self.context.retry_catalog(|| self.context.ledger.file(file)).await?;
         let is_flat = options.policy_for(file, record.policy).format == Format::Flat;
         Ok(is_flat.then(|| record.checkpoints.pop()))
     }
@@ -143,11 +143,7 @@ impl FlatAttempt {
     /// Ends the attempt, and frees what it or its file no longer needs.
     pub async fn end(self) {
         self.client.end(self.id, Ok(())).await.ok();
-        self.client
-            .context
-            .reclaim_folder(self.client.flat_store(), &[self.file].into())
-            .await
-            .ok();
+        self.client.context.reclaim_folder([self.file]).await.ok();
     }
 }
 

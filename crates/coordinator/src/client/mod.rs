@@ -12,7 +12,7 @@ mod recover;
 mod redundancy;
 mod verify;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::sync::Arc;
 
@@ -70,19 +70,17 @@ impl StoreClient {
 
     /// A file's record, which is empty if there is no such file.
     pub async fn file(&self, name: &FileName) -> Result<File, SheafError> {
-        self.context.persistently(|| self.context.ledger.file(name)).await
+        self.context.retry_catalog(|| self.context.ledger.file(name)).await
     }
 
     /// Removes a file, and frees the space that no attempt in progress still needs.
     pub async fn remove(&self, name: &FileName) -> Result<(), SheafError> {
         let file = self.file(name).await?;
         if file.checkpoints.is_empty() {
-            if let Some(folder) = &self.context.folder {
-                // A job may have died in the file's first save.
-                self.context.reclaim_folder(folder, &BTreeSet::new()).await.ok();
-            }
+            // In a folder, a job may have died in the file's first save.
+            self.context.reclaim_folder([]).await.ok();
             // An earlier removal may have found no quorum, and a rollback would then undo it.
-            self.context.persistently(|| self.context.ledger.require_durable()).await?;
+            self.context.retry_catalog(|| self.context.ledger.require_durable()).await?;
             return Err(Status::NotCommitted.because(format!("there is no file {name}")));
         }
         if let Some(folder) = &self.context.folder {
@@ -94,8 +92,8 @@ impl StoreClient {
                  later: see `sheaf ls`"
             ))
         };
-        self.context.persistently(|| self.context.ledger.remove(name)).await.map_err(in_doubt)?;
-        self.context.reclaim_under(&file).await
+        self.context.retry_catalog(|| self.context.ledger.remove(name)).await.map_err(in_doubt)?;
+        self.context.reclaim_removed(&file).await
     }
 
     /// The ordinary file goes first. If a save gets in between, its checkpoint is removed as well.
@@ -112,15 +110,15 @@ impl StoreClient {
             }
             file = self
                 .context
-                .persistently(|| self.context.ledger.remove_if_newest(name, newest))
+                .retry_catalog(|| self.context.ledger.remove_if_newest(name, newest))
                 .await?;
         }
-        self.context.reclaim_folder(folder, &BTreeSet::new()).await.map(drop)
+        self.context.reclaim_folder([]).await
     }
 
     /// Deletes every object that nothing needs any more.
     pub async fn reclaim(&self) -> Result<(), SheafError> {
-        self.context.reclaim().await
+        self.context.reclaim_all().await
     }
 
     /// The cluster's policy, after setting how many checkpoints to `keep` if that is given.
@@ -129,7 +127,7 @@ impl StoreClient {
             policy.map(|policy| Policy { keep: keep.map_or(policy.keep, u32::from), ..policy })
         };
         let policy =
-            self.context.persistently(|| self.context.ledger.change_policy(change)).await?;
+            self.context.retry_catalog(|| self.context.ledger.change_policy(change)).await?;
         policy.ok_or_else(|| Status::Unavailable.because("no server has started yet"))
     }
 

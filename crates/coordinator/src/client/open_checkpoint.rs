@@ -231,10 +231,11 @@ impl OpenCheckpoint {
         let held = self.held();
         let context = &held.client.context;
         held.client.end(held.holder, Ok(())).await.ok();
-        if let (Some(folder), None) = (&context.folder, context.ledger.read_only_reason())
+        if context.folder.is_some()
+            && context.ledger.read_only_reason().is_none()
             && held.as_kept_now().await == Ok(None)
         {
-            held.client.context.reclaim_folder(folder, &[held.file.clone()].into()).await.ok();
+            context.reclaim_folder([held.file.clone()]).await.ok();
         }
     }
 }

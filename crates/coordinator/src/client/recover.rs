@@ -68,28 +68,28 @@ impl StoreClient {
         given_up: &BTreeSet<ServerId>,
     ) -> Result<RecoveryReport, SheafError> {
         let Context { cluster, ledger, .. } = &self.context;
-        let incarnation = self.context.persistently(|| ledger.incarnation()).await?;
+        let incarnation = self.context.retry_catalog(|| ledger.incarnation()).await?;
         let survey = self.survey(given_up, None).await?;
         let positions = Vec::from_iter(survey.histories.values().map(History::position));
         if self
             .context
-            .persistently(|| ledger.is_current(&cluster.id, incarnation, &positions))
+            .retry_catalog(|| ledger.is_current(&cluster.id, incarnation, &positions))
             .await?
         {
             if !survey.absent.is_empty() || !given_up.is_empty() {
-                self.context.persistently(|| ledger.mark_verified(incarnation)).await?;
+                self.context.retry_catalog(|| ledger.mark_verified(incarnation)).await?;
             }
             return Ok(RecoveryReport { source: None, missing: survey.absent });
         }
-        let recovery = self.context.persistently(|| ledger.begin_recovery()).await?;
+        let recovery = self.context.retry_catalog(|| ledger.begin_recovery()).await?;
         // No copy can move any more, so these are final.
         let survey = self.survey(given_up, Some(recovery.mark())).await?;
         let source = survey.best_copy()?;
         let history = &survey.histories[&source];
-        self.context.persistently(|| recovery.clear()).await?;
+        self.context.retry_catalog(|| recovery.clear()).await?;
         let policy = self.restore(&recovery, source, history).await?;
         let finish = || recovery.finish(history, policy.clone(), survey.generation, incarnation);
-        self.context.persistently(finish).await?;
+        self.context.retry_catalog(finish).await?;
         tracing::warn!(event = "recovery", server = source.0, "rebuilt the catalog from a copy");
         // Reading it has the servers take in the new generation.
         self.context
@@ -167,7 +167,7 @@ impl StoreClient {
                 Status::Unavailable.because(format!("server {source} failed during the recovery"))
             })?;
             let Some((last, _)) = page.records.last() else { return Ok(page.policy) };
-            self.context.persistently(|| recovery.restore(&page.records)).await?;
+            self.context.retry_catalog(|| recovery.restore(&page.records)).await?;
             after = Some(last.clone());
         }
     }

@@ -6,11 +6,11 @@ use futures::future::join_all;
 use sheaf_catalog::Snapshot;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::Health;
+use sheaf_core::reclaim::manifest_batches;
 use sheaf_core::records::{File, KeptCheckpoint};
 use sheaf_core::{FileName, ServerId, SheafError};
 
 use super::StoreClient;
-use crate::queries::manifest_batches;
 
 /// Parts that are gathered before the servers are asked to confirm them.
 const PARTS_AT_ONCE: usize = 1 << 16;
@@ -93,7 +93,7 @@ impl StoreClient {
         let mut damage = Damage::default();
         for KeptCheckpoint { root, declared, .. } in &file.checkpoints {
             damage.parts.extend(&root.parts);
-            match self.context.parts_under(root).await {
+            match self.context.manifest_parts(root).await {
                 Some(parts) => damage.parts.extend(parts),
                 None => damage.unknown_bytes += declared.max(&1),
             }

@@ -14,11 +14,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use sheaf_catalog::CatalogError;
+use sheaf_core::reclaim::Scope;
 use sheaf_core::records::{MaintenanceOwner, OpenAttempt, Purpose};
 use sheaf_core::{ServerId, SheafError, timeouts};
 
 use self::repair::Repairer;
-use crate::reclaim::Reclaimer;
+use crate::reclaim::ReclaimState;
 use crate::{Context, StoreClient, events};
 
 /// Ticks for which a keeper with an old cluster file leaves the duty to the others.
@@ -72,7 +73,7 @@ impl Maintenance {
     }
 
     fn tick(&self) -> Duration {
-        self.context().tick()
+        timeouts::maintenance_tick(&self.context().cluster)
     }
 
     /// Stands by in server `on`, and looks after the cluster whenever no other server does.
@@ -172,17 +173,18 @@ impl Maintenance {
     }
 
     async fn reclaim_rounds(&self) -> Infallible {
-        let (mut reclaimer, mut timetable) = (Reclaimer::default(), Timetable::default());
+        let (mut state, mut timetable) = (ReclaimState::default(), Timetable::default());
         loop {
             let due = self.next_round(&timetable).await;
             if due.routine {
-                reclaimer.forget_sweeps();
+                state.reclaimer.list_all_servers_again();
             }
             if due.retry {
-                reclaimer.retry();
+                state.reclaimer.retry_deferred();
             }
-            let result = self.context().reclaim_over(&mut reclaimer, self.tick() * 2).await;
-            timetable.files = reclaimer.snapshot.files.len();
+            let round = self.context().reclaim_round(&mut state, Scope::Cluster, self.tick() * 2);
+            let result = round.await.map(|()| !state.reclaimer.has_deferred());
+            timetable.files = state.snapshot.files.len();
             self.end_round("reclaiming", &mut timetable, due, result).await;
         }
     }

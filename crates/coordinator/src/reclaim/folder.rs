@@ -1,137 +1,76 @@
-//! Maintenance in a folder. No server runs there, so jobs and commands do it themselves.
-//!
-//! An attempt's directory is made only after the catalog has opened the attempt. So the directories
-//! are listed first, and the catalog is read afterwards. If it does not have a listed attempt as
-//! open, that attempt is over, and what no kept or held checkpoint names is never needed again.
+//! Reclaiming in a folder. No server runs there, so jobs and commands do it themselves.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
-use sheaf_catalog::Snapshot;
-use sheaf_core::folder::flat_image;
+use async_trait::async_trait;
+use sheaf_core::catalog_log::LogPosition;
 use sheaf_core::image::Part;
-use sheaf_core::{AttemptId, Epoch, FileName, SheafError};
-use sheaf_net::{Step, Watched};
+use sheaf_core::reclaim::{Deletion, Event};
+use sheaf_core::snapshot::{Snapshot, SnapshotUpdate};
+use sheaf_core::{AttemptId, Boot, ServerId, SheafError};
 use sheaf_store::Folder;
 
-use super::attempts_of;
+use super::dead_jobs::end_dead_attempts;
+use super::round::{Backend, remove_abandoned_drafts};
 use crate::Context;
 
-/// The reclaiming that a job does in the background, after its calls. Clones share it.
-#[derive(Clone, Default)]
-pub struct ReclaimBacklog(Arc<Watched<BacklogState>>);
-
-#[derive(Default)]
-struct BacklogState {
-    /// The files that have been used since the last round began.
-    files: BTreeSet<FileName>,
-    is_reclaiming: bool,
+pub struct InFolder<'a> {
+    pub context: &'a Context,
+    pub folder: &'a Folder,
 }
 
-impl Context {
-    /// Frees, in the background, what `file` no longer needs and what dead jobs have left.
-    pub(crate) fn reclaim_soon(&self, file: FileName) {
-        let (Some(folder), None) = (self.folder.clone(), self.ledger.read_only_reason()) else {
-            return;
-        };
-        let was_reclaiming = self.backlog.0.update(|state| {
-            state.files.insert(file);
-            std::mem::replace(&mut state.is_reclaiming, true)
-        });
-        if !was_reclaiming {
-            let context = self.clone();
-            self.host.task(async move { context.work_off_backlog(&folder).await }).detach();
+#[async_trait]
+impl Backend for InFolder<'_> {
+    /// Nothing else in a folder ends dead attempts or removes abandoned drafts, so this does both.
+    /// Every round lists all attempts, and so needs no account of what has changed.
+    async fn read_catalog(&self, snapshot: &mut Snapshot) -> Result<SnapshotUpdate, SheafError> {
+        *snapshot = self.context.snapshot().await?;
+        if end_dead_attempts(self.context, snapshot).await? {
+            *snapshot = self.context.snapshot().await?;
         }
-    }
-
-    /// Waits until the reclaiming that this job has begun in a folder has ended.
-    pub async fn finish_reclaiming(&self) {
-        self.backlog.0.wait_until(|state| !state.is_reclaiming).await;
-    }
-
-    async fn work_off_backlog(&self, folder: &Folder) {
-        let next = |state: &mut BacklogState| {
-            state.is_reclaiming = !state.files.is_empty();
-            state.is_reclaiming.then(|| std::mem::take(&mut state.files))
-        };
-        while let Some(files) = self.backlog.0.update(next) {
-            if let Err(why) = self.reclaim_folder(folder, &files).await {
-                tracing::warn!("cannot free space: {why}");
-            }
+        if remove_abandoned_drafts(self.context, snapshot).await? {
+            *snapshot = self.context.snapshot().await?;
         }
+        Ok(SnapshotUpdate { is_whole: true, ..SnapshotUpdate::default() })
     }
 
-    /// Frees all that can be freed, and what the open `attempt` wrote under its `revoked` epochs.
-    /// If it `may_wait`, that includes finding out whether the other open attempts are dead.
-    pub(crate) async fn make_room_in(
+    /// An attempt's directory is made only after the catalog has opened the attempt.
+    async fn find_attempts(
         &self,
-        folder: &Folder,
-        attempt: AttemptId,
-        revoked: &BTreeSet<Epoch>,
-        may_wait: bool,
-    ) -> Result<(), SheafError> {
-        for object in folder.objects(attempt).await? {
-            if revoked.contains(&object.epoch) {
-                folder.delete(object).await?;
-            }
-        }
-        let snapshot = self.reclaim_folder(folder, &BTreeSet::new()).await?;
-        if may_wait && snapshot.open.iter().any(|open| open.id.run != attempt.run) {
-            self.evict_silent_attempts(attempt.run).await?;
-            self.reclaim_folder(folder, &BTreeSet::new()).await?;
-        }
-        Ok(())
+        _skip: &BTreeMap<ServerId, Boot>,
+    ) -> Result<Event<'static>, SheafError> {
+        let attempts = self.folder.attempts().await?;
+        Ok(Event::AttemptsFound { attempts, servers: BTreeMap::new() })
     }
 
-    /// Deletes the attempts that nothing names. Of those that `files` name, it also deletes single
-    /// objects, which takes reading manifests. Gives the catalog as it was found.
-    pub(crate) async fn reclaim_folder(
-        &self,
-        folder: &Folder,
-        files: &BTreeSet<FileName>,
-    ) -> Result<Snapshot, SheafError> {
-        let mut ended = folder.attempts().await?;
-        let snapshot = self.snapshot_without_dead_ends().await?;
-        snapshot.open.iter().for_each(|open| _ = ended.remove(&open.id));
-
-        let kept = snapshot.files.values().flat_map(|file| &file.checkpoints);
-        let held = snapshot.open.iter().flat_map(|open| &open.holds);
-        let named: BTreeSet<_> = kept.chain(held).flat_map(|it| attempts_of(&it.root)).collect();
-        let in_scope = files.iter().filter_map(|name| snapshot.files.get(name));
-        let in_scope: BTreeSet<_> = in_scope
-            .flat_map(|file| &file.checkpoints)
-            .flat_map(|it| attempts_of(&it.root))
-            .collect();
-        let partly_needed: Vec<_> = in_scope.intersection(&ended).copied().collect();
-
-        let mut garbage = BTreeSet::new();
-        for &attempt in &partly_needed {
-            let objects = folder.objects(attempt).await?.into_iter();
-            // An image that is all holes is named by no manifest.
-            let objects = objects.filter(|object| *object != flat_image(attempt));
-            garbage.extend(objects.map(|object| (Part::IN_FOLDER, object)));
+    async fn list_objects(&self, attempts: &[AttemptId]) -> Result<Event<'static>, SheafError> {
+        let mut objects = BTreeSet::new();
+        for &attempt in attempts {
+            let listed = self.folder.objects(attempt).await?;
+            objects.extend(listed.into_iter().map(|object| (Part::IN_FOLDER, object)));
         }
-        self.spare_needed(&snapshot, &partly_needed, &mut garbage).await;
-        self.host.step(Step::Reclaiming).await;
+        Ok(Event::ObjectsListed { objects, failed: BTreeSet::new() })
+    }
+
+    /// A folder's snapshot is durable when it has been read. No copy of the catalog can take its
+    /// place either, so a new entry would prove nothing.
+    async fn make_catalog_durable(
+        &self,
+        snapshot: &Snapshot,
+        _with_new_entry: bool,
+    ) -> Result<LogPosition, SheafError> {
+        Ok(snapshot.head.position)
+    }
+
+    /// Goes on after an error, so that one bad file does not keep all the space.
+    async fn delete(&self, deletion: Deletion<'_>) -> Result<BTreeSet<ServerId>, SheafError> {
         let mut result = Ok(());
-        for &attempt in ended.difference(&named) {
-            result = result.and(folder.delete_attempt(attempt).await);
+        for &attempt in deletion.attempts {
+            result = result.and(self.folder.delete_attempt(attempt).await);
         }
-        for (_, object) in garbage {
-            result = result.and(folder.delete(object).await);
+        for &(_, object) in deletion.objects {
+            result = result.and(self.folder.delete(object).await);
         }
-        result.map(|()| snapshot)
-    }
-
-    /// The catalog, after ending dead attempts and removing the drafts that have no owners.
-    async fn snapshot_without_dead_ends(&self) -> Result<Snapshot, SheafError> {
-        let mut snapshot = self.snapshot().await?;
-        if self.end_dead_attempts(&snapshot).await? {
-            snapshot = self.snapshot().await?;
-        }
-        match self.remove_abandoned_drafts(&snapshot).await? {
-            true => self.snapshot().await,
-            false => Ok(snapshot),
-        }
+        result.map(|()| BTreeSet::new())
     }
 }
