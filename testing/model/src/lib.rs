@@ -4,8 +4,9 @@
 //! race it with checkpoint 3, and inherits nothing. A save is one object, mirrored on two servers.
 //!
 //! What ships is used wherever it is free of I/O: the [`Ledger`](sheaf_catalog::Ledger) with its
-//! records and its swaps, and the [`Schedule`](sheaf_core::plan::Schedule). The servers, the steps of
-//! the coordinator and the reclaimer are abstractions, and have to be kept true to the code by hand.
+//! records and its swaps, the [`Schedule`](sheaf_core::plan::Schedule) and the
+//! [`Reclaimer`](sheaf_core::reclaim::Reclaimer). The servers and the steps of the coordinator are
+//! abstractions, and have to be kept true to the code by hand.
 
 mod catalog;
 mod job;

@@ -7,7 +7,6 @@ use stateright::Property;
 
 use crate::Scenario;
 use crate::job::{GrantState, Job, Remedy};
-use crate::reclaimer::Needs;
 use crate::world::{Sight, World};
 
 /// All ranks of a job return the same status.
@@ -57,11 +56,21 @@ pub fn always() -> Vec<Promise> {
                 .flat_map(|kept| &kept.root.parts)
                 .any(|part| is_revoked(world, part))
         }),
-        Promise::always(NOTHING_NEEDED, |_, world| {
-            let is_needed = |object| Needs::of(&world.catalog.snapshot(), true).include(object);
-            !world.reclaimer.deleted.iter().any(is_needed)
-        }),
+        Promise::always(NOTHING_NEEDED, |_, world| !has_deleted_needed(world)),
     ]
+}
+
+/// This states the promise by itself, and shares no code with the reclaimer that it checks.
+fn has_deleted_needed(world: &World) -> bool {
+    let deleted = &world.maintenance.deleted;
+    if deleted.is_empty() {
+        return false;
+    }
+    let catalog = world.catalog.snapshot();
+    let kept = catalog.files.values().flat_map(|file| &file.checkpoints);
+    let held = catalog.open.iter().flat_map(|open| &open.holds);
+    kept.chain(held).flat_map(|it| &it.root.parts).any(|part| deleted.contains(&part.object))
+        || catalog.open.iter().any(|open| deleted.iter().any(|object| object.attempt == open.id))
 }
 
 fn is_durable(world: &World) -> bool {

@@ -1,78 +1,123 @@
-//! One round of reclaiming: list each server, read the catalog, delete on each server.
+//! One round of reclaiming on a cluster, by the [`Reclaimer`] that ships.
+//!
+//! This file only carries out that state machine's actions. A read of the catalog is one step, and
+//! so is each server's share of a listing or a deletion. The other actions have the same result
+//! whenever they happen, and are done as part of the step before them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use sheaf_core::{AttemptId, ObjectId};
+use sheaf_core::catalog_log::{Head, LogPosition};
+use sheaf_core::reclaim::{Action, Event, Objects, Reclaimer, Scope};
+use sheaf_core::snapshot::Snapshot;
+use sheaf_core::{ObjectId, ServerId};
 
+use crate::catalog::Store;
 use crate::server::SERVERS;
 use crate::world::{Sight, World};
 use crate::{Bug, Scenario};
 
-#[derive(Debug, Clone, Copy)]
-enum PlannedTask {
-    List(usize),
-    Snapshot,
-    Delete(usize),
-}
-
-use PlannedTask::{Delete, List, Snapshot};
-
-const ROUND: [PlannedTask; 5] = [List(0), List(1), Snapshot, Delete(0), Delete(1)];
-const BACKWARDS: [PlannedTask; 5] = [Snapshot, List(0), List(1), Delete(0), Delete(1)];
-
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
-pub struct Reclaimer {
-    done: usize,
-    doomed: [BTreeSet<ObjectId>; SERVERS],
-    /// What the snapshot showed, for as long as a listing is yet to come.
-    needs: Option<Needs>,
+/// The process that reclaims.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Maintenance {
+    reclaimer: Reclaimer,
+    /// How many servers have done their share of the current action.
+    servers_done: usize,
+    /// What those servers have listed.
+    listed: Objects,
+    /// The catalog at the first read. Only [`Bug::SnapshotBeforeList`] keeps it.
+    first_read: Option<Store>,
     pub deleted: BTreeSet<ObjectId>,
 }
 
-/// What must not be reclaimed.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct Needs {
-    open: BTreeSet<AttemptId>,
-    named: BTreeSet<ObjectId>,
+impl Default for Maintenance {
+    fn default() -> Self {
+        let mut reclaimer = Reclaimer::default();
+        reclaimer.start(Scope::Cluster);
+        let (servers_done, listed, first_read, deleted) = Default::default();
+        Self { reclaimer, servers_done, listed, first_read, deleted }
+    }
 }
 
-impl Needs {
-    pub fn of(snapshot: &sheaf_catalog::Snapshot, with_holds: bool) -> Self {
-        let kept = snapshot.files.values().flat_map(|file| &file.checkpoints);
-        let held = snapshot.open.iter().filter(|_| with_holds).flat_map(|open| &open.holds);
-        let parts = kept.chain(held).flat_map(|kept| &kept.root.parts);
-        Self {
-            open: snapshot.open.iter().map(|open| open.id).collect(),
-            named: parts.map(|part| part.object).collect(),
-        }
+impl Maintenance {
+    fn handle(&mut self, event: Event<'_>) {
+        self.reclaimer.handle(event).expect("the invariants of reclaiming hold");
     }
 
-    pub fn include(&self, object: &ObjectId) -> bool {
-        self.open.contains(&object.attempt) || self.named.contains(object)
+    /// The injected bugs are wrong answers, so the state machine needs no switch for them.
+    fn read_catalog(&mut self, mut catalog: Store, scenario: &Scenario) {
+        if scenario.has(Bug::SnapshotBeforeList) {
+            catalog = self.first_read.get_or_insert(catalog).clone();
+        }
+        let mut snapshot = Snapshot::default();
+        let update = catalog.look(async |ledger| ledger.update(&mut snapshot).await);
+        // This catalog is never replaced, so a position would only tell equal states apart.
+        snapshot.head = Head::default();
+        if scenario.has(Bug::IgnoresHolds) {
+            snapshot.open.iter_mut().for_each(|open| open.holds.clear());
+        }
+        self.handle(Event::CatalogRead(&snapshot, update));
+    }
+
+    /// Counts one more server. After the last, gives what they all have listed.
+    fn server_done(&mut self) -> Option<Objects> {
+        self.servers_done = (self.servers_done + 1) % SERVERS;
+        (self.servers_done == 0).then(|| std::mem::take(&mut self.listed))
+    }
+
+    /// The model has no drafts, its catalog is always durable, and its manifests are their roots.
+    fn do_actions_without_a_step(&mut self) {
+        loop {
+            let event = match self.reclaimer.action() {
+                Some(Action::RemoveAbandonedDrafts) => Event::DraftsRemoved,
+                Some(Action::ReadManifests(roots)) => Event::ManifestsRead(
+                    roots.iter().map(|root| Some(root.parts.iter().copied().collect())).collect(),
+                ),
+                Some(Action::MakeCatalogDurable { .. }) => {
+                    Event::CatalogDurable(LogPosition::default())
+                }
+                _ => return,
+            };
+            self.handle(event);
+        }
     }
 }
 
 impl World {
-    /// The reclaimer's next step, if its round has one left.
+    /// The next step of reclaiming, if the round has one left.
     pub(crate) fn reclaim(&mut self, scenario: &Scenario) -> Option<()> {
-        let round = if scenario.has(Bug::SnapshotBeforeList) { BACKWARDS } else { ROUND };
-        let Reclaimer { done, doomed, needs, deleted } = &mut self.reclaimer;
-        match *round.get(*done)? {
-            List(server) => doomed[server].extend(self.servers[server].objects.keys()),
-            Snapshot => {
-                *needs =
-                    Some(Needs::of(&self.catalog.snapshot(), !scenario.has(Bug::IgnoresHolds)));
+        let maintenance = &mut self.maintenance;
+        let id = ServerId(maintenance.servers_done as u16);
+        let stored = &mut self.servers[maintenance.servers_done].objects;
+        let on_server = stored.keys().map(|object| (id, *object));
+        let failed = BTreeSet::new();
+        match maintenance.reclaimer.action()? {
+            Action::ReadCatalog => maintenance.read_catalog(self.catalog.clone(), scenario),
+            Action::FindAttempts { .. } => {
+                maintenance.listed.extend(on_server);
+                if let Some(objects) = maintenance.server_done() {
+                    let attempts = objects.iter().map(|(_, object)| object.attempt).collect();
+                    maintenance.handle(Event::AttemptsFound { attempts, servers: BTreeMap::new() });
+                }
             }
-            Delete(server) => {
-                self.servers[server].objects.retain(|id, _| !doomed[server].contains(id));
-                self.sight = (!doomed[server].is_empty()).then_some(Sight::Reclaimed);
-                deleted.append(&mut doomed[server]);
+            Action::ListObjects(attempts) => {
+                maintenance.listed.extend(on_server.filter(|it| attempts.contains(&it.1.attempt)));
+                if let Some(objects) = maintenance.server_done() {
+                    maintenance.handle(Event::ObjectsListed { objects, failed });
+                }
             }
+            Action::Delete(deletion) => {
+                for (_, object) in deletion.objects.iter().filter(|(server, _)| *server == id) {
+                    stored.remove(object);
+                    maintenance.deleted.insert(*object);
+                    self.sight = Some(Sight::Reclaimed);
+                }
+                if maintenance.server_done().is_some() {
+                    maintenance.handle(Event::Deleted { failed });
+                }
+            }
+            other => unreachable!("{other:?} was done with the step before"),
         }
-        *done += 1;
-        if let Some(needs) = needs.take_if(|_| matches!(round.get(*done), Some(Delete(_)))) {
-            doomed.iter_mut().for_each(|listed| listed.retain(|object| !needs.include(object)));
-        }
+        maintenance.do_actions_without_a_step();
         Some(())
     }
 }

@@ -7,7 +7,7 @@ use stateright::{Model, Property};
 
 use crate::catalog::Store;
 use crate::job::{Cluster, Job, Move, Stage};
-use crate::reclaimer::Reclaimer;
+use crate::reclaimer::Maintenance;
 use crate::server::{SERVERS, Server};
 use crate::{Faults, Scenario, promises};
 
@@ -17,7 +17,7 @@ pub struct World {
     pub(crate) catalog: Store,
     pub(crate) servers: [Server; SERVERS],
     pub(crate) jobs: Vec<Job>,
-    pub(crate) reclaimer: Reclaimer,
+    pub(crate) maintenance: Maintenance,
     faults: Faults,
     /// Saves, each with a server whose disk was lost only after it had confirmed its parts. That
     /// is "the one loss" that parity is there for.
@@ -109,6 +109,8 @@ impl Model for Scenario {
         {
             world.jobs.push(Job::new(&mut world.catalog, number, inherits, epochs));
         }
+        // A round's first read only adds candidates that its second adds too, so it has no step.
+        world.reclaim(self);
         vec![World { faults: self.faults, ..world }]
     }
 
