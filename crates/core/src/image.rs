@@ -25,7 +25,7 @@ const MAX_WINDOW: u64 = Cluster::MAX_STRIPE * Cluster::MAX_WIDTH as u64;
 /// Several times the longest index, and hundreds of times the largest segment, that are written.
 const MAX_INDEX: u64 = 8 << 20;
 const MAX_SEGMENT: u64 = 1 << 40;
-/// A save adds one layer at most, and folds those that lie where it writes.
+/// A save adds one layer at most, and compacts those that lie where it writes.
 pub const MAX_LAYERS: usize = 1 << 20;
 
 /// Where one stripe is.
@@ -170,7 +170,7 @@ pub struct Part {
     pub server: ServerId,
     /// The object.
     pub object: ObjectId,
-    /// The life of the server that took the writes. No other can vouch that it has them all.
+    /// The boot of the server that took the writes. No other boot can know that it has them all.
     pub boot: Boot,
     /// How many bytes were written to it.
     pub bytes: u64,
@@ -186,7 +186,7 @@ impl Part {
     }
 }
 
-/// Parts that their servers could not vouch for.
+/// Parts that their servers did not confirm.
 pub type LostParts = BTreeSet<(ServerId, ObjectId)>;
 
 /// Whether any of `parts` is `lost`.
@@ -219,7 +219,7 @@ pub enum Index {
     Stored(Blob),
 }
 
-/// Consecutive windows, written together: the unit of inheriting and mending.
+/// Consecutive windows, written together: the unit of inheriting and rebuilding.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Segment {
@@ -367,10 +367,10 @@ impl Manifest {
         self
     }
 
-    /// Swaps segments for the ones that hold the same bytes now that they are `mended`.
-    pub fn replace(&mut self, mended: &BTreeMap<ObjectId, Arc<Segment>>) {
+    /// Replaces segments by their `rebuilt` copies, which hold the same bytes.
+    pub fn replace(&mut self, rebuilt: &BTreeMap<ObjectId, Arc<Segment>>) {
         for slice in self.layers.iter_mut().flatten() {
-            mended.get(&slice.segment.id).inspect(|segment| slice.segment = Arc::clone(segment));
+            rebuilt.get(&slice.segment.id).inspect(|segment| slice.segment = Arc::clone(segment));
         }
     }
 }

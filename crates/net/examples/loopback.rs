@@ -35,7 +35,7 @@ fn main() -> Outcome<()> {
     let local = Address::Local(format!("loopback-{}", std::process::id()));
     println!("transport     GB/s  CPU s/GB  call us  p99 us  dial us");
     for (name, address, encrypt) in
-        [("local", &local, false), ("tcp", &tcp, false), ("tcp, sealed", &tcp, true)]
+        [("local", &local, false), ("tcp", &tcp, false), ("tcp, encrypted", &tcp, true)]
     {
         let cluster = Arc::new(Cluster { encrypt, ..Cluster::default() });
         let site = Site { path: folder.path().into(), cluster, keys: keys.clone() };

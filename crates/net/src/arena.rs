@@ -2,14 +2,14 @@
 //!
 //! An arena has a few slots of one size, each made when it is first needed. A slot is reused only
 //! once its buffer and all its [`SlotGuard`]s are gone. So whoever asks another process to touch a slot
-//! keeps a lease until that process has answered, and closes the arena if it never will.
+//! keeps a guard until that process has answered, and closes the arena if it never will.
 
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use sheaf_core::message::job::SharedName;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::slot_guard::{SlotGuard, SlotUse};
 use crate::{Buffer, Host, SharedMemory};
 
 /// A handle to some slots of shared memory.
@@ -23,25 +23,8 @@ pub struct Arena {
 
 struct Slot {
     memory: SharedMemory,
-    tenancy: Weak<Tenancy>,
+    current_use: Weak<SlotUse>,
     is_discarded: bool,
-}
-
-/// One use of a slot.
-struct Tenancy {
-    name: SharedName,
-    _permit: OwnedSemaphorePermit,
-}
-
-/// Keeps a slot from being reused.
-#[derive(Clone)]
-pub struct SlotGuard(Arc<Tenancy>);
-
-impl SlotGuard {
-    /// What another process needs in order to map the slot.
-    pub fn name(&self) -> SharedName {
-        self.0.name
-    }
 }
 
 impl Arena {
@@ -69,32 +52,32 @@ impl Arena {
         if self.free.is_closed() {
             return None;
         }
-        let is_free = |slot: &Slot| slot.tenancy.strong_count() == 0;
+        let is_free = |slot: &Slot| slot.current_use.strong_count() == 0;
         if !slots.iter().any(is_free) {
             let Some(memory) = self.host.share_memory(self.slot_size as u32) else {
                 self.free.close();
                 return None;
             };
-            slots.push(Slot { memory, tenancy: Weak::new(), is_discarded: false });
+            slots.push(Slot { memory, current_use: Weak::new(), is_discarded: false });
         }
         let slot = slots.iter_mut().find(|slot| is_free(slot))?;
         if std::mem::take(&mut slot.is_discarded) {
             slot.memory.refill();
         }
-        let tenancy = Arc::new(Tenancy { name: slot.memory.name(), _permit: permit });
-        slot.tenancy = Arc::downgrade(&tenancy);
-        Some(Buffer::shared(slot.memory.clone(), SlotGuard(tenancy), length))
+        let current_use = Arc::new(SlotUse { name: slot.memory.name(), _permit: permit });
+        slot.current_use = Arc::downgrade(&current_use);
+        Some(Buffer::shared(slot.memory.clone(), SlotGuard(current_use), length))
     }
 
-    /// A lease on the slot that `bytes` are the start of, if there is one.
+    /// A guard of the slot that `bytes` are the start of, if there is one.
     pub fn slot_guard(&self, bytes: &[u8]) -> Option<SlotGuard> {
         let slots = self.slots.lock();
-        slots.iter().find(|slot| slot.memory.starts(bytes))?.tenancy.upgrade().map(SlotGuard)
+        slots.iter().find(|slot| slot.memory.starts(bytes))?.current_use.upgrade().map(SlotGuard)
     }
 
     /// Gives the pages of the slots that are free now back to the kernel.
     pub fn release(&self) {
-        let is_idle = |slot: &&mut Slot| slot.tenancy.strong_count() == 0 && !slot.is_discarded;
+        let is_idle = |slot: &&mut Slot| slot.current_use.strong_count() == 0 && !slot.is_discarded;
         for slot in self.slots.lock().iter_mut().filter(is_idle) {
             slot.memory.discard();
             slot.is_discarded = true;

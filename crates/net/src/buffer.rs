@@ -80,12 +80,12 @@ impl Pool {
 
 /// Bytes to fill. **It starts out with whatever its last user left in it.**
 pub struct Buffer {
-    memory: Memory,
+    memory: Storage,
     length: usize,
     permit: Option<Permit>,
 }
 
-enum Memory {
+enum Storage {
     Small(Vec<u8>),
     Large(Pages),
     Shared { memory: SharedMemory, start: usize, slot_guard: SlotGuard },
@@ -99,22 +99,22 @@ impl Buffer {
     /// A buffer that no budget knows of. The caller should hold a permit that covers it.
     pub fn new(length: usize) -> Self {
         let memory = match length {
-            ..Self::LARGE => Memory::Small(vec![FRESH; length]),
-            _ => Memory::Large(Pool::take(Self::footprint(length))),
+            ..Self::LARGE => Storage::Small(vec![FRESH; length]),
+            _ => Storage::Large(Pool::take(Self::footprint(length))),
         };
         Self { memory, length, permit: None }
     }
 
     pub(crate) fn shared(memory: SharedMemory, slot_guard: SlotGuard, length: usize) -> Self {
-        Self { memory: Memory::Shared { memory, start: 0, slot_guard }, length, permit: None }
+        Self { memory: Storage::Shared { memory, start: 0, slot_guard }, length, permit: None }
     }
 
     /// If it is in shared memory, a buffer for the bytes in `range`, which keeps the slot as well.
     /// As with a [`SlotGuard`], the caller must leave those bytes to whoever it gives that to.
     pub fn part(&self, range: Range<usize>) -> Option<Self> {
-        let Memory::Shared { memory, start, slot_guard } = &self.memory else { return None };
+        let Storage::Shared { memory, start, slot_guard } = &self.memory else { return None };
         let (memory, start, slot_guard) = (memory.clone(), start + range.start, slot_guard.clone());
-        let memory = Memory::Shared { memory, start, slot_guard };
+        let memory = Storage::Shared { memory, start, slot_guard };
         (range.end <= self.length).then(|| Self { memory, length: range.len(), permit: None })
     }
 
@@ -140,9 +140,9 @@ impl Deref for Buffer {
 
     fn deref(&self) -> &[u8] {
         match &self.memory {
-            Memory::Small(bytes) => bytes,
-            Memory::Large(pages) => &pages[..self.length],
-            Memory::Shared { memory, start, .. } => memory.bytes(*start..start + self.length),
+            Storage::Small(bytes) => bytes,
+            Storage::Large(pages) => &pages[..self.length],
+            Storage::Shared { memory, start, .. } => memory.bytes(*start..start + self.length),
         }
     }
 }
@@ -150,9 +150,9 @@ impl Deref for Buffer {
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         match &mut self.memory {
-            Memory::Small(bytes) => bytes,
-            Memory::Large(pages) => &mut pages[..self.length],
-            Memory::Shared { memory, start, .. } => memory.bytes_mut(*start..*start + self.length),
+            Storage::Small(bytes) => bytes,
+            Storage::Large(pages) => &mut pages[..self.length],
+            Storage::Shared { memory, start, .. } => memory.bytes_mut(*start..*start + self.length),
         }
     }
 }
@@ -165,7 +165,8 @@ impl AsRef<[u8]> for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if let Memory::Large(pages) = std::mem::replace(&mut self.memory, Memory::Small(Vec::new()))
+        if let Storage::Large(pages) =
+            std::mem::replace(&mut self.memory, Storage::Small(Vec::new()))
         {
             Pool::give_back(pages);
         }

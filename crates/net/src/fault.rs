@@ -9,9 +9,9 @@ pub enum Step {
     RankCopying,
     /// A node leader knows the outcome, and has told none of its children.
     LeaderAnnouncing,
-    /// The attempt is open, and no work has been granted.
+    /// The attempt is open, and no task has been granted.
     Opened,
-    /// All work is done, and nothing has been synced.
+    /// All tasks are done, and nothing has been synced.
     Written,
     /// Everything is synced, and nothing confirmed.
     Sealed,
@@ -27,7 +27,7 @@ pub enum Step {
     ServerWriting,
     /// A server is about to seal objects.
     ServerSealing,
-    /// The keeper has chosen objects to delete, and has deleted none.
+    /// Maintenance has chosen objects to delete, and has deleted none.
     Reclaiming,
     /// An entry of a folder's log is synced under its private name, and has no number yet.
     EntryStaged,
@@ -78,7 +78,7 @@ impl Step {
     }
 }
 
-/// What a job does with a disk, so that a test can make only one kind of job hang.
+/// What some work does with a disk, so that a test can make only one kind of work hang.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum DiskAccess {
     /// It reads stripes.
@@ -127,7 +127,7 @@ pub enum InjectedBug {
 }
 
 impl InjectedBug {
-    /// The flaws that only a folder shows.
+    /// The bugs that only a folder shows.
     pub const IN_FOLDER: [Self; 7] = [
         Self::UnsyncedFiles,
         Self::UnsyncedNames,
@@ -138,7 +138,7 @@ impl InjectedBug {
         Self::ReusedLogNumber,
     ];
 
-    /// Every flaw that a cluster of servers shows.
+    /// Every bug that a cluster of servers shows.
     pub const ALL: [Self; 8] = [
         Self::NoFence,
         Self::NoDataSync,

@@ -72,7 +72,7 @@ pub trait FileSystem: Send + Sync {
     async fn list(&self, dir: &str) -> io::Result<Vec<String>>;
     /// Gives a file a second name, which must be new.
     async fn link(&self, from: &str, to: &str) -> io::Result<()>;
-    /// Moves a name, and replaces any file at `to` at one stroke.
+    /// Moves a name, and replaces any file at `to` atomically.
     async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Removes a file's name.
     async fn remove(&self, path: &str) -> io::Result<()>;
@@ -104,7 +104,7 @@ pub fn parent_dir(path: &str) -> &str {
     path.rsplit_once('/').map_or("", |(parent, _)| parent)
 }
 
-/// Takes the absence of a name for an answer. NFS calls a name that is gone stale.
+/// Turns the error for a missing name into `None`. NFS may report such a name as a stale handle.
 pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     use io::ErrorKind::{NotFound, StaleNetworkFileHandle};
     match result {

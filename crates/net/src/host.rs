@@ -37,7 +37,7 @@ pub trait Machine: Send + Sync + 'static {
     /// Runs work that blocks, without holding up tasks.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     /// As [`Self::spawn_blocking`]. Only a test's machine cares what kind of work it is.
-    fn spawn_disk_job(&self, _access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
+    fn spawn_disk_work(&self, _access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
         self.spawn_blocking(work);
     }
     /// Connects. Fails with `PermissionDenied` if the two ends' keys differ, and with
@@ -74,7 +74,7 @@ pub trait Machine: Send + Sync + 'static {
     }
     /// This process.
     fn identity(&self) -> Identity;
-    /// Lets a test strike at a named moment.
+    /// Lets a test inject a fault at a named moment.
     fn reach(&self, _step: Step) -> BoxFuture<'static, ()> {
         std::future::ready(()).boxed()
     }
@@ -123,18 +123,18 @@ impl Host {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        self.disk_job(DiskAccess::Other, work).await
+        self.disk_work(DiskAccess::Other, work).await
     }
 
     /// As [`Self::blocking`], for work of a known kind.
-    pub async fn disk_job<T: Send + 'static>(
+    pub async fn disk_work<T: Send + 'static>(
         &self,
         access: DiskAccess,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = oneshot::channel();
         let work = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
-        self.spawn_disk_job(access, Box::new(work));
+        self.spawn_disk_work(access, Box::new(work));
         match receiver.await {
             Ok(output) => output.unwrap_or_else(|panic| resume_unwind(panic)),
             // The work was dropped unrun, which means that the process is on its way out.
@@ -156,7 +156,7 @@ impl Host {
         Self(self.0.clone().widen())
     }
 
-    /// Marks a moment at which a test may strike.
+    /// Marks a moment at which a test may inject a fault.
     pub async fn step(&self, step: Step) {
         if step == Step::Reclaiming && self.has_bug(InjectedBug::IgnoredInvariant) {
             sheaf_core::SheafError::broken_invariant("no bug is injected", file!(), line!());
@@ -166,7 +166,7 @@ impl Host {
         }
     }
 
-    /// Whether to misbehave. Never in a release build.
+    /// Whether a test has injected this bug. It is always false in a release build.
     pub fn has_bug(&self, bug: InjectedBug) -> bool {
         cfg!(debug_assertions) && self.is_bug_injected(bug)
     }

@@ -16,13 +16,13 @@ pub mod os;
 mod pages;
 mod peer;
 mod pipe;
-mod service;
 mod shared;
+mod slot_guard;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod watched;
 
-pub use arena::{Arena, SlotGuard};
+pub use arena::Arena;
 pub use buffer::{Budget, Buffer, Permit, release_buffers, retain_buffers};
 pub use fault::{DiskAccess, InjectedBug, Step};
 pub use file_system::{
@@ -31,9 +31,9 @@ pub use file_system::{
 };
 pub use host::{Backoff, Host, JoinHandle, Machine, Secret};
 pub use interface::Interface;
-pub use link::{KeepAlive, Link, LinkError};
+pub use link::{Answer, Incoming, KeepAlive, Link, LinkError, Router, Service, serve};
 pub use peer::Peer;
 pub use pipe::{Address, Bulk, Frame, Listener, MAX_BULK, MAX_HEAD, Pipe, Receiver, Sender};
-pub use service::{Answer, Incoming, Router, Service, serve};
 pub use shared::{SharedMemory, before_sharing};
+pub use slot_guard::SlotGuard;
 pub use watched::Watched;

@@ -23,13 +23,13 @@ use crate::{
 /// The machine. All that runs on it shares one network.
 pub struct TestMachine {
     started: Instant,
-    draws: AtomicU64,
+    rng: AtomicU64,
     listeners: Mutex<BTreeMap<String, UnboundedSender<Pipe>>>,
     /// The deliberate bug that is switched on.
     pub bug: Mutex<Option<InjectedBug>>,
     /// Whoever reaches this step waits there.
     pub held: Arc<Watched<Option<Step>>>,
-    /// Disk jobs of this kind do not begin.
+    /// Disk work of this kind does not begin.
     pub hung: Arc<Watched<Option<DiskAccess>>>,
 }
 
@@ -39,7 +39,7 @@ impl TestMachine {
         let (listeners, bug, held, hung) = Default::default();
         Arc::new(Self {
             started: Instant::now(),
-            draws: scramble(seed).into(),
+            rng: scramble(seed).into(),
             listeners,
             bug,
             held,
@@ -58,7 +58,7 @@ impl Machine for TestMachine {
     }
 
     fn random(&self) -> u64 {
-        scramble(self.draws.fetch_add(1, Relaxed))
+        scramble(self.rng.fetch_add(1, Relaxed))
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
@@ -73,7 +73,7 @@ impl Machine for TestMachine {
         tokio::spawn(sleep(Duration::from_millis(self.random() % 4)).map(|()| work()));
     }
 
-    fn spawn_disk_job(&self, access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
+    fn spawn_disk_work(&self, access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
         let (hung, latency) = (self.hung.clone(), Duration::from_millis(self.random() % 4));
         tokio::spawn(sleep(latency).then(async move |()| {
             hung.wait_until(|hung| *hung != Some(access)).await;
@@ -84,15 +84,16 @@ impl Machine for TestMachine {
     fn dial(&self, address: &Address) -> BoxFuture<'static, io::Result<Pipe>> {
         let ((there, from_here), (here, from_there)) = (unbounded_channel(), unbounded_channel());
         let listener = self.listeners.lock().get(&address.to_string()).cloned();
-        let knocked = listener.and_then(|door| door.send(pipe(here, from_here)).ok());
-        let dialled = knocked.map(|()| pipe(there, from_there));
+        let queued =
+            listener.and_then(|listener_queue| listener_queue.send(pipe(here, from_here)).ok());
+        let dialled = queued.map(|()| pipe(there, from_there));
         std::future::ready(dialled.ok_or(io::ErrorKind::ConnectionRefused.into())).boxed()
     }
 
     fn listen(&self, address: &Address) -> io::Result<Box<dyn Listener>> {
-        let (door, knocks) = unbounded_channel();
-        self.listeners.lock().insert(address.to_string(), door);
-        Ok(Box::new(Door(knocks, address.clone())))
+        let (listener_queue, arrivals) = unbounded_channel();
+        self.listeners.lock().insert(address.to_string(), listener_queue);
+        Ok(Box::new(TestListener(arrivals, address.clone())))
     }
 
     fn listen_anywhere(&self) -> io::Result<Box<dyn Listener>> {
@@ -117,10 +118,10 @@ impl Machine for TestMachine {
     }
 }
 
-struct Door(UnboundedReceiver<Pipe>, Address);
+struct TestListener(UnboundedReceiver<Pipe>, Address);
 
 #[async_trait]
-impl Listener for Door {
+impl Listener for TestListener {
     fn address(&self) -> Address {
         self.1.clone()
     }
@@ -130,9 +131,9 @@ impl Listener for Door {
     }
 }
 
-struct Outlet(UnboundedSender<Frame>);
+struct TestSender(UnboundedSender<Frame>);
 
-struct Inlet {
+struct TestReceiver {
     frames: UnboundedReceiver<Frame>,
     bulk: Vec<u8>,
     progress: Arc<AtomicU64>,
@@ -140,19 +141,19 @@ struct Inlet {
 
 fn pipe(outgoing: UnboundedSender<Frame>, frames: UnboundedReceiver<Frame>) -> Pipe {
     let progress = Arc::<AtomicU64>::default();
-    let inlet = Inlet { frames, bulk: Vec::new(), progress: progress.clone() };
-    Pipe { sender: Box::new(Outlet(outgoing)), receiver: Box::new(inlet), progress }
+    let receiver = TestReceiver { frames, bulk: Vec::new(), progress: progress.clone() };
+    Pipe { sender: Box::new(TestSender(outgoing)), receiver: Box::new(receiver), progress }
 }
 
 #[async_trait]
-impl Sender for Outlet {
+impl Sender for TestSender {
     async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
         frames.into_iter().try_for_each(|frame| self.0.send(frame).map_err(io::Error::other))
     }
 }
 
 #[async_trait]
-impl Receiver for Inlet {
+impl Receiver for TestReceiver {
     async fn head(&mut self) -> io::Result<(Vec<u8>, usize)> {
         let frame = self.frames.recv().await.ok_or(io::ErrorKind::UnexpectedEof)?;
         self.progress.fetch_add(1, Relaxed);

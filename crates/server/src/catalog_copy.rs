@@ -14,11 +14,10 @@ use std::convert::Infallible;
 use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
-use parking_lot::Mutex;
-use sheaf_catalog::{CatalogError, CopyUpdate, Ledger};
-use sheaf_core::catalog_log::{Changes, History, LogPosition, Policy};
+use sheaf_catalog::{CatalogError, CopyUpdate};
+use sheaf_core::catalog_log::{Changes, LogPosition, Policy};
 use sheaf_core::message::server::{
     CopyDescription, CopyPage, CopyPosition, MAX_BATCH, Replicate, ServerError,
 };
@@ -28,64 +27,12 @@ use sheaf_store::Servers;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::copy_files::CopyFiles;
-use crate::damage::refusal;
-use crate::disk::Disk;
+use crate::copy_state::Files;
+use crate::disk::server_error;
 use crate::server::Server;
 
 /// A page ends before the record that would take it past this many bytes, unless that is its first.
 const PAGE_BYTES: usize = 2 << 20;
-
-pub struct CatalogCopy {
-    ledger: Ledger,
-    /// What is durable. Only the holder of `files` changes it.
-    history: Mutex<History>,
-    /// Never held while waiting for the catalog.
-    files: Arc<tokio::sync::Mutex<Files>>,
-    /// The number of the last update that ran to its end, and how it went. Held during an update.
-    last_update: Arc<tokio::sync::Mutex<(u64, Result<(), ServerError>)>>,
-    updates_begun: AtomicU64,
-    /// The bytes of objects that have been deleted since the server started.
-    deleted: AtomicU64,
-    /// Whether an update has succeeded since the server started. Read it before the position.
-    has_caught_up: AtomicBool,
-}
-
-struct Files {
-    files: CopyFiles,
-    /// Whether the copy on the disk is damaged, so that the next update must store a whole one.
-    is_damaged: bool,
-    /// How often a recovery or a verification has asked about the copy.
-    reads: u64,
-}
-
-impl CatalogCopy {
-    /// Reads the copy that an earlier process left. Blocks.
-    pub fn open(disk: &dyn Disk, ledger: Ledger) -> io::Result<Self> {
-        let (files, catalog) = CopyFiles::open(disk)?;
-        let files = Files { files, is_damaged: false, reads: 0 };
-        Ok(Self {
-            ledger,
-            history: Mutex::new(catalog.history),
-            files: Arc::new(files.into()),
-            last_update: Arc::new((0, Ok(())).into()),
-            updates_begun: AtomicU64::new(0),
-            deleted: AtomicU64::new(0),
-            has_caught_up: AtomicBool::new(false),
-        })
-    }
-
-    pub fn note_deleted(&self, bytes: u64) {
-        self.deleted.fetch_add(bytes, SeqCst);
-    }
-
-    pub fn has_caught_up(&self) -> bool {
-        self.has_caught_up.load(SeqCst)
-    }
-
-    pub fn position(&self) -> LogPosition {
-        self.history.lock().position()
-    }
-}
 
 impl Server {
     /// Keeps the copy up to date when nobody asks, and so notices soon if the catalog goes back.
@@ -93,11 +40,12 @@ impl Server {
         let tick = timeouts::catalog_follow(&self.cluster);
         let mut backoff = Backoff::up_to(tick);
         loop {
-            if let Err(refusal) = self.update_copy(Vec::new()).await {
-                tracing::debug!(server = %self.id, "cannot copy the catalog: {refusal}");
+            if let Err(error) = self.update_copy(Vec::new()).await {
+                tracing::debug!(server = %self.id, "cannot copy the catalog: {error}");
             }
-            self.tend_reserve().await;
-            // Until it has caught up, a small cluster may be unable to do without another server.
+            self.update_reserve().await;
+            // Retry sooner until this server has caught up, because a small cluster may need it for
+            // a quorum.
             match self.copy.has_caught_up() {
                 false => backoff.wait(&self.host).await,
                 true => self.host.sleep(tick).await,
@@ -257,22 +205,23 @@ impl Server {
                 Ok(()) => (*server.copy.history.lock(), files.is_damaged) = (history, false),
                 Err(error) => files.is_damaged |= error.kind() == io::ErrorKind::InvalidData,
             }
-            stored.map_err(|error| refusal(&error))
+            stored.map_err(|error| server_error(&error))
         })
         .await
     }
 
+    /// The bytes of objects that have been written or deleted since the server started.
     fn turnover(&self) -> u64 {
         self.counters.lock().bytes_written + self.copy.deleted.load(SeqCst)
     }
 
-    /// Blocks. If it fails, the copy is as good as it was.
+    /// Blocks. An error is ignored, because it leaves the copy intact.
     fn adjust_reserve(&self, files: &mut CopyFiles) {
         files.adjust_reserve(&*self.disk, self.turnover(), self.copy.position()).ok();
     }
 
     /// Adjusts the copy's reserve although the catalog has not changed, as after a deletion.
-    async fn tend_reserve(self: &Arc<Self>) {
+    async fn update_reserve(self: &Arc<Self>) {
         let mut files = self.copy.files.clone().lock_owned().await;
         if files.files.is_adjustment_due(self.turnover()) {
             self.on_disk(move |server| server.adjust_reserve(&mut files.files)).await;
@@ -284,7 +233,7 @@ impl Server {
         let mut files = self.copy.files.clone().lock_owned().await;
         files.reads += 1;
         let read = self.on_disk(move |server| files.files.read(&*server.disk));
-        read.await.map_err(|error| refusal(&error))
+        read.await.map_err(|error| server_error(&error))
     }
 
     pub(crate) async fn describe_copy(self: Arc<Self>) -> Result<CopyDescription, ServerError> {

@@ -16,8 +16,7 @@ use std::ops::Range;
 use sheaf_core::catalog_log::{Changes, LogPosition};
 use sheaf_format::server::CopyRecord;
 
-use crate::damage::damage;
-use crate::disk::{Disk, if_present};
+use crate::disk::{Disk, damage, if_present};
 
 const NAMES: [&str; 2] = ["catalog.0", "catalog.1"];
 /// A file has room for at least this many small changes after the whole catalog.
@@ -46,13 +45,13 @@ pub struct CopyFiles {
     are_created: bool,
     /// The room that is wanted beyond [`capacity`].
     reserve: u64,
-    /// The server's turnover when that was last worked out.
+    /// How many bytes the server had written or deleted when the reserve was last worked out.
     measured_at: u64,
 }
 
 /// What one file holds.
 #[derive(Default)]
-struct Contents {
+struct CopyFile {
     serial: u64,
     catalog: Changes,
 }
@@ -72,7 +71,7 @@ impl CopyFiles {
             found.push(read(disk, name)?);
         }
         let current = usize::from(found[1].serial > found[0].serial);
-        let Contents { serial, catalog } = found.swap_remove(current);
+        let CopyFile { serial, catalog } = found.swap_remove(current);
         Ok((Self { current, serial, are_created: true, ..Self::default() }, catalog))
     }
 
@@ -186,12 +185,12 @@ fn grow(disk: &dyn Disk, name: &str, length: u64) -> io::Result<()> {
     if end < length { disk.write(name, end, &vec![0; (length - end) as usize]) } else { Ok(()) }
 }
 
-fn read(disk: &dyn Disk, name: &str) -> io::Result<Contents> {
+fn read(disk: &dyn Disk, name: &str) -> io::Result<CopyFile> {
     read_until(disk, name, None)
 }
 
 /// Adds up a file's records, as far as they are whole and follow each other, or up to `last`.
-fn read_until(disk: &dyn Disk, name: &str, last: Option<LogPosition>) -> io::Result<Contents> {
+fn read_until(disk: &dyn Disk, name: &str, last: Option<LogPosition>) -> io::Result<CopyFile> {
     let length = if_present(disk.stat(name))?.map_or(0, |stat| stat.length);
     let file = match length - length % disk.alignment() {
         0 => Default::default(),
@@ -203,7 +202,7 @@ fn read_until(disk: &dyn Disk, name: &str, last: Option<LogPosition>) -> io::Res
     let mut records = CopyRecord::unframe(&file, disk.alignment());
     let first = records.next().transpose().map_err(io::Error::other)?;
     let Some(CopyRecord { serial, changes: mut catalog }) = first else {
-        return Ok(Contents::default());
+        return Ok(CopyFile::default());
     };
     for record in records {
         let (record, position) = (record.map_err(io::Error::other)?, catalog.history.position());
@@ -215,5 +214,5 @@ fn read_until(disk: &dyn Disk, name: &str, last: Option<LogPosition>) -> io::Res
         }
         catalog.extend(record.changes);
     }
-    Ok(Contents { serial, catalog })
+    Ok(CopyFile { serial, catalog })
 }

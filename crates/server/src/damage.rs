@@ -10,29 +10,15 @@ use std::sync::atomic::Ordering::SeqCst;
 use sheaf_core::ObjectId;
 use sheaf_core::message::server::ServerError;
 
+use crate::disk::server_error;
 use crate::format::Kind;
 use crate::objects::{Object, State};
 use crate::server::Server;
 
-/// The error for bytes that are not what was written.
-pub fn damage(what: &str) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, what)
-}
-
-/// What a client is told of the disk's error.
-pub fn refusal(error: &io::Error) -> ServerError {
-    match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ServerError::NoSpace,
-        io::ErrorKind::NotFound => ServerError::Missing,
-        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => ServerError::Damaged,
-        _ => ServerError::Failed(format!("the disk failed: {error}")),
-    }
-}
-
 impl Server {
-    /// Acts on an error that came of using `object`, whose gate the caller holds.
-    pub(crate) fn blame(&self, object: &Object, error: &io::Error) -> ServerError {
-        let (id, why) = (object.id, refusal(error));
+    /// Acts on an error that came of using `object`, to which the caller has access.
+    pub(crate) fn handle_disk_error(&self, object: &Object, error: &io::Error) -> ServerError {
+        let (id, why) = (object.id, server_error(error));
         let is_damage = matches!(why, ServerError::Damaged | ServerError::Missing);
         let mut state = object.state.lock();
         let record = match &mut *state {
@@ -45,7 +31,8 @@ impl Server {
                 *damaged = true;
                 if why == ServerError::Damaged { Self::mark_damaged } else { Self::mark_gone }
             }
-            // Old news, or something like a lack of descriptors, which is not the object's fault.
+            // The damage is known already, or the error is not the object's fault, as when
+            // descriptors have run out.
             State::Sealed { .. } => return why,
         };
         drop(state);

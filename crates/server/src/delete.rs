@@ -10,9 +10,9 @@ use futures::future::OptionFuture;
 use sheaf_core::ObjectId;
 use sheaf_core::message::server::{Delete, Inventory, MAX_BATCH, ServerError};
 
-use crate::damage::refusal;
+use crate::disk::server_error;
 use crate::format::Kind;
-use crate::lookup::Page;
+use crate::lookup::NamePage;
 use crate::model::Charge;
 use crate::objects::{Object, State};
 use crate::server::Server;
@@ -33,11 +33,11 @@ impl Server {
             let is_wanted = |id: ObjectId| {
                 Some(id) > after && (attempts.is_empty() || attempts.contains(&id.attempt))
             };
-            let mut page = Page::new(MAX_BATCH);
+            let mut page = NamePage::new(MAX_BATCH);
             let unsealed = server.objects.lock().names(|object| !object.is_sealed());
             unsealed.into_iter().filter(|id| is_wanted(*id)).for_each(|id| page.add(id));
             let stored = |id, kind| is_wanted(id) && kind != Kind::Damaged;
-            server.list_disk(&mut page, stored).map_err(|error| refusal(&error))?;
+            server.list_disk(&mut page, stored).map_err(|error| server_error(&error))?;
             Ok(page.names.into_iter().collect())
         });
         listed.await
@@ -53,13 +53,13 @@ impl Server {
             self.each(objects, Self::delete_one).await.into_iter().collect();
         // A journalling file system frees the space only when it commits the removal.
         let synced = self.on_disk(|server| server.folder_syncs.after(&*server.disk, || ()).1).await;
-        removed.and(synced).map_err(|error| refusal(&error))
+        removed.and(synced).map_err(|error| server_error(&error))
     }
 
     async fn delete_one(self: Arc<Self>, id: ObjectId) -> io::Result<()> {
         let known = {
             let mut objects = self.objects.lock();
-            objects.bar(id);
+            objects.forbid(id);
             objects.get(id).ok()
         };
         let object = OptionFuture::from(known.map(Object::exclusive)).await;

@@ -6,8 +6,8 @@
 //! - Permission to write comes only from the catalog, and lapses one lease after it was *asked*
 //!   for.
 //! - What is known only grows, so a slow answer cannot undo a fence that overtook it.
-//! - An attempt is forgotten whole, with any answer on its way, and then has to be asked about
-//!   again.
+//! - When an attempt is evicted from the cache, any answer on its way is dropped too. The catalog
+//!   then has to be asked again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,20 +23,20 @@ use crate::recent::Recent;
 
 const MAX_ATTEMPTS: usize = 1024;
 /// How often in one lease a catalog that fails is asked again.
-const TRIES_A_LEASE: u32 = 16;
+const TRIES_PER_LEASE: u32 = 16;
 
 /// What is known of one attempt.
 #[derive(Default)]
-struct Standing {
-    over: bool,
+struct AttemptFences {
+    is_over: bool,
     fenced: BTreeSet<Epoch>,
     trusted_until: Duration,
     asking: bool,
 }
 
-impl Standing {
+impl AttemptFences {
     fn verdict(&self, epoch: Epoch, now: Duration) -> Option<Result<(), ServerError>> {
-        if self.over || self.fenced.contains(&epoch) {
+        if self.is_over || self.fenced.contains(&epoch) {
             return Some(Err(ServerError::Fenced));
         }
         (now < self.trusted_until).then_some(Ok(()))
@@ -47,8 +47,8 @@ pub struct Fences {
     host: Host,
     ledger: Ledger,
     lease: Duration,
-    patience: Duration,
-    attempts: Mutex<Recent<AttemptId, Arc<Watched<Standing>>>>,
+    lookup_limit: Duration,
+    attempts: Mutex<Recent<AttemptId, Arc<Watched<AttemptFences>>>>,
 }
 
 impl Fences {
@@ -57,7 +57,7 @@ impl Fences {
             host: host.clone(),
             ledger,
             lease: timeouts::fence_lease(cluster),
-            patience: timeouts::fence_lookup(cluster),
+            lookup_limit: timeouts::fence_lookup(cluster),
             attempts: Mutex::new(Recent::new(MAX_ATTEMPTS)),
         }
     }
@@ -73,7 +73,7 @@ impl Fences {
             return Some(Ok(()));
         }
         let attempt = self.attempts.lock().get(object.attempt)?.clone();
-        attempt.read(|standing| standing.verdict(object.epoch, self.host.now()))
+        attempt.read(|known| known.verdict(object.epoch, self.host.now()))
     }
 
     /// Finds out whether `object` may be written.
@@ -82,60 +82,60 @@ impl Fences {
             return Ok(());
         }
         let attempt = self.attempt(object.attempt);
-        let look = |standing: &mut Standing| {
+        let look = |known: &mut AttemptFences| {
             let now = self.host.now();
             // Half way through the lease, so that writes that keep coming never wait.
-            let stale = now + self.lease / 2 >= standing.trusted_until;
-            if stale && !standing.over && !std::mem::replace(&mut standing.asking, true) {
+            let stale = now + self.lease / 2 >= known.trusted_until;
+            if stale && !known.is_over && !std::mem::replace(&mut known.asking, true) {
                 self.ask(object.attempt, attempt.clone());
             }
-            standing.verdict(object.epoch, now)
+            known.verdict(object.epoch, now)
         };
-        let verdict = self.host.timeout(self.patience, attempt.wait_for(look)).await;
+        let verdict = self.host.timeout(self.lookup_limit, attempt.wait_for(look)).await;
         verdict.unwrap_or(Err(ServerError::OutOfTouch))
     }
 
     /// Refuses these epochs from now on.
     pub fn fence(&self, id: AttemptId, epochs: BTreeSet<Epoch>) {
-        let known = self.attempt(id).update(|standing| {
-            standing.fenced.extend(epochs);
-            standing.fenced.len()
+        let count = self.attempt(id).update(|known| {
+            known.fenced.extend(epochs);
+            known.fenced.len()
         });
-        if known > MAX_BATCH {
+        if count > MAX_BATCH {
             self.attempts.lock().remove(id);
         }
     }
 
     /// Refuses the whole attempt from now on.
     pub fn close(&self, id: AttemptId) {
-        self.attempt(id).update(|standing| {
-            standing.over = true;
-            standing.fenced.clear();
+        self.attempt(id).update(|known| {
+            known.is_over = true;
+            known.fenced.clear();
         });
     }
 
-    fn attempt(&self, id: AttemptId) -> Arc<Watched<Standing>> {
+    fn attempt(&self, id: AttemptId) -> Arc<Watched<AttemptFences>> {
         self.attempts.lock().get_or_insert(id, 1, Arc::default).clone()
     }
 
-    /// Asks the catalog in a task of its own, which no writer's giving up can stop.
-    fn ask(&self, id: AttemptId, attempt: Arc<Watched<Standing>>) {
+    /// Asks the catalog in a task of its own, so that a writer who gives up does not stop it.
+    fn ask(&self, id: AttemptId, attempt: Arc<Watched<AttemptFences>>) {
         let (host, ledger, lease) = (self.host.clone(), self.ledger.clone(), self.lease);
         self.host.spawn(Box::pin(async move {
             let asked = host.now();
             let answer = ledger.fences(id).await;
             if let Err(error) = &answer {
                 tracing::debug!(attempt = %id, "cannot learn the fences: {error}");
-                host.sleep(lease / TRIES_A_LEASE).await;
+                host.sleep(lease / TRIES_PER_LEASE).await;
             }
-            attempt.update(|standing| {
-                standing.asking = false;
+            attempt.update(|known| {
+                known.asking = false;
                 match answer {
                     Ok(Some(fenced)) => {
-                        standing.fenced.extend(fenced);
-                        standing.trusted_until = asked + lease;
+                        known.fenced.extend(fenced);
+                        known.trusted_until = asked + lease;
                     }
-                    Ok(None) => standing.over = true,
+                    Ok(None) => known.is_over = true,
                     Err(_) => {}
                 }
             });

@@ -11,8 +11,7 @@ use parking_lot::Mutex;
 use sheaf_core::ObjectId;
 use sheaf_core::message::server::ServerError;
 
-use crate::damage::refusal;
-use crate::disk::{Disk, if_present};
+use crate::disk::{Disk, if_present, server_error};
 use crate::format::{Kind, Stamp, Unreadable};
 use crate::objects::Objects;
 
@@ -22,7 +21,7 @@ const MAX_STAMP: u64 = 1 << 16;
 
 /// Why a server cannot use a folder.
 #[derive(Debug, thiserror::Error)]
-pub enum Unusable {
+pub enum StartError {
     #[error("{0}; point the server at its own folder, or at an empty one to replace that")]
     Foreign(String),
     #[error(transparent)]
@@ -32,18 +31,18 @@ pub enum Unusable {
 }
 
 /// Checks that the folder is `ours`, and stamps it so if it is new.
-pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
+pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), StartError> {
     let encoded = ours.to_file();
     let Some(stat) = if_present(disk.stat(STAMP))? else {
         if has_objects(disk)? {
-            return Err(Unusable::Foreign("it holds objects, but has no stamp".into()));
+            return Err(StartError::Foreign("it holds objects, but has no stamp".into()));
         }
         return Ok(stamp(disk, &encoded)?);
     };
     let file = disk.read(STAMP, 0, stat.length.min(MAX_STAMP))?;
-    let bug = match Stamp::from_file(&file) {
+    let reason = match Stamp::from_file(&file) {
         Err(error @ Unreadable::Damaged) => format!("its stamp cannot be used: {error}"),
-        Err(error) => return Err(Unusable::OtherVersion(error)),
+        Err(error) => return Err(StartError::OtherVersion(error)),
         Ok(Stamp { cluster, .. }) if cluster != ours.cluster => {
             format!("it belongs to cluster {cluster}")
         }
@@ -53,44 +52,45 @@ pub fn claim(disk: &dyn Disk, ours: &Stamp) -> Result<(), Unusable> {
         Ok(Stamp { geometry, .. }) if geometry != ours.geometry => format!("it has {geometry:?}"),
         // If one copy has rotted, the other gets the same bytes again, so tearing cannot harm it.
         Ok(_) => {
-            mend_stamp(disk, ours)?;
+            repair_stamp(disk, ours)?;
             return Ok(restamp_if_unused(disk, &encoded)?);
         }
     };
-    Err(Unusable::Foreign(bug))
+    Err(StartError::Foreign(reason))
 }
 
-/// The start that made the stamp may have failed to sync the folder, and syncing again would not
-/// make the name durable. A folder that has objects has had a start that succeeded.
+/// Makes the stamp again if the folder has no objects. The boot that made it may have failed to sync
+/// the folder, and a second sync would not make the name durable. If there are objects, some boot has
+/// synced the folder successfully.
 fn restamp_if_unused(disk: &dyn Disk, contents: &[u8]) -> io::Result<()> {
     if has_objects(disk)? {
         return Ok(());
     }
     match stamp(disk, contents) {
         // A server must be able to start on a full disk.
-        Err(error) if refusal(&error) == ServerError::NoSpace => Ok(()),
+        Err(error) if server_error(&error) == ServerError::NoSpace => Ok(()),
         stamped => stamped,
     }
 }
 
 /// Writes the stamp afresh if it has rotted. Only a server that has claimed the folder may: once
 /// both copies are bad, nothing else shows whose it is, and the server would never start again.
-pub fn mend_stamp(disk: &dyn Disk, ours: &Stamp) -> io::Result<()> {
+pub fn repair_stamp(disk: &dyn Disk, ours: &Stamp) -> io::Result<()> {
     let encoded = ours.to_file();
     if !disk.read(STAMP, 0, encoded.len() as u64).is_ok_and(|file| file == encoded) {
         disk.write(STAMP, 0, &encoded)?;
     }
-    // A stamp that reads well may be an earlier mending that never reached the disk.
+    // A stamp that reads well may be an earlier repair that never reached the disk.
     disk.sync(STAMP)
 }
 
 /// A crash leaves the stamp either whole or absent.
 fn stamp(disk: &dyn Disk, contents: &[u8]) -> io::Result<()> {
-    let draft = format!("{STAMP}.new");
-    disk.create(&draft)?;
-    disk.write(&draft, 0, contents)?;
-    disk.sync(&draft)?;
-    disk.rename(&draft, STAMP)
+    let temporary = format!("{STAMP}.new");
+    disk.create(&temporary)?;
+    disk.write(&temporary, 0, contents)?;
+    disk.sync(&temporary)?;
+    disk.rename(&temporary, STAMP)
 }
 
 /// Shows `visit` every file of an object that the folder has.
@@ -110,7 +110,7 @@ pub fn find_sealed(disk: &dyn Disk, object: ObjectId) -> io::Result<Option<bool>
     has(Kind::Sealed)?.then(|| has(Kind::Damaged)).transpose()
 }
 
-/// Discards what an earlier life left open, and adds the sealed objects to `objects`.
+/// Discards what an earlier boot left open, and adds the sealed objects to `objects`.
 pub fn recover(disk: &dyn Disk, mut objects: Objects) -> io::Result<Objects> {
     let mut others = Vec::new();
     scan(disk, |object, kind| match kind {
@@ -124,7 +124,7 @@ pub fn recover(disk: &dyn Disk, mut objects: Objects) -> io::Result<Objects> {
             disk.remove(&kind.name(object))?;
         }
     }
-    // That life may have been killed between renaming a file and syncing the folder.
+    // That boot may have been killed between renaming a file and syncing the folder.
     disk.sync_folder()?;
     Ok(objects)
 }
@@ -170,7 +170,7 @@ mod tests {
     use crate::format::Geometry;
 
     #[test]
-    fn a_mending_of_the_stamp_that_failed_half_way_is_finished() {
+    fn a_repair_of_the_stamp_that_failed_half_way_is_finished() {
         let geometry = Geometry { stripe: 64, block: 4, alignment: 1 };
         let ours = Stamp { cluster: "c".into(), server: ServerId(0), geometry };
         for seed in 0..200 {

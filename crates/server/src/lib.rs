@@ -14,6 +14,7 @@
 mod catalog_copy;
 mod confirm;
 mod copy_files;
+mod copy_state;
 mod damage;
 mod delete;
 mod disk;
@@ -27,6 +28,7 @@ mod recent;
 mod scrub;
 mod seal;
 mod server;
+mod service;
 mod space;
 mod stall;
 mod trailers;

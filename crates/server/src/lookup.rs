@@ -10,21 +10,21 @@ use std::sync::Arc;
 use sheaf_core::ObjectId;
 use sheaf_core::message::server::ServerError;
 
-use crate::damage::refusal;
+use crate::disk::server_error;
 use crate::folder;
 use crate::format::Kind;
 use crate::objects::{Object, Objects};
 use crate::server::Server;
 
 /// The first names of a list that may be too long for memory.
-pub struct Page {
+pub struct NamePage {
     pub names: BTreeSet<ObjectId>,
     /// How many were left out.
     pub beyond: usize,
     limit: usize,
 }
 
-impl Page {
+impl NamePage {
     pub fn new(limit: usize) -> Self {
         Self { names: BTreeSet::new(), beyond: 0, limit }
     }
@@ -44,6 +44,16 @@ impl Server {
         self.look_up(id, |objects, id| objects.get(id)).await
     }
 
+    /// As [`Self::on_disk`], with shared access to an object.
+    pub(crate) async fn with_object<T: Send + 'static>(
+        self: &Arc<Self>,
+        id: ObjectId,
+        work: impl FnOnce(&Self, &Object) -> Result<T, ServerError> + Send + 'static,
+    ) -> Result<T, ServerError> {
+        let object = self.find(id).await?.shared().await;
+        self.on_disk(move |server| work(server, &object)).await
+    }
+
     /// Brings the object into memory if it is only on the disk, and then calls `take`.
     pub(crate) async fn look_up(
         self: &Arc<Self>,
@@ -59,7 +69,7 @@ impl Server {
                 objects.evictions()
             };
             let found = self.on_disk(move |server| folder::find_sealed(&*server.disk, id)).await;
-            let found = found.map_err(|error| refusal(&error))?;
+            let found = found.map_err(|error| server_error(&error))?;
             let mut objects = self.objects.lock();
             // Otherwise the object may have come and gone from memory, and the answer be stale.
             if objects.evictions() == evictions {
@@ -72,7 +82,7 @@ impl Server {
     /// Adds to `page` the objects on the disk that have a file that `pick` picks. This blocks.
     pub(crate) fn list_disk(
         &self,
-        page: &mut Page,
+        page: &mut NamePage,
         pick: impl Fn(ObjectId, Kind) -> bool,
     ) -> io::Result<()> {
         folder::scan(&*self.disk, |id, kind| {

@@ -10,7 +10,7 @@ use sheaf_net::Host;
 
 const REQUEST: Duration = Duration::from_micros(250);
 /// 250 MB/s.
-const NANOSECONDS_A_BYTE: u64 = 4;
+const NANOSECONDS_PER_BYTE: u64 = 4;
 const REVOCATION: Duration = Duration::from_millis(10);
 /// How late a timer can fire.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
@@ -29,7 +29,7 @@ impl Charge {
     }
 
     fn cost(self) -> Duration {
-        let transfer = Duration::from_nanos(self.bytes * NANOSECONDS_A_BYTE);
+        let transfer = Duration::from_nanos(self.bytes * NANOSECONDS_PER_BYTE);
         REQUEST + transfer + REVOCATION * self.revocations
     }
 }
@@ -57,8 +57,8 @@ impl Costs {
     }
 }
 
-/// How long to sleep. Waking late would leave the model idle, and make a request of a quarter of a
-/// millisecond cost a whole one. So a request may leave early, and the next inherits its debt.
+/// Queues a request, and says how long it must sleep. Waking late would leave the model idle, and make a request of a quarter of a
+/// millisecond cost a whole one. So a request may leave early, and the next waits that much longer.
 fn book(busy_until: &mut Duration, now: Duration, charge: Charge) -> Duration {
     *busy_until = now.max(*busy_until) + charge.cost();
     (*busy_until - now).saturating_sub(TIMER_SLACK)

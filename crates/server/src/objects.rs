@@ -1,9 +1,9 @@
 //! The objects that the server believes it has.
 //!
-//! - Each object has a read-write lock, its *gate*. Reads and writes share it; sealing and deleting
+//! - Each object has a read-write lock. Reads and writes share it; sealing and deleting
 //!   hold it exclusively. The guard goes with the work to the disk's thread, so it is not released
 //!   early when a request is withdrawn.
-//! - Things are waited for in one order: gates by name, stripe locks by slot, memory, the disk.
+//! - Things are waited for in one order: objects by name, stripe locks by slot, memory, the disk.
 //! - A name that was dropped or deleted is not created again, for its writer would take the new
 //!   object for the old one.
 //! - Memory is bounded however much is stored. Open objects are sealed early when they take too
@@ -25,7 +25,7 @@ use crate::disk::Stat;
 use crate::format::{Geometry, Trailer};
 use crate::recent::Recent;
 
-/// Bytes for what is known of open objects, and what an object and a stripe take of that.
+/// The memory for keeping track of open objects, and how much of it an object and a stripe take.
 const OPEN_MEMORY: usize = 64 << 20;
 pub const OBJECT_MEMORY: usize = 1024;
 pub const STRIPE_MEMORY: usize = 256;
@@ -36,7 +36,7 @@ const EARLY_SHARE: usize = 16;
 const MAX_EARLY: usize = 512;
 /// Sealed objects are evicted once there is one for every so many bytes in a stripe: 131,072 of
 /// about 300 bytes each. Simulations have tiny stripes, and so they reach eviction too.
-const STRIPE_BYTES_A_SEALED_OBJECT: u64 = 8;
+const STRIPE_BYTES_PER_SEALED_OBJECT: u64 = 8;
 /// Beyond this many, a deleted name is guarded only by its fence and by [`Trailer::taken`].
 const MAX_DELETED: usize = 1 << 16;
 
@@ -45,7 +45,7 @@ pub struct Object {
     pub state: Mutex<State>,
     /// How making its file went. The first write to reach the disk does that.
     pub created: OnceLock<Result<(), ServerError>>,
-    gate: Arc<RwLock<()>>,
+    access: Arc<RwLock<()>>,
 }
 
 pub enum State {
@@ -62,7 +62,7 @@ pub struct Open {
     last_write: u64,
 }
 
-/// The use of one stripe for one request, and the client that its lock stays with afterwards.
+/// Gives one request the use of one stripe. It holds the client that owns the stripe's byte-range lock.
 pub type StripeLock = OwnedMutexGuard<Option<u64>>;
 
 /// A sealed file, as it was when its trailer was last written or read.
@@ -79,16 +79,16 @@ impl Seen {
     }
 }
 
-/// An object, and a guard of its gate.
-pub struct Held<Guard> {
+/// An object, and a guard of its lock.
+pub struct Guarded<Guard> {
     object: Arc<Object>,
     _guard: Guard,
 }
 
-pub type Shared = Held<OwnedRwLockReadGuard<()>>;
-pub type Exclusive = Held<OwnedRwLockWriteGuard<()>>;
+pub type SharedObject = Guarded<OwnedRwLockReadGuard<()>>;
+pub type ExclusiveObject = Guarded<OwnedRwLockWriteGuard<()>>;
 
-impl<Guard> Deref for Held<Guard> {
+impl<Guard> Deref for Guarded<Guard> {
     type Target = Object;
 
     fn deref(&self) -> &Object {
@@ -98,16 +98,16 @@ impl<Guard> Deref for Held<Guard> {
 
 impl Object {
     fn new(id: ObjectId, state: State) -> Arc<Self> {
-        let (created, gate) = Default::default();
-        Arc::new(Self { id, state: Mutex::new(state), created, gate })
+        let (created, access) = Default::default();
+        Arc::new(Self { id, state: Mutex::new(state), created, access })
     }
 
-    pub async fn shared(self: Arc<Self>) -> Shared {
-        Held { _guard: self.gate.clone().read_owned().await, object: self }
+    pub async fn shared(self: Arc<Self>) -> SharedObject {
+        Guarded { _guard: self.access.clone().read_owned().await, object: self }
     }
 
-    pub async fn exclusive(self: Arc<Self>) -> Exclusive {
-        Held { _guard: self.gate.clone().write_owned().await, object: self }
+    pub async fn exclusive(self: Arc<Self>) -> ExclusiveObject {
+        Guarded { _guard: self.access.clone().write_owned().await, object: self }
     }
 
     /// Looks at, or changes, an object that is open.
@@ -153,14 +153,14 @@ pub struct Objects {
     writes: u64,
     /// How many objects may be added between two evictions.
     capacity: usize,
-    /// The size of `present` at which the next is due.
+    /// The size of `present` at which the next eviction is due.
     evict_at: usize,
     evictions: u64,
 }
 
 impl Objects {
     pub fn new(geometry: Geometry) -> Self {
-        let capacity = (geometry.stripe / STRIPE_BYTES_A_SEALED_OBJECT) as usize;
+        let capacity = (geometry.stripe / STRIPE_BYTES_PER_SEALED_OBJECT) as usize;
         Self {
             present: BTreeMap::new(),
             deleted: Recent::new(MAX_DELETED),
@@ -261,12 +261,12 @@ impl Objects {
     }
 
     /// Keeps the name from being created, whether or not it is present.
-    pub fn bar(&mut self, id: ObjectId) {
+    pub fn forbid(&mut self, id: ObjectId) {
         self.deleted.get_or_insert(id, 1, || ());
     }
 
     pub fn forget(&mut self, id: ObjectId) {
-        self.bar(id);
+        self.forbid(id);
         self.present.remove(&id);
     }
 

@@ -12,7 +12,7 @@ use sheaf_core::message::server::{Read, ServerError};
 use sheaf_core::{ByteRange, ObjectId};
 use sheaf_net::{Budget, Buffer, DiskAccess, Permit};
 
-use crate::damage::damage;
+use crate::disk::damage;
 use crate::format::{Checksums, Kind, Trailer};
 use crate::model::Charge;
 use crate::objects::Object;
@@ -76,21 +76,22 @@ impl Server {
                 Err(ServerError::Damaged) => {
                     return self.salvage(object, wanted).ok_or(ServerError::Damaged);
                 }
-                Err(refusal) => return Err(refusal),
+                Err(error) => return Err(error),
             },
         };
         let checksums = checksums.ok_or(ServerError::Missing)?;
         if wanted.checksum.is_some_and(|known| known != checksums.whole()) {
-            return Err(
-                self.blame(object, &damage("a stripe is not the one that its reader knows"))
-            );
+            return Err(self.handle_disk_error(
+                object,
+                &damage("a stripe is not the one that its reader knows"),
+            ));
         }
         let range = wanted.range.unwrap_or(ByteRange::new(0, checksums.length()));
         if range.end > checksums.length() {
             return Err(ServerError::Missing);
         }
         let bytes = self.read_blocks(&kind.name(object.id), wanted.slot, &checksums, range);
-        bytes.map_err(|error| self.blame(object, &error))
+        bytes.map_err(|error| self.handle_disk_error(object, &error))
     }
 
     /// Reads `range` of a stripe, and checks every block that it touches.

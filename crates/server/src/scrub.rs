@@ -11,17 +11,17 @@ use std::time::Duration;
 use sheaf_core::message::server::{PartErrors, ServerError};
 use sheaf_core::{ObjectId, timeouts};
 
-use crate::folder::mend_stamp;
+use crate::folder::repair_stamp;
 use crate::format::{Kind, Stamp};
-use crate::lookup::Page;
+use crate::lookup::NamePage;
 use crate::objects::{Object, State};
 use crate::read::Wanted;
 use crate::server::Server;
 
-/// The patrol rests no longer than this between stripes: about 4 MB/s.
+/// The periodic scrub rests no longer than this between stripes: about 4 MB/s.
 const LONGEST_REST: Duration = Duration::from_millis(250);
-/// The patrol lists this many objects at a time.
-const PATROL_PAGE: usize = 1 << 16;
+/// The periodic scrub lists this many objects at a time.
+const SCRUB_PAGE: usize = 1 << 16;
 
 impl Server {
     pub(crate) async fn scrub(self: Arc<Self>, objects: Vec<ObjectId>) -> PartErrors {
@@ -34,7 +34,7 @@ impl Server {
 
     /// Checks every sealed object: first those that the server started with, and then all once in
     /// each period.
-    pub(crate) async fn patrol(self: &Arc<Self>) -> Infallible {
+    pub(crate) async fn scrub_periodically(self: &Arc<Self>) -> Infallible {
         let period = Duration::from_secs_f64(self.cluster.scrub_every);
         let mut sealed = self.sealed_after(None).await;
         self.host.sleep(period.min(timeouts::first_scrub(&self.cluster))).await;
@@ -42,20 +42,21 @@ impl Server {
             let next = self.host.now() + period;
             self.scrub_stamp().await;
             while let Some(&last) = sealed.names.last() {
-                let Page { names, beyond, .. } = sealed;
+                let NamePage { names, beyond, .. } = sealed;
                 let share = names.len() as f64 / (names.len() + beyond) as f64;
-                self.patrol_over(names, next.saturating_sub(self.host.now()).mul_f64(share)).await;
+                self.scrub_page(names, next.saturating_sub(self.host.now()).mul_f64(share)).await;
                 sealed =
-                    if beyond > 0 { self.sealed_after(Some(last)).await } else { Page::new(0) };
+                    if beyond > 0 { self.sealed_after(Some(last)).await } else { NamePage::new(0) };
             }
             self.host.sleep(next.saturating_sub(self.host.now())).await;
             sealed = self.sealed_after(None).await;
         }
     }
 
-    /// Memory also has the objects whose files have vanished, which the patrol must notice.
-    async fn sealed_after(self: &Arc<Self>, after: Option<ObjectId>) -> Page {
-        let mut page = Page::new(PATROL_PAGE);
+    /// The next page of sealed objects. Those in memory are included even if their files have
+    /// vanished, because the scrub must notice that.
+    async fn sealed_after(self: &Arc<Self>, after: Option<ObjectId>) -> NamePage {
+        let mut page = NamePage::new(SCRUB_PAGE);
         let (in_memory, is_complete) = {
             let objects = self.objects.lock();
             let pick = |object: &Object| Some(object.id) > after && object.is_sealed();
@@ -76,7 +77,7 @@ impl Server {
         .await
     }
 
-    async fn patrol_over(self: &Arc<Self>, sealed: BTreeSet<ObjectId>, period: Duration) {
+    async fn scrub_page(self: &Arc<Self>, sealed: BTreeSet<ObjectId>, period: Duration) {
         let mut stripes = 1;
         for &id in &sealed {
             let stat = self.on_disk(move |server| server.disk.stat(&Kind::Sealed.name(id))).await;
@@ -85,7 +86,7 @@ impl Server {
         // Resting for half of the period leaves the other half for the reading.
         let rest = (period / 2).div_f64(stripes as f64).min(LONGEST_REST);
         for id in sealed {
-            // What it finds is recorded where it is found.
+            // `verify` has already recorded any damage that it found.
             self.verify(id, rest).await.ok();
         }
     }
@@ -93,8 +94,8 @@ impl Server {
     async fn scrub_stamp(self: &Arc<Self>) {
         let (cluster, geometry) = (self.cluster.id.clone(), self.geometry);
         let stamp = Stamp { cluster, server: self.id, geometry };
-        if let Err(error) = self.on_disk(move |server| mend_stamp(&*server.disk, &stamp)).await {
-            tracing::warn!(server = %self.id, "cannot mend the folder's stamp: {error}");
+        if let Err(error) = self.on_disk(move |server| repair_stamp(&*server.disk, &stamp)).await {
+            tracing::warn!(server = %self.id, "cannot repair the folder's stamp: {error}");
         }
     }
 

@@ -4,8 +4,8 @@
 //!   after that name is. It is held exclusively throughout, so nobody sees a state between.
 //! - No step is tried twice. A seal that has begun runs to its end even if it is withdrawn, and
 //!   an object that fails a step is dropped.
-//! - A seal succeeds only in the life that took the writes. An earlier life may have died just
-//!   after a sync of the folder failed, and this life's sync at its start was then a second try.
+//! - A seal succeeds only in the boot that took the writes. An earlier boot may have died just after
+//!   a sync of the folder failed. The sync at this boot's start was then a retry, which proves nothing.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -17,10 +17,9 @@ use sheaf_core::message::server::{PartErrors, ServerError};
 use sheaf_net::{DiskAccess, InjectedBug, Step};
 use tokio::sync::oneshot;
 
-use crate::damage::damage;
-use crate::disk::Stat;
+use crate::disk::{Stat, damage};
 use crate::format::{Kind, record};
-use crate::objects::{Exclusive, Object, Seen, State};
+use crate::objects::{ExclusiveObject, Object, Seen, State};
 use crate::server::Server;
 
 impl Server {
@@ -36,7 +35,7 @@ impl Server {
 
     /// Waits until there is memory to keep track of more stripes. It is freed by sealing the
     /// objects that have gone longest without a write, whose writers have almost surely moved on.
-    /// One that has not is refused, and writes the rest to other servers.
+    /// A writer that has not is refused, and sends its remaining stripes to other servers.
     pub(crate) async fn seal_early(self: &Arc<Self>) {
         while self.objects.lock().is_short_of_memory() {
             let _alone = self.sealing_early.lock().await;
@@ -63,7 +62,7 @@ impl Server {
 
     /// Those of the objects that are open, held exclusively, once the writes in progress have
     /// ended.
-    async fn hold_open_ones(&self, ids: BTreeSet<ObjectId>) -> Vec<Exclusive> {
+    async fn hold_open_ones(&self, ids: BTreeSet<ObjectId>) -> Vec<ExclusiveObject> {
         let mut batch = Vec::new();
         for id in ids {
             let Ok(object) = self.objects.lock().get(id) else { continue };
@@ -77,7 +76,7 @@ impl Server {
 
     /// All trailers are written before any file is synced, so that the file system can commit the
     /// growth of all the files at once.
-    async fn seal_batch(self: Arc<Self>, batch: Vec<Exclusive>) {
+    async fn seal_batch(self: Arc<Self>, batch: Vec<ExclusiveObject>) {
         let batch = self.advance(batch, DiskAccess::Other, Self::write_trailer).await;
         let batch = self.advance(batch, DiskAccess::Sync, Self::sync_file).await;
         self.on_disk_to(DiskAccess::Sync, move |server| server.publish(batch)).await;
@@ -86,14 +85,16 @@ impl Server {
     /// Takes every object through `step`, side by side, and drops those that fail it.
     async fn advance(
         self: &Arc<Self>,
-        batch: Vec<Exclusive>,
+        batch: Vec<ExclusiveObject>,
         access: DiskAccess,
         step: fn(&Self, &Object) -> io::Result<()>,
-    ) -> Vec<Exclusive> {
+    ) -> Vec<ExclusiveObject> {
         let steps = batch.into_iter().map(|object| (object, access, step)).collect();
         let survivors = self.each(steps, |server, (object, access, step)| async move {
             let attempt = move |server: &Self| {
-                step(server, &object).map_err(|error| server.blame(&object, &error)).ok()?;
+                step(server, &object)
+                    .map_err(|error| server.handle_disk_error(&object, &error))
+                    .ok()?;
                 Some(object)
             };
             server.on_disk_to(access, attempt).await
@@ -122,7 +123,7 @@ impl Server {
     }
 
     /// Renames the files, syncs the folder once, and only then calls the objects sealed.
-    fn publish(&self, batch: Vec<Exclusive>) {
+    fn publish(&self, batch: Vec<ExclusiveObject>) {
         let rename_all = || batch.iter().map(|object| self.rename(object.id)).collect::<Vec<_>>();
         let (renamed, synced) = if self.host.has_bug(InjectedBug::NoFolderSync) {
             (rename_all(), Ok(()))
@@ -132,7 +133,7 @@ impl Server {
         for (object, renamed) in batch.iter().zip(&renamed) {
             match synced.as_ref().and(renamed.as_ref()) {
                 Ok(stat) => self.become_sealed(object, *stat),
-                Err(error) => _ = self.blame(object, error),
+                Err(error) => _ = self.handle_disk_error(object, error),
             }
         }
     }

@@ -1,47 +1,38 @@
-//! One life of a server: what its requests share, and how they reach it and its disk.
+//! What the requests to one server share, and how they reach its disk.
 //!
-//! Whatever blocks goes through [`Server::on_disk`], a bounded number of calls at a time. A life
-//! ends when its folder is replaced, so all that it vouches for is on one disk.
+//! Whatever blocks goes through [`Server::on_disk`], a bounded number of calls at a time. A *boot* is
+//! one run of the server's process. It ends if the folder is replaced, so everything that one boot
+//! confirms is on one disk.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use sheaf_catalog::Ledger;
-use sheaf_core::message::Renew;
-use sheaf_core::message::server::{
-    Confirm, Counters, Delete, DescribeCopy, ExpectServer, Fence, FetchCopy, Health, Inventory,
-    LocateCopy, Probe, Read, Replicate, Scrub, Seal, ServerError, Write,
-};
-use sheaf_core::{Boot, Cluster, ObjectId, ServerId, SheafError, Status, timeouts};
-use sheaf_net::{
-    Answer, Budget, DiskAccess, Host, Incoming, Listener, Router, Service, retain_buffers,
-};
+use sheaf_core::message::server::{Counters, Health, ServerError};
+use sheaf_core::{Boot, Cluster, ObjectId, ServerId, SheafError, Status};
+use sheaf_net::{Budget, DiskAccess, Host};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::catalog_copy::CatalogCopy;
-use crate::damage::refusal;
-use crate::disk::Disk;
+use crate::copy_state::CatalogCopy;
+use crate::disk::{DISK_DEPTH, Disk, server_error};
 use crate::fences::Fences;
-use crate::folder::{self, FolderSyncs, Unusable};
+use crate::folder::{self, FolderSyncs, StartError};
 use crate::format::{Geometry, Stamp, Trailer};
 use crate::model::Costs;
-use crate::objects::{Object, Objects};
+use crate::objects::Objects;
 use crate::recent::Recent;
 use crate::space::Reserve;
 use crate::stall::StallTimer;
 use crate::write_queue::WriteQueue;
 
-/// Memory, in stripes, for writes that have arrived, reads not yet sent, and the server's own use.
-const INCOMING_STRIPES: usize = 128;
-const OUTGOING_STRIPES: usize = 96;
+/// Memory, in stripes, for reads that have not been sent yet.
+pub(crate) const OUTGOING_STRIPES: usize = 96;
+/// Memory, in stripes, for scrubbing and for writes of part of a stripe.
 const SCRATCH_STRIPES: usize = 32;
 /// Bytes for the trailers of sealed objects.
 const TRAILER_MEMORY: usize = 32 << 20;
-/// Calls to the disk at once, each with a thread and a descriptor.
-pub(crate) const DISK_DEPTH: usize = 32;
 /// Reads and writes that may wait at once. Even those without bytes take memory.
 const MAX_WAITING: usize = 1 << 15;
 
@@ -74,7 +65,7 @@ pub struct Server {
 }
 
 impl Server {
-    /// Checks whose folder it is, and discards what an earlier life had not sealed.
+    /// Checks whose folder it is, and discards what an earlier boot had not sealed.
     pub async fn start(
         host: &Host,
         cluster: Arc<Cluster>,
@@ -92,7 +83,7 @@ impl Server {
             let copy = CatalogCopy::open(&*mounted, followed)?;
             Ok((copy, folder::recover(&*mounted, Objects::new(geometry))?))
         });
-        let (copy, objects) = recovered.await.map_err(|error| unusable(id, error))?;
+        let (copy, objects) = recovered.await.map_err(|error| cannot_use_folder(id, error))?;
         let stripes = |count| Budget::new(count * geometry.stripe as usize);
         Ok(Arc::new(Self {
             host: host.clone(),
@@ -121,70 +112,7 @@ impl Server {
         }))
     }
 
-    /// Answers and scrubs, until the folder is removed or replaced. What is there then is not the
-    /// disk that this life vouched for, and only a new life can make sense of it.
-    pub async fn serve(self: Arc<Self>, listener: Box<dyn Listener>) -> SheafError {
-        self.serve_with(listener, &Service::default()).await
-    }
-
-    /// As [`Self::serve`], and also answers for a `guest` in the same process.
-    pub(crate) async fn serve_with(
-        self: Arc<Self>,
-        listener: Box<dyn Listener>,
-        guest: &Service,
-    ) -> SheafError {
-        let answer = sheaf_net::serve(
-            &self.host,
-            listener,
-            self.service(guest),
-            timeouts::link_silence(&self.cluster),
-        );
-        tokio::select! {
-            biased;
-            error = self.folder_lost() => unusable(self.id, error.into()),
-            never = answer => match never {},
-            never = self.follow_catalog() => match never {},
-            never = self.patrol() => match never {},
-            never = self.stall_timer.run(self.id) => match never {},
-        }
-    }
-
-    fn service(self: &Arc<Self>, guest: &Service) -> Service {
-        let stripe = self.geometry.stripe as usize;
-        retain_buffers((INCOMING_STRIPES + OUTGOING_STRIPES) * stripe);
-        Router::new(self.clone())
-            .including(guest)
-            .identifying(&self.host)
-            .admitting(Budget::new(INCOMING_STRIPES * stripe))
-            .on(|server, Incoming::<Write> { request, bulk, .. }| server.write(request, bulk))
-            .on(|server, asked: Incoming<Read>| async move {
-                match server.read(asked.request).await {
-                    Ok((bytes, permit)) => {
-                        Answer { permit: Some(permit), ..Answer::with_bulk(Ok(()), bytes) }
-                    }
-                    Err(refusal) => Err(refusal).into(),
-                }
-            })
-            .on(|server, asked: Incoming<Seal>| server.seal(asked.request.0))
-            .on(|server, asked: Incoming<Confirm>| server.confirm(asked.request.0))
-            .on(|server, asked: Incoming<Scrub>| server.scrub(asked.request.0))
-            .on(|server, asked: Incoming<Inventory>| server.inventory(asked.request))
-            .on(|server, asked: Incoming<Delete>| server.delete(asked.request))
-            .on(|server, asked: Incoming<ExpectServer>| server.hello(asked.request))
-            .on(|server, asked: Incoming<Replicate>| server.replicate(asked.request))
-            .on(|server, _: Incoming<LocateCopy>| async move { server.locate_copy().await })
-            .on(|server, _: Incoming<DescribeCopy>| server.describe_copy())
-            .on(|server, asked: Incoming<FetchCopy>| server.fetch_copy(asked.request.after))
-            .on(|server, asked: Incoming<Fence>| {
-                server.fences.fence(asked.request.attempt, asked.request.epochs);
-                std::future::ready(())
-            })
-            .on(async |server, asked: Incoming<Renew>| server.fences.renew(asked.request.0).await)
-            .on(|server, _: Incoming<Probe>| std::future::ready(server.health()))
-            .build()
-    }
-
-    /// Takes what the keeper in the same process has counted, to pass on to whoever probes.
+    /// Takes the degraded bytes that maintenance in this process has counted, to pass on to whoever probes.
     pub fn note_degraded(&self, bytes: Option<u64>) {
         *self.degraded_bytes.lock() = bytes;
     }
@@ -201,39 +129,13 @@ impl Server {
         }
     }
 
-    /// Refuses a caller whose cluster file has another server here, or another failure domain.
-    async fn hello(self: Arc<Self>, hello: ExpectServer) -> Result<(), String> {
-        let domain = |cluster: &Cluster| cluster.server(self.id)?.failure_domain.clone();
-        let truth = if (&hello.cluster, hello.server) != (&self.cluster.id, self.id) {
-            format!("server {} of cluster {} is at its address", self.id, self.cluster.id)
-        } else if hello.failure_domain == domain(&self.cluster) {
-            return Ok(());
-        } else {
-            match domain(&self.host.latest_cluster().await.unwrap_or(self.cluster.clone())) {
-                ours if ours == hello.failure_domain => return Ok(()),
-                ours => format!("its own cluster file gives it the failure domain {ours:?}"),
-            }
-        };
-        Err(format!("{truth}; one of the two cluster files is out of date"))
-    }
-
-    async fn folder_lost(self: &Arc<Self>) -> io::Error {
-        loop {
-            self.host.sleep(timeouts::data_folder_check(&self.cluster)).await;
-            match self.on_disk(|server| server.disk.stat(folder::STAMP)).await {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => return error,
-                _ => {}
-            }
-        }
-    }
-
-    /// Counts a read or a write, and gives it a place to wait.
+    /// Counts a read or a write, and refuses it if too many are waiting already.
     pub(crate) fn enter(&self) -> Result<SemaphorePermit<'_>, ServerError> {
         self.counters.lock().requests += 1;
         self.waiting.try_acquire().map_err(|_| ServerError::Failed("too many requests".into()))
     }
 
-    /// Runs `work` when the disk has room for it. If this is dropped, all of it runs or none.
+    /// Runs `work` when the disk has room for it. If the future is dropped, all of `work` runs or none.
     pub(crate) async fn on_disk<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
@@ -248,22 +150,12 @@ impl Server {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let (turn, server) = (self.disk_turns.reserve(1).await, self.clone());
-        let job = self.stall_timer.begin();
+        let operation = self.stall_timer.begin();
         let work = move || {
-            let _held = (job, turn);
+            let _held = (operation, turn);
             work(&server)
         };
-        self.host.disk_job(access, work).await
-    }
-
-    /// As [`Self::on_disk`], with a share in an object's gate.
-    pub(crate) async fn with_object<T: Send + 'static>(
-        self: &Arc<Self>,
-        id: ObjectId,
-        work: impl FnOnce(&Self, &Object) -> Result<T, ServerError> + Send + 'static,
-    ) -> Result<T, ServerError> {
-        let object = self.find(id).await?.shared().await;
-        self.on_disk(move |server| work(server, &object)).await
+        self.host.disk_work(access, work).await
     }
 
     /// Handles `items` side by side, as many as keep the disk busy, and gives the outputs in order.
@@ -277,11 +169,11 @@ impl Server {
     }
 }
 
-fn unusable(id: ServerId, error: Unusable) -> SheafError {
+pub(crate) fn cannot_use_folder(id: ServerId, error: StartError) -> SheafError {
     let status = match &error {
-        Unusable::Foreign(_) | Unusable::OtherVersion(_) => Status::Invalid,
-        Unusable::Disk(error) if refusal(error) == ServerError::NoSpace => Status::NoSpace,
-        Unusable::Disk(_) => Status::Unavailable,
+        StartError::Foreign(_) | StartError::OtherVersion(_) => Status::Invalid,
+        StartError::Disk(error) if server_error(error) == ServerError::NoSpace => Status::NoSpace,
+        StartError::Disk(_) => Status::Unavailable,
     };
     status.because(format!("server {id} cannot use its folder: {error}"))
 }

@@ -11,8 +11,7 @@
 use parking_lot::{Mutex, MutexGuard};
 use sheaf_core::message::server::ServerError;
 
-use crate::disk::{Disk, Space};
-use crate::server::DISK_DEPTH;
+use crate::disk::{DISK_DEPTH, Disk, Space};
 
 /// The reserve is 1/64 of the file system, up to enough for the trailers of a 1 TB save.
 const SHARE: u64 = 64;

@@ -1,6 +1,6 @@
 //! Measuring how long the disk has been stalled, for clients to judge whether it has hung.
 //!
-//! - The disk is stalled for as long as its *oldest* job in progress stays the oldest. So a long
+//! - The disk is stalled for as long as its *oldest* operation in progress stays the oldest. So a long
 //!   queue that moves is no stall, and one sync that is stuck is, whatever overtakes it.
 //! - Only time in which this process was awake counts, so a pause is not blamed on the disk.
 
@@ -24,15 +24,15 @@ pub struct StallTimer {
 
 #[derive(Default)]
 struct State {
-    jobs_begun: u64,
+    operations_begun: u64,
     running: BTreeSet<u64>,
     /// The length of the stall at the time `counted_at`.
     stall: Duration,
     counted_at: Duration,
 }
 
-/// A job that is in progress on the disk until this is dropped.
-pub struct Job {
+/// An operation that is in progress on the disk until this is dropped.
+pub struct DiskOperation {
     timer: Arc<StallTimer>,
     number: u64,
 }
@@ -46,18 +46,18 @@ impl StallTimer {
         })
     }
 
-    pub fn begin(self: &Arc<Self>) -> Job {
+    pub fn begin(self: &Arc<Self>) -> DiskOperation {
         let mut state = self.state.lock();
         if state.running.is_empty() {
             self.restart(&mut state);
         }
-        state.jobs_begun += 1;
-        let number = state.jobs_begun;
+        state.operations_begun += 1;
+        let number = state.operations_begun;
         state.running.insert(number);
-        Job { timer: self.clone(), number }
+        DiskOperation { timer: self.clone(), number }
     }
 
-    /// A job that makes thousands of calls to the disk must say so after each of them.
+    /// An operation that makes thousands of calls to the disk must say so after each of them.
     pub fn note_progress(&self) {
         self.restart(&mut self.state.lock());
     }
@@ -94,7 +94,7 @@ impl StallTimer {
     }
 }
 
-impl Drop for Job {
+impl Drop for DiskOperation {
     fn drop(&mut self) {
         let mut state = self.timer.state.lock();
         if state.running.first() == Some(&self.number) {
@@ -115,10 +115,10 @@ mod tests {
     async fn a_long_queue_that_moves_is_no_stall() {
         let (host, each) = (Host::new(TestMachine::new(0)), Duration::from_millis(200));
         let timer = StallTimer::new(&host, &Cluster::default());
-        for job in Vec::from_iter((0..32).map(|_| timer.begin())) {
+        for operation in Vec::from_iter((0..32).map(|_| timer.begin())) {
             host.sleep(each).await;
             assert_eq!(timer.stall(), each);
-            drop(job);
+            drop(operation);
         }
     }
 }

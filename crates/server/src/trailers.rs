@@ -9,7 +9,7 @@ use std::sync::Arc;
 use sheaf_core::ObjectId;
 use sheaf_core::message::server::ServerError;
 
-use crate::damage::damage;
+use crate::disk::damage;
 use crate::format::{Kind, Trailer, Unreadable, record};
 use crate::objects::{OBJECT_MEMORY, Object, STRIPE_MEMORY, Seen, State};
 use crate::server::Server;
@@ -30,7 +30,7 @@ impl Server {
         object: &Object,
     ) -> Result<(Arc<Trailer>, Seen), ServerError> {
         let (trailer, now) =
-            self.read_trailer(object.id).map_err(|error| self.blame(object, &error))?;
+            self.read_trailer(object.id).map_err(|error| self.handle_disk_error(object, &error))?;
         if let State::Sealed { seen, .. } = &mut *object.state.lock() {
             seen.get_or_insert(now);
         }

@@ -14,7 +14,7 @@ use sheaf_net::{Buffer, Permit, Step};
 
 use crate::format::{Checksums, Geometry, Kind};
 use crate::model::Charge;
-use crate::objects::{Objects, Shared, StripeLock};
+use crate::objects::{Objects, SharedObject, StripeLock};
 use crate::server::Server;
 
 /// The part of a write that falls within one stripe.
@@ -48,7 +48,7 @@ impl Patch {
 struct Ready {
     patches: Vec<Patch>,
     _scratch: Option<Permit>,
-    object: Shared,
+    object: SharedObject,
 }
 
 impl Server {
@@ -94,7 +94,7 @@ impl Server {
         }
     }
 
-    /// Takes the locks, and pays what the model asks.
+    /// Takes the locks, and waits for as long as the [cost model](crate::model) says.
     async fn prepare(
         self: &Arc<Self>,
         write: &Write,
@@ -126,10 +126,12 @@ impl Server {
     fn apply(&self, Ready { patches, object, .. }: &Ready) -> Result<(), ServerError> {
         object.if_open(|_| ())?;
         let name = Kind::Open.name(object.id);
-        let create = || self.disk.create(&name).map_err(|error| self.blame(object, &error));
+        let create =
+            || self.disk.create(&name).map_err(|error| self.handle_disk_error(object, &error));
         object.created.get_or_init(create).clone()?;
         for patch in patches {
-            let checksums = self.patch(&name, patch).map_err(|error| self.blame(object, &error))?;
+            let checksums =
+                self.patch(&name, patch).map_err(|error| self.handle_disk_error(object, &error))?;
             object.if_open(|open| {
                 open.trailer.stripes.insert(patch.slot, checksums);
                 open.trailer.taken += patch.range.len();

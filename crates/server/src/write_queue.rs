@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use sheaf_net::{Host, Watched};
 
-use crate::server::DISK_DEPTH;
+use crate::disk::DISK_DEPTH;
 
 /// Stripes that a disk may always have.
 const LEAST_DEPTH: u64 = 4;

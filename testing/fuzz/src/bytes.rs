@@ -15,7 +15,7 @@ use sheaf_core::message::{Identify, Renew, Request, aggregator, job, server, wat
 use sheaf_core::placement::Placement;
 use sheaf_core::{Cluster, catalog_log, records, timeouts};
 use sheaf_format::Stored;
-use sheaf_net::os::{FrameReader, Protection, Unseal};
+use sheaf_net::os::{Decrypt, FrameReader, Protection};
 use sheaf_net::{MAX_BULK, MAX_HEAD, Receiver};
 use sheaf_server::format::{Kind, Stamp, Trailer};
 
@@ -26,7 +26,7 @@ use crate::machine::small_cluster;
 #[derive(Default)]
 struct Plain(VecDeque<u8>);
 
-impl Unseal for Plain {
+impl Decrypt for Plain {
     fn open(&mut self, record: &[u8]) -> io::Result<()> {
         self.0.extend(&record[5..]);
         Ok(())
@@ -41,7 +41,7 @@ impl Unseal for Plain {
 /// A connection's bytes: a few frames as a writer might cut them into records, and then anything.
 pub fn frames(choices: &mut Choices) {
     let protection =
-        [Protection::Bare, Protection::Checksummed, Protection::Sealed][choices.below(3)];
+        [Protection::Bare, Protection::Checksummed, Protection::Encrypted][choices.below(3)];
     let mut wire = Vec::new();
     for _ in 0..choices.below(4) {
         let (head, bulk) = (vec![1; choices.below(20_000)], vec![2; choices.below(3000)]);
@@ -49,7 +49,7 @@ pub fn frames(choices: &mut Choices) {
         let words =
             words.map(|word| if choices.below(16) == 1 { choices.edge() as u32 } else { word });
         let (sealed, clear) =
-            bulk.split_at(if protection == Protection::Sealed { bulk.len() } else { 0 });
+            bulk.split_at(if protection == Protection::Encrypted { bulk.len() } else { 0 });
         let text = [words.map(u32::to_le_bytes).as_flattened(), &head, sealed].concat();
         for record in text.chunks(1 + choices.below(17_000)) {
             wire.extend(

@@ -1,4 +1,4 @@
-//! Putting segments on top of an image without reading or folding anything, as a draft does.
+//! Putting segments on top of an image without reading or compacting anything, as a draft does.
 
 use std::sync::Arc;
 
@@ -6,9 +6,9 @@ use super::without;
 use crate::image::{Manifest, Segment, Slice, bands, slices_within};
 use crate::{ByteRange, Cluster};
 
-/// An image that is deeper than this anywhere is folded. A reader holds an index for each layer.
+/// An image that is deeper than this anywhere is compacted. A reader holds an index for each layer.
 pub const MAX_DEPTH: usize = 64;
-/// The most layers that are added before the image is next considered for folding.
+/// The most layers that are added before the image is next considered for compaction.
 const MAX_NEW_LAYERS: usize = 32;
 
 /// The layers of the first of `segments`, each over those before it, and how many that is.
@@ -67,7 +67,7 @@ impl Manifest {
         depths.max().unwrap_or(0)
     }
 
-    /// How much the image of a file of `size` bytes needs folding: zero unless it is too deep, or more
+    /// How much the image of a file of `size` bytes needs compaction: zero unless it is too deep, or more
     /// than half of it is stale.
     pub fn excess(&self, cluster: &Cluster, size: u64) -> u64 {
         let stale = self.estimated_bytes().saturating_sub(2 * (size + cluster.group_bytes()));

@@ -1,15 +1,15 @@
 //! What a save inherits, and how the layers that pile up are kept few and thin.
 //!
-//! A save adds one layer, holding only what it declared. It may also *fold* the top layers of a
-//! range: their bytes that still show are copied into the new segment, and they leave the image.
-//! Bytes that the save overwrites are never read, so folding what is wholly replaced is free.
+//! A save adds one layer, holding only what it declared. It may also *compact* the top layers of a
+//! range: their bytes that still show are copied into the new segment, and the layers leave the image.
+//! Bytes that the save overwrites are never read, so compacting what is wholly replaced is free.
 //!
-//! Every save pays as it goes, in proportion to what it declares. Stale bytes are then removed as
-//! fast as they are made, and no one save is left with the bill. What to fold is decided by the
-//! image's own *backbone*, so it does not matter where the cells were cut.
+//! Every save compacts a little, in proportion to what it declares. Stale bytes are then removed as
+//! fast as they are made, and no single save is slow because of them. The ranges to compact follow
+//! the segments that the image has, so it does not matter where the save's cells were cut.
 
 mod append;
-mod backbone;
+mod live_bytes;
 #[cfg(test)]
 mod tests;
 
@@ -17,20 +17,21 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 pub use self::append::{MAX_DEPTH, layers_of};
-use self::backbone::Backbone;
+use self::live_bytes::LiveBytes;
 use crate::codec::scramble;
 use crate::image::{Manifest, Slice, slices_within};
 use crate::plan::CellStats;
 use crate::range::scale;
 use crate::{ByteRange, Cluster, ObjectId};
 
-/// A save reads this many old bytes for each that it declares. A plot's turn then comes when it
-/// has one stale byte for every `EFFORT - 1` that show.
-const EFFORT: u64 = 3;
-/// Percentages of stale bytes in a plot: worth the effort, and worth more than a save has.
+/// A save reads this many old bytes for each that it declares. A range is then compacted when
+/// it has one stale byte for every `READ_FACTOR - 1` that show.
+const READ_FACTOR: u64 = 3;
+/// A range with this percentage of stale bytes is compacted, if the save's budget allows.
 const WORTHWHILE: u64 = 10;
+/// With this percentage the stalest range is compacted even if the budget does not allow it.
 const URGENT: u64 = 45;
-/// A plot's top layers are merged at a depth of its own in this range, so that plots which grew
+/// Each range has its own limit on depth among these, so that ranges which grew
 /// together are not all due together.
 const DEPTHS: std::ops::Range<usize> = 12..17;
 /// The most cells that are written as one, which bounds the message that grants them.
@@ -50,15 +51,15 @@ pub struct Compaction {
 }
 
 /// The old layers of one range.
-struct Stack {
+struct RangeLayers {
     range: ByteRange,
     /// The layer's number in the old image, and its slices. The newest is first.
     layers: Vec<(usize, Vec<Slice>)>,
-    /// How many layers to fold.
+    /// How many layers to compact.
     depth: usize,
 }
 
-impl Stack {
+impl RangeLayers {
     fn new(old: &Manifest, range: ByteRange) -> Self {
         let layers = old.layers.iter().map(|layer| slices_within(layer, range).collect::<Vec<_>>());
         let layers = layers.enumerate().filter(|(_, slices)| !slices.is_empty()).collect();
@@ -77,14 +78,14 @@ impl Stack {
         self.sums().last().unwrap_or(0)
     }
 
-    /// Folds the top layers that together hold no more than `bytes`.
-    fn fold_up_to(mut self, bytes: u64) -> Self {
+    /// Compacts the top layers that together hold no more than `bytes`.
+    fn compact_up_to(mut self, bytes: u64) -> Self {
         self.depth = self.sums().take_while(|sum| *sum <= bytes).count();
         self
     }
 
-    /// If there are too many layers, folds those above the first that outweighs them.
-    fn fold_if_deep(&mut self) {
+    /// If there are too many layers, compacts those above the first that outweighs them.
+    fn compact_if_deep(&mut self) {
         let limit = DEPTHS.start + scramble(self.range.start) as usize % DEPTHS.len();
         if let Some(excess) = self.layers.len().checked_sub(limit) {
             let sums: Vec<_> = self.sums().skip(excess + 1).collect();
@@ -93,7 +94,7 @@ impl Stack {
         }
     }
 
-    fn into_fold(mut self, cells: &[(ByteRange, CellStats)]) -> Compaction {
+    fn into_compaction(mut self, cells: &[(ByteRange, CellStats)]) -> Compaction {
         self.layers.truncate(self.depth);
         let (dropped, mut layers): (_, Vec<_>) = self.layers.into_iter().unzip();
         let is_whole = |(cell, stats): &(ByteRange, CellStats)| {
@@ -107,7 +108,7 @@ impl Stack {
     }
 }
 
-/// Decides what a save writes, given its `cells` and what the ranks hold of each. The folds are in
+/// Decides what a save writes, given its `cells` and what the ranks hold of each. The compactions are in
 /// file order, are disjoint, and cover every cell that has pieces.
 pub fn plan_compactions(
     cluster: &Cluster,
@@ -116,75 +117,78 @@ pub fn plan_compactions(
 ) -> Vec<Compaction> {
     let touched = cells.iter().filter(|(_, stats)| stats.bytes > 0);
     let (heavy, light): (Vec<_>, Vec<_>) = touched
-        .map(|(range, stats)| (Stack::new(old, *range), stats))
-        .partition(|(stack, stats)| stack.bytes() <= stats.bytes.saturating_mul(EFFORT));
+        .map(|(range, stats)| (RangeLayers::new(old, *range), stats))
+        .partition(|(stack, stats)| stack.bytes() <= stats.bytes.saturating_mul(READ_FACTOR));
 
-    // A cell that is written heavily pays for all its own layers. The rest pool their effort.
-    let mut stacks: Vec<_> = heavy.into_iter().map(|(all, _)| all.fold_up_to(u64::MAX)).collect();
-    let effort = EFFORT.saturating_mul(light.iter().map(|(_, stats)| stats.bytes).sum());
-    stacks.extend(due_plots(cluster, old, &ranges_of(&stacks), effort));
+    // A cell that is written heavily has all its layers compacted. The other cells share a budget,
+    // which is spent on the stalest ranges of the image.
+    let mut stacks: Vec<_> =
+        heavy.into_iter().map(|(all, _)| all.compact_up_to(u64::MAX)).collect();
+    let budget = READ_FACTOR.saturating_mul(light.iter().map(|(_, stats)| stats.bytes).sum());
+    stacks.extend(due_ranges(cluster, old, &ranges_of(&stacks), budget));
 
-    // What is left of those takes in top layers of about its own size, and any crumbs.
+    // What is left of the lightly written cells absorbs top layers that are tiny, or about as large
+    // as what is written there.
     let taken = ranges_of(&stacks);
     let light: Vec<_> = light.iter().map(|(cell, stats)| (cell.range, stats.cost())).collect();
     for range in join(cluster, &light).into_iter().flat_map(|run| run.without(&taken)) {
         let cheap = stats_of(cells, range).bytes * 3 / 2 + cluster.stripe / 8;
-        stacks.push(Stack::new(old, range).fold_up_to(cheap));
+        stacks.push(RangeLayers::new(old, range).compact_up_to(cheap));
     }
     stacks.sort_by_key(|stack| stack.range);
-    stacks.into_iter().map(|stack| stack.into_fold(cells)).collect()
+    stacks.into_iter().map(|stack| stack.into_compaction(cells)).collect()
 }
 
-/// Joins neighbouring cells, given with their work, because every part of every segment costs a
+/// Joins neighbouring cells, given with their costs, because every part of every segment costs a
 /// sync. Leaves enough of them to keep the aggregators busy.
 fn join(cluster: &Cluster, cells: &[(ByteRange, u64)]) -> Vec<ByteRange> {
-    let total: u64 = cells.iter().map(|(_, work)| work).sum();
+    let total: u64 = cells.iter().map(|(_, cost)| cost).sum();
     let fair = total / cluster.aggregators.len().max(1) as u64;
     let enough = fair.clamp(cluster.stripe, cluster.group_bytes());
-    let (mut runs, mut work, mut count) = (Vec::<ByteRange>::new(), 0, 0);
+    let (mut runs, mut cost, mut count) = (Vec::<ByteRange>::new(), 0, 0);
     for &(cell, more) in cells {
         match runs.last_mut() {
-            Some(run) if run.end == cell.start && work + more <= enough && count < MAX_JOINED => {
-                (run.end, work, count) = (cell.end, work + more, count + 1);
+            Some(run) if run.end == cell.start && cost + more <= enough && count < MAX_JOINED => {
+                (run.end, cost, count) = (cell.end, cost + more, count + 1);
             }
             _ => {
                 runs.push(cell);
-                (work, count) = (more, 1);
+                (cost, count) = (more, 1);
             }
         }
     }
     runs
 }
 
-/// The plots outside `taken` that are too deep, and the stalest that `effort` pays for.
-fn due_plots(
+/// The ranges outside `taken` that are too deep, and the stalest that `budget` bytes of reading allow.
+fn due_ranges(
     cluster: &Cluster,
     old: &Manifest,
     taken: &[ByteRange],
-    mut effort: u64,
-) -> Vec<Stack> {
-    let (backbone, coverage) = (Backbone::of(old), Coverage::of(old));
+    mut budget: u64,
+) -> Vec<RangeLayers> {
+    let (live_bytes, coverage) = (LiveBytes::of(old), Coverage::of(old));
     let with_staleness = |range| {
-        let (stack, live) = (Stack::new(old, range), backbone.bytes_within(range));
-        // The backbone spreads a band evenly, but its nodes' bytes may lie in different parts of it.
+        let (stack, live) = (RangeLayers::new(old, range), live_bytes.bytes_within(range));
+        // `LiveBytes` spreads a band evenly, but its nodes' bytes may lie in different parts of it.
         let bytes = |(_, slices): &(_, Vec<Slice>)| slices.iter().map(Slice::estimated_bytes).sum();
         let live = stack.layers.iter().map(bytes).fold(live, u64::max);
         let slices = stack.layers.iter().flat_map(|(_, slices)| slices);
         let stale = slices.map(|slice| coverage.pinned_by(slice)).sum::<u64>().saturating_sub(live);
         (stale.saturating_mul(100) / live.max(1), stack)
     };
-    let plots = backbone.plots(cluster).into_iter().flat_map(|plot| plot.without(taken));
-    let mut plots: Vec<_> = plots.map(with_staleness).collect();
-    plots.sort_by_key(|(staleness, _)| Reverse(*staleness));
-    for (place, (staleness, plot)) in plots.iter_mut().enumerate() {
-        let is_affordable = *staleness >= WORTHWHILE && plot.bytes() / 2 < effort;
+    let ranges = live_bytes.ranges(cluster).into_iter().flat_map(|range| range.without(taken));
+    let mut stacks: Vec<_> = ranges.map(with_staleness).collect();
+    stacks.sort_by_key(|(staleness, _)| Reverse(*staleness));
+    for (place, (staleness, stack)) in stacks.iter_mut().enumerate() {
+        let is_affordable = *staleness >= WORTHWHILE && stack.bytes() / 2 < budget;
         if is_affordable || (place == 0 && *staleness >= URGENT) {
-            plot.depth = plot.layers.len();
-            effort = effort.saturating_sub(plot.bytes());
+            stack.depth = stack.layers.len();
+            budget = budget.saturating_sub(stack.bytes());
         }
-        plot.fold_if_deep();
+        stack.compact_if_deep();
     }
-    plots.into_iter().map(|(_, plot)| plot).filter(|plot| plot.depth > 0).collect()
+    stacks.into_iter().map(|(_, stack)| stack).filter(|stack| stack.depth > 0).collect()
 }
 
 /// How much of each segment's hull an image uses.
@@ -199,7 +203,7 @@ impl Coverage {
         Self(used)
     }
 
-    /// A segment is freed only as a whole, so its slices answer for all its bytes.
+    /// A segment is freed only as a whole, so all its bytes are charged to the slices that are left.
     fn pinned_by(&self, slice: &Slice) -> u64 {
         scale(slice.segment.bytes, slice.hull().len(), self.0[&slice.segment.id])
     }
@@ -225,21 +229,21 @@ fn meeting(cells: &[(ByteRange, CellStats)], range: ByteRange) -> &[(ByteRange, 
     &cells[first..cells.partition_point(|(cell, _)| cell.start < range.end)]
 }
 
-fn ranges_of(stacks: &[Stack]) -> Vec<ByteRange> {
+fn ranges_of(stacks: &[RangeLayers]) -> Vec<ByteRange> {
     let mut ranges: Vec<_> = stacks.iter().map(|stack| stack.range).collect();
     ranges.sort_unstable();
     ranges
 }
 
-/// The image after a save. `folds` and `written` are both in file order.
+/// The image after a save. `compactions` and `written` are both in file order.
 pub fn stack(
     old: &Manifest,
-    folds: &[Compaction],
+    compactions: &[Compaction],
     written: impl Iterator<Item = Slice>,
 ) -> Manifest {
     let mut removed = vec![Vec::new(); old.layers.len()];
-    for fold in folds {
-        fold.dropped.iter().for_each(|layer| removed[*layer].push(fold.range));
+    for compaction in compactions {
+        compaction.dropped.iter().for_each(|layer| removed[*layer].push(compaction.range));
     }
     let inherited = old.layers.iter().zip(removed).map(|(layer, removed)| without(layer, &removed));
     let layers = [written.collect::<Vec<_>>()].into_iter().chain(inherited);

@@ -35,19 +35,19 @@ impl Series {
     /// Saves `millionths` of `region`, scattered. Gives the old bytes that had to be read.
     fn save(&mut self, region: ByteRange, millionths: u64) -> u64 {
         let cells = self.cells(region, millionths);
-        let folds = plan_compactions(&cluster(10, 8), &self.image, &cells);
-        let ranges: Vec<_> = folds.iter().map(|fold| fold.range).collect();
+        let compactions = plan_compactions(&cluster(10, 8), &self.image, &cells);
+        let ranges: Vec<_> = compactions.iter().map(|compaction| compaction.range).collect();
         assert!(ranges.windows(2).all(|pair| pair[0].end <= pair[1].start));
         let mut touched = cells.iter().filter(|(_, stats)| stats.bytes > 0);
         assert!(touched.all(|(cell, _)| cell.without(&ranges).next().is_none()));
 
-        let written = folds.iter().map(|Compaction { range, stats, absorbed, .. }| {
+        let written = compactions.iter().map(|Compaction { range, stats, absorbed, .. }| {
             self.segments += 1;
             let bytes = (absorbed.estimated_bytes() + stats.bytes).min(range.len());
             Slice::whole(segment(self.segments, *range, bytes))
         });
-        self.image = stack(&self.image, &folds, written);
-        folds.iter().map(|fold| fold.absorbed.estimated_bytes()).sum()
+        self.image = stack(&self.image, &compactions, written);
+        compactions.iter().map(|compaction| compaction.absorbed.estimated_bytes()).sum()
     }
 
     /// Fails if any of 300 updates reads more than `percent` of the image, or leaves it too large.
@@ -121,6 +121,7 @@ fn a_band_whose_nodes_lie_unevenly_is_not_stale() {
 fn a_sliver_does_not_pin_a_segment() {
     let mut sliver = Slice::whole(segment(0, ByteRange::at(0, MIB), MIB));
     sliver.range.end = 100;
-    let folds = plan_compactions(&cluster(10, 8), &Manifest { layers: vec![vec![sliver]] }, &[]);
-    assert_eq!(folds[0].absorbed.estimated_bytes(), 100);
+    let compactions =
+        plan_compactions(&cluster(10, 8), &Manifest { layers: vec![vec![sliver]] }, &[]);
+    assert_eq!(compactions[0].absorbed.estimated_bytes(), 100);
 }

@@ -83,7 +83,7 @@ pub struct ExpectServer {
 }
 
 impl ExpectServer {
-    /// The greeting for one of the servers of `cluster`.
+    /// The request for one of the servers of `cluster`.
     pub fn to(server: &ServerConfig, cluster: &Cluster) -> Self {
         let failure_domain = server.failure_domain.clone();
         Self { cluster: cluster.id.clone(), server: server.id, failure_domain }
@@ -180,7 +180,7 @@ pub struct Probe;
 /// How a server is.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
-    /// This life of its process.
+    /// This run of its process.
     pub boot: Boot,
     /// How far its copy of the catalog has come.
     pub position: LogPosition,
@@ -188,9 +188,9 @@ pub struct Health {
     pub has_caught_up: bool,
     /// How many times it has found an object damaged or gone since it started.
     pub damage_found: u64,
-    /// How long its disk has failed to finish the oldest job in progress.
+    /// How long its disk has failed to finish the oldest operation in progress.
     pub disk_stall: Duration,
-    /// The degraded bytes that its keeper last counted, if that is on duty. Only ever shown.
+    /// The degraded bytes that it last counted, if it is the maintenance server. This is only for display.
     pub degraded_bytes: Option<u64>,
     /// What it has done since it started.
     pub counters: Counters,
@@ -245,7 +245,7 @@ pub enum ServerError {
     Failed(String),
 }
 
-/// Those of a batch of objects that a server does not vouch for, and why.
+/// Those of a batch of objects that a server does not confirm, and why.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PartErrors(
     #[serde(deserialize_with = "at_most::<MAX_BATCH, _, _>")] pub Vec<(ObjectId, ServerError)>,

@@ -70,7 +70,7 @@ impl Stored for Run {
 }
 
 #[derive(Message)]
-pub struct DutySchema {
+pub struct MaintenanceOwnerSchema {
     #[prost(uint32, tag = 1)]
     server: u32,
     #[prost(uint64, tag = 2)]
@@ -78,15 +78,15 @@ pub struct DutySchema {
 }
 
 impl Stored for MaintenanceOwner {
-    const NAME: &str = "duty record";
+    const NAME: &str = "maintenance owner's record";
     const KIND: u8 = b'D';
-    type Schema = DutySchema;
+    type Schema = MaintenanceOwnerSchema;
 
-    fn to_schema(&self) -> DutySchema {
-        DutySchema { server: self.server.0.into(), renewals: self.renewals }
+    fn to_schema(&self) -> MaintenanceOwnerSchema {
+        MaintenanceOwnerSchema { server: self.server.0.into(), renewals: self.renewals }
     }
 
-    fn from_schema(duty: DutySchema) -> Result<Self, Malformed> {
-        Ok(Self { server: server_id(duty.server)?, renewals: duty.renewals })
+    fn from_schema(owner: MaintenanceOwnerSchema) -> Result<Self, Malformed> {
+        Ok(Self { server: server_id(owner.server)?, renewals: owner.renewals })
     }
 }

@@ -26,7 +26,7 @@ impl Kind {
         }
     }
 
-    /// The reverse of [`Self::name`]. Any other name is none of the server's business.
+    /// The reverse of [`Self::name`]. The server ignores any other name.
     pub fn parse(name: &str) -> Option<(ObjectId, Self)> {
         let mut fields = name.split(['-', '.']);
         let run = RunId(u64::from_str_radix(fields.next()?, 16).ok()?);

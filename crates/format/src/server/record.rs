@@ -1,4 +1,4 @@
-//! A value on disk that vouches for itself, and is read from its end.
+//! A value on disk that carries its own checksum, and is read from its end.
 //!
 //! ```text
 //! │ zeros, to fill the alignment │ value │ length of value │ format version │ checksum of it all │

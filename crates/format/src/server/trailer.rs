@@ -103,7 +103,7 @@ fn carry_on(checksum: u32, more: &[u8]) -> u32 {
 pub struct Trailer {
     /// Its name, so that a file under another's name fails.
     pub object: ObjectId,
-    /// The life of the server that took all its writes.
+    /// The boot of the server that took all its writes.
     pub boot: Boot,
     /// How many bytes those had, even if some overwrote others.
     pub taken: u64,

@@ -55,15 +55,15 @@ fn a_commit_is_refused_just_when_the_stored_record_would_be_too_long() {
         / File { checkpoints: vec![samples::kept(1000)], ..File::default() }.encode().len();
     let mut file =
         File { checkpoints: (1..fitting as u64).map(samples::kept).collect(), ..File::default() };
-    let refusal = loop {
+    let error = loop {
         assert!(file.encode().len() <= MAX_RECORD);
         let newest = file.checkpoints.last().unwrap();
         let (base, next) = (Some(newest.attempt), samples::kept(newest.number.0 + 1));
-        if let Err(refusal) = file.commit(&name, base, next, u32::MAX, File::stored_size) {
-            break refusal;
+        if let Err(error) = file.commit(&name, base, next, u32::MAX, File::stored_size) {
+            break error;
         }
     };
-    assert_eq!(refusal.status, Status::NoSpace);
+    assert_eq!(error.status, Status::NoSpace);
     assert!(file.encode().len() > MAX_RECORD);
 }
 

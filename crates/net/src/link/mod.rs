@@ -3,7 +3,7 @@
 //! - A request gets its reply, or an error after which the link is closed. It never waits for ever
 //!   on a process that has died, stopped or panicked.
 //! - A caller that stops waiting withdraws its request, and the other end stops working on it.
-//! - A closed link stays closed. To dial again is the business of a [`crate::Peer`].
+//! - A closed link stays closed. A [`crate::Peer`] dials a new one.
 //!
 //! Each link has three tasks: one is [`sending`], one [`receiving`], and one watches for
 //! [`silence`].
@@ -11,6 +11,7 @@
 mod label;
 mod receiving;
 mod sending;
+mod service;
 mod silence;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -30,8 +31,9 @@ use tokio::sync::{Notify, oneshot};
 
 use self::label::Label;
 use self::sending::Outgoing;
+pub use self::service::{Answer, Incoming, Router, Service, serve};
 pub use self::silence::KeepAlive;
-use crate::{Address, Buffer, Bulk, Frame, Host, Pipe, Service, Watched};
+use crate::{Address, Buffer, Bulk, Frame, Host, Pipe, Watched};
 
 /// Why a request got no reply. The other end may or may not have acted on it.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -71,7 +73,7 @@ impl From<Malformed> for LinkError {
 /// The head of a reply, and its bulk.
 type Reply = (Vec<u8>, Bytes);
 
-struct Asker {
+struct PendingRequest {
     sender: oneshot::Sender<Reply>,
     /// See [`Bulk::reply_into`].
     reply_into: Option<Buffer>,
@@ -82,12 +84,12 @@ struct State {
     next_id: u64,
     outbox: VecDeque<Outgoing>,
     /// Our requests that have no reply yet.
-    asking: BTreeMap<u64, Asker>,
+    asking: BTreeMap<u64, PendingRequest>,
     /// Their requests that have no reply yet, and the bytes of head that those came with.
     answering: BTreeMap<u64, AbortHandle>,
     answering_bytes: usize,
     /// How many [`KeepAlive`]s there are.
-    vigils: usize,
+    keep_alives: usize,
     /// Whether anything was sent since the last tick.
     spoke: bool,
     closed: bool,
@@ -98,7 +100,7 @@ struct Shared {
     state: Mutex<State>,
     outbox_filled: Notify,
     engaged: Notify,
-    /// Set while we are not reading for want of memory, when silence is our own doing.
+    /// Set while this end has stopped reading for lack of memory. Silence then does not count.
     admitting: AtomicBool,
     /// See [`Pipe::progress`].
     progress: Arc<AtomicU64>,
@@ -157,14 +159,14 @@ impl Link {
         request: &R,
         bulk: impl Into<Bulk>,
     ) -> Result<(R::Reply, Bytes), LinkError> {
-        let _vigil = self.keep_alive();
+        let _keep_alive = self.keep_alive();
         let mut bulk: Bulk = bulk.into();
         let (id, receiver) = self.expect_reply(bulk.reply_into.take());
         let _withdraw = Withdraw { link: self, id };
         self.post(Label::Request { id, kind: R::KIND }, Frame::new(encode(request), bulk), None);
         match receiver.await {
-            // Callers take any error to mean that the link is closed, and may wait for what
-            // follows.
+            // A reply that does not decode closes the link, because callers take any error to mean
+            // that it is closed.
             Ok((head, bulk)) => {
                 let reply = decode(&head).map_err(LinkError::from);
                 Ok((reply.inspect_err(|error| self.fail(error.clone()))?, bulk))
@@ -179,7 +181,7 @@ impl Link {
         let state = &mut *self.0.state.lock();
         state.next_id += 1;
         if !state.closed {
-            state.asking.insert(state.next_id, Asker { sender, reply_into });
+            state.asking.insert(state.next_id, PendingRequest { sender, reply_into });
         }
         (state.next_id, receiver)
     }
@@ -191,7 +193,7 @@ impl Link {
 
     /// As [`Self::closed`], but dropping the future closes the link.
     pub fn hold(self) -> impl Future<Output = LinkError> + Send + 'static {
-        let owner = Owner(self);
+        let owner = CloseOnDrop(self);
         async move { owner.0.closed().await }
     }
 
@@ -213,7 +215,7 @@ impl Link {
     fn fail(&self, error: LinkError) {
         let abandoned = {
             let mut state = self.0.state.lock();
-            let closed = State { closed: true, vigils: state.vigils, ..State::default() };
+            let closed = State { closed: true, keep_alives: state.keep_alives, ..State::default() };
             std::mem::replace(&mut *state, closed)
         };
         self.0.why_closed.update(|why_closed| _ = why_closed.get_or_insert(error));
@@ -243,9 +245,9 @@ fn unless_it_panics<T>(
 }
 
 /// Closes a link when it is dropped.
-struct Owner(Link);
+struct CloseOnDrop(Link);
 
-impl Drop for Owner {
+impl Drop for CloseOnDrop {
     fn drop(&mut self) {
         self.0.close();
     }

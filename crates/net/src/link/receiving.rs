@@ -14,8 +14,8 @@ use futures::FutureExt;
 use futures::future::{AbortHandle, AbortRegistration, Abortable, OptionFuture};
 use sheaf_core::codec::Malformed;
 
+use super::service::Answering;
 use super::{Label, Link, LinkError, unless_it_panics};
-use crate::service::Answering;
 use crate::{Buffer, MAX_HEAD, Receiver, Service};
 
 /// The most requests that one link may have unanswered. No honest peer comes near it.
@@ -35,7 +35,7 @@ impl Link {
             let label = Label::detach(&mut head)?;
             let mut bulk = Bytes::new();
             if length > 0 {
-                let _vigil = self.keep_alive();
+                let _keep_alive = self.keep_alive();
                 let mut buffer = self.admit(label, length, &service).await;
                 receiver.bulk(&mut buffer).await?;
                 bulk = buffer.freeze();
@@ -65,8 +65,8 @@ impl Link {
     /// A buffer for bulk data. Whoever asked for a reply has already made room for it.
     async fn admit(&self, label: Label, length: usize, service: &Service) -> Buffer {
         if let Label::Reply { id } = label
-            && let Some(asker) = self.0.state.lock().asking.get_mut(&id)
-            && let Some(buffer) = asker.reply_into.take_if(|buffer| buffer.len() == length)
+            && let Some(pending) = self.0.state.lock().asking.get_mut(&id)
+            && let Some(buffer) = pending.reply_into.take_if(|buffer| buffer.len() == length)
         {
             return buffer;
         }
@@ -97,8 +97,8 @@ impl Link {
                 self.start_answer(id, head.len(), answer)?;
             }
             Label::Reply { id } => {
-                let asker = self.0.state.lock().asking.remove(&id);
-                asker.map(|asker| asker.sender.send((head, bulk)));
+                let pending = self.0.state.lock().asking.remove(&id);
+                pending.map(|pending| pending.sender.send((head, bulk)));
             }
             Label::Cancel { id } => {
                 let answer = self.0.state.lock().answering.remove(&id);
@@ -114,7 +114,7 @@ impl Link {
         let cancellation = self.count_request(id, bytes)?;
         let (link, keep_alive) = (self.clone(), self.keep_alive());
         let answering = async move {
-            let _vigil = keep_alive;
+            let _keep_alive = keep_alive;
             match unless_it_panics(answer).await {
                 Ok((frame, permit)) => link.post(Label::Reply { id }, frame, permit),
                 Err(error) => link.fail(error),

@@ -54,7 +54,7 @@ impl Link {
                 self.0.outbox_filled.notified().await;
             } else {
                 // A peer that stops reading must not hold our buffers for ever.
-                let _vigil = has_message.then(|| self.keep_alive());
+                let _keep_alive = has_message.then(|| self.keep_alive());
                 sender.send(frames).await?;
             }
         }

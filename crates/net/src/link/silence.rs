@@ -18,7 +18,7 @@ pub struct KeepAlive(Link);
 
 impl Drop for KeepAlive {
     fn drop(&mut self) {
-        self.0.0.state.lock().vigils -= 1;
+        self.0.0.state.lock().keep_alives -= 1;
     }
 }
 
@@ -26,8 +26,8 @@ impl Link {
     /// Keeps the link engaged, so that it closes if the other end falls silent.
     pub fn keep_alive(&self) -> KeepAlive {
         let mut state = self.0.state.lock();
-        state.vigils += 1;
-        if state.vigils == 1 {
+        state.keep_alives += 1;
+        if state.keep_alives == 1 {
             self.0.engaged.notify_waiters();
         }
         KeepAlive(self.clone())
@@ -41,14 +41,14 @@ impl Link {
         let (tick, mut quiet) = (timeouts::link_tick(silence), Duration::ZERO);
         while quiet + tick / 2 < silence {
             let engaged = self.0.engaged.notified();
-            if self.0.state.lock().vigils == 0 {
+            if self.0.state.lock().keep_alives == 0 {
                 engaged.await;
             }
             let before = progress.load(Relaxed);
             self.0.host.sleep(tick).await;
             let (engaged, spoke) = {
                 let mut state = self.0.state.lock();
-                (state.vigils > 0, std::mem::take(&mut state.spoke))
+                (state.keep_alives > 0, std::mem::take(&mut state.spoke))
             };
             let heard = progress.load(Relaxed) != before || self.0.admitting.load(Relaxed);
             quiet = if heard || !engaged { Duration::ZERO } else { quiet + tick };

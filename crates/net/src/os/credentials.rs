@@ -3,7 +3,7 @@
 //! | | over the network | on a local socket |
 //! | --- | --- | --- |
 //! | with a cluster | the cluster's key | the cluster's key |
-//! | with a folder | the run's secret | the same user id, which the kernel vouches for |
+//! | with a folder | the run's secret | the same user id, as the kernel reports it |
 //!
 //! So with a folder only leaders need the secret, and other ranks need not read the folder.
 
@@ -44,13 +44,13 @@ impl Credentials {
 
     /// The keys for the handshake on `stream`, at either end, unless it must be closed at once.
     pub fn keys_for(&self, stream: &Stream) -> io::Result<Keys> {
-        let refusal = |why| io::Error::new(ErrorKind::PermissionDenied, why);
+        let denied = |why| io::Error::new(ErrorKind::PermissionDenied, why);
         match self {
             Self::Cluster(keys) => Ok(keys.clone()),
             Self::Folder { local, .. } if stream.is_own_user()? => Ok(local.clone()),
-            Self::Folder { .. } if !stream.is_tcp => Err(refusal("it belongs to another user")),
+            Self::Folder { .. } if !stream.is_tcp => Err(denied("it belongs to another user")),
             Self::Folder { run, .. } => {
-                run.lock().clone().ok_or_else(|| refusal("this process has no run's secret"))
+                run.lock().clone().ok_or_else(|| denied("this process has no run's secret"))
             }
         }
     }

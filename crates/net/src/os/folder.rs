@@ -14,7 +14,7 @@ use sheaf_core::extents::Extents;
 
 use super::file_io::FileIo;
 use super::flush::flushing;
-use super::presence::Presence;
+use super::mount_check::MountCheck;
 use crate::{Buffer, FileKind, FileSystem, Host, OpenFile, OpenMode};
 
 /// A call that takes longer is logged.
@@ -25,7 +25,7 @@ const LOG_AT_LEAST_EVERY: Duration = Duration::from_secs(300);
 pub struct OsFolder {
     pub host: Host,
     pub root: PathBuf,
-    pub presence: Arc<Presence>,
+    pub mount_check: Arc<MountCheck>,
 }
 
 impl OsFolder {
@@ -35,8 +35,10 @@ impl OsFolder {
         work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let path = self.root.join(path);
-        let (root, presence, shown) = (self.root.clone(), self.presence.clone(), path.clone());
-        wait_for(&self.host, &shown, move || presence.vouch_for(&root, &path, work(&path))).await
+        let (root, mount_check, shown) =
+            (self.root.clone(), self.mount_check.clone(), path.clone());
+        wait_for(&self.host, &shown, move || mount_check.check_absence(&root, &path, work(&path)))
+            .await
     }
 }
 
@@ -46,16 +48,16 @@ async fn wait_for<T: Send + 'static>(
     path: &Path,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    let (mut done, began, mut patience) = (pin!(host.blocking(work)), host.now(), LOG_AFTER);
+    let (mut done, began, mut interval) = (pin!(host.blocking(work)), host.now(), LOG_AFTER);
     loop {
-        if let Some(output) = host.timeout(patience, &mut done).await {
+        if let Some(output) = host.timeout(interval, &mut done).await {
             return output;
         }
         let (path, seconds) = (path.display(), (host.now() - began).as_secs());
         tracing::warn!(
             "waiting for the file system, which has not answered for {seconds} s: {path}"
         );
-        patience = (patience * 2).min(LOG_AT_LEAST_EVERY);
+        interval = (interval * 2).min(LOG_AT_LEAST_EVERY);
     }
 }
 
@@ -156,7 +158,7 @@ fn refresh(dir: &Path) {
     fs::read_dir(dir).into_iter().flatten().take_while(Result::is_ok).for_each(drop);
 }
 
-/// Does not take this client's first word for it that a file is missing.
+/// Opens a file. If it seems to be missing, refreshes this client's cache and tries again.
 fn open(path: &Path, mode: OpenMode) -> io::Result<FileIo> {
     match (FileIo::open(path, mode), path.parent()) {
         (Err(error), Some(dir)) if error.kind() == ErrorKind::NotFound => {

@@ -1,8 +1,8 @@
 //! How frames lie on the wire.
 //!
 //! ```text
-//! bulk sealed:   TLS[ preamble | head | bulk ]
-//! otherwise:     TLS[ preamble | head ]  CLEAR_MARK  bulk
+//! bulk encrypted:  TLS[ preamble | head | bulk ]
+//! otherwise:       TLS[ preamble | head ]  CLEAR_MARK  bulk
 //! ```
 //!
 //! `TLS[ ]` is any number of records, which consecutive frames may share. A frame without bulk has
@@ -17,18 +17,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Frame, MAX_BULK, MAX_HEAD};
 
-/// Comes before bulk that is not sealed. No TLS record starts with it.
+/// Comes before bulk that is not encrypted. No TLS record starts with it.
 pub const CLEAR_MARK: u8 = 0;
 
-/// What guards the bulk data on a connection. Heads are always sealed.
+/// What guards the bulk data on a connection. Heads are always encrypted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Protection {
     /// Nothing but the kernel, which it never leaves.
     Bare,
-    /// A checksum in the sealed preamble.
+    /// A checksum in the encrypted preamble.
     Checksummed,
     /// TLS.
-    Sealed,
+    Encrypted,
 }
 
 /// What a frame starts with: three little-endian 32-bit numbers. The lengths are within limits.

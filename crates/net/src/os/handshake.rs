@@ -1,7 +1,7 @@
-//! From a connected socket to a [`Pipe`]: mutual TLS 1.3, and then the listener's hello.
+//! From a connected socket to a [`Pipe`]: mutual TLS 1.3, and then the listener's [`Terms`].
 //!
 //! In TLS 1.3 the dialling end finishes before its certificate has been judged. Waiting for the
-//! hello is what lets it report a wrong key from the dial itself.
+//! terms is what lets it report a wrong key from the dial itself.
 
 use std::io::{self, ErrorKind};
 
@@ -21,7 +21,7 @@ use crate::{Address, Frame, Pipe, Receiver, Sender};
 const MAX_HANDSHAKE: usize = 8 << 10;
 const REDIALS: usize = 3;
 
-/// The first frame on every connection: a hello, or why the listener cannot keep the connection.
+/// The first frame on every connection: the terms, or why the listener cannot keep the connection.
 type Greeting = Result<Terms, String>;
 
 /// The terms on which a listener keeps a connection.
@@ -39,7 +39,7 @@ impl Terms {
     pub fn new(site: &Site, address: &Address) -> Self {
         let protection = match address {
             Address::Local(_) => Protection::Bare,
-            Address::Network(_) if site.cluster.encrypt => Protection::Sealed,
+            Address::Network(_) if site.cluster.encrypt => Protection::Encrypted,
             Address::Network(_) => Protection::Checksummed,
         };
         Self { protection, local_name: local_name(address).cloned() }
@@ -70,7 +70,7 @@ async fn dial_once(keys: &Credentials, address: &Address, priority: Priority) ->
     let name = Keys::NAME.try_into().map_err(invalid)?;
     let connection =
         ClientConnection::new(keys.keys_for(&stream)?.dialing, name).map_err(invalid)?;
-    let mut halves = Halves::authenticate(stream, connection.into()).await?;
+    let mut halves = Authenticated::authenticate(stream, connection.into()).await?;
     let greeting: Greeting = decode(&halves.reader.head().await?.0).map_err(invalid)?;
     let terms = greeting.map_err(|why| io::Error::other(format!("the other end is {why}")))?;
     if terms.local_name.as_ref() != local_name(address) {
@@ -90,29 +90,33 @@ pub async fn turn_away(stream: Stream, keys: Credentials, why: String) -> io::Re
     answer(stream, keys, Err(why)).await.map(drop)
 }
 
-async fn answer(stream: Stream, keys: Credentials, greeting: Greeting) -> io::Result<Halves> {
+async fn answer(
+    stream: Stream,
+    keys: Credentials,
+    greeting: Greeting,
+) -> io::Result<Authenticated> {
     let connection = ServerConnection::new(keys.keys_for(&stream)?.listening).map_err(invalid)?;
-    let mut halves = Halves::authenticate(stream, connection.into()).await?;
+    let mut halves = Authenticated::authenticate(stream, connection.into()).await?;
     halves.writer.send(vec![Frame::new(encode(&greeting), Vec::new())]).await?;
     Ok(halves)
 }
 
-struct Halves {
+struct Authenticated {
     reader: FrameReader<Stream, Tls>,
     writer: FrameWriter,
 }
 
-impl Halves {
+impl Authenticated {
     async fn authenticate(stream: Stream, connection: Connection) -> io::Result<Self> {
         stream.tune()?;
-        let (tls, protection) = (Tls::new(connection), Protection::Sealed);
+        let (tls, protection) = (Tls::new(connection), Protection::Encrypted);
         let mut reader = FrameReader::new(stream.clone(), tls.clone(), protection);
         let writer = FrameWriter { stream, tls, protection };
         let mut allowance = MAX_HANDSHAKE;
         writer.flush().await?;
         while writer.tls.is_handshaking() {
             let opened = reader.open_record(allowance).await;
-            // After a refusal this sends the alert that tells the other end why.
+            // If the handshake has failed, this sends the alert that tells the other end why.
             let flushed = writer.flush().await;
             allowance -= opened?;
             flushed?;

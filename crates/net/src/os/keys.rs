@@ -67,7 +67,7 @@ impl Keys {
         let certificate = read_pem(&secret_dir.join(CERTIFICATE_FILE))?;
         let key = read_pem(&secret_dir.join(Self::KEY_FILE))?;
         Self::configure(authority, certificate, key)
-            .map_err(|error| complaint(secret_dir, io::ErrorKind::InvalidData, &*error))
+            .map_err(|error| key_error(secret_dir, io::ErrorKind::InvalidData, &*error))
     }
 
     /// The key that every holder of `secret` derives from it.
@@ -191,10 +191,10 @@ fn timeless(subject: &str, names: &[&str]) -> Result<CertificateParams, rcgen::E
 }
 
 fn read_pem<T: PemObject>(path: &Path) -> io::Result<T> {
-    let text = fs::read(path).map_err(|error| complaint(path, error.kind(), &error))?;
-    T::from_pem_slice(&text).map_err(|error| complaint(path, io::ErrorKind::InvalidData, &error))
+    let text = fs::read(path).map_err(|error| key_error(path, error.kind(), &error))?;
+    T::from_pem_slice(&text).map_err(|error| key_error(path, io::ErrorKind::InvalidData, &error))
 }
 
-fn complaint(path: &Path, kind: io::ErrorKind, error: &dyn Error) -> io::Error {
+fn key_error(path: &Path, kind: io::ErrorKind, error: &dyn Error) -> io::Error {
     io::Error::new(kind, format!("{}: {error}", path.display()))
 }

@@ -41,14 +41,14 @@ const GRACE: Duration = TICK.saturating_mul(GRACE_TICKS);
 type Listening = Arc<Mutex<Option<AsyncFd<Socket>>>>;
 
 /// Why the last caller was turned away, unless another has been let in since.
-type Refusal = Arc<Watched<Option<String>>>;
+type TurnedAway = Arc<Watched<Option<String>>>;
 
 pub struct OsListener {
     address: Address,
     listening: Listening,
     /// Each holds a descriptor, and so the limit on those is the limit on this.
     pipes: mpsc::UnboundedReceiver<Pipe>,
-    refusal: Refusal,
+    turned_away: TurnedAway,
     _acceptor: AbortOnDropHandle<()>,
 }
 
@@ -64,9 +64,9 @@ impl OsListener {
         let address = address::as_bound(asked, &socket.local_addr()?)?;
         let listening = Arc::new(Mutex::new(Some(sys::register(socket)?)));
         let (admitted, pipes) = mpsc::unbounded_channel();
-        let refusal = Refusal::default();
+        let turned_away = TurnedAway::default();
         let acceptor = Acceptor {
-            refusal: refusal.clone(),
+            turned_away: turned_away.clone(),
             listening: listening.clone(),
             keys: keys.clone(),
             terms: Terms::new(site, &address),
@@ -75,19 +75,19 @@ impl OsListener {
             admitted,
         };
         let _acceptor = AbortOnDropHandle::new(tokio::spawn(acceptor.run()));
-        Ok(Self { address, listening, pipes, refusal, _acceptor })
+        Ok(Self { address, listening, pipes, turned_away, _acceptor })
     }
 
-    /// Listens on `interface`, or else on the best. The search for a free port starts where `luck` says.
+    /// Listens on `interface`, or else on the best. The search for a free port starts at a `random` one.
     pub fn bind_anywhere(
         site: &Site,
         keys: &Credentials,
         interface: Option<&Interface>,
-        luck: u64,
+        random: u64,
     ) -> io::Result<Self> {
         let ip = address::own_ip(&site.cluster, interface).map_err(explain)?;
         let ports = site.cluster.node_ports.clone().unwrap_or(0..=0);
-        let start = luck as usize % ports.len().max(1);
+        let start = random as usize % ports.len().max(1);
         for port in ports.clone().cycle().skip(start).take(ports.len()) {
             match Self::bind(site, keys, &Address::Network(SocketAddr::new(ip, port).to_string())) {
                 Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
@@ -114,11 +114,11 @@ impl Listener for OsListener {
     }
 
     fn shut_out(&self, duration: Duration) -> BoxFuture<'static, String> {
-        let refusal = self.refusal.clone();
+        let turned_away = self.turned_away.clone();
         Box::pin(async move {
             loop {
-                let why = refusal.wait_for(|why| why.clone()).await;
-                if timeout(duration, refusal.wait_until(Option::is_none)).await.is_err() {
+                let why = turned_away.wait_for(|why| why.clone()).await;
+                if timeout(duration, turned_away.wait_until(Option::is_none)).await.is_err() {
                     return why;
                 }
             }
@@ -136,7 +136,7 @@ struct Acceptor {
     listening: Listening,
     keys: Credentials,
     terms: Terms,
-    refusal: Refusal,
+    turned_away: TurnedAway,
     ticks: u64,
     /// With the tick at which each one's grace ends, oldest first.
     handshakes: VecDeque<(u64, AbortOnDropHandle<()>)>,
@@ -174,7 +174,7 @@ impl Acceptor {
                 // One at a time and briefly, so that the rest of the reserve stays free.
                 let told = timeout(GRACE, turn_away(stream, self.keys.clone(), why.clone())).await;
                 if let Ok(Ok(())) = told {
-                    self.refusal.update(|refusal| *refusal = Some(why));
+                    self.turned_away.update(|turned_away| *turned_away = Some(why));
                 }
                 Ok(())
             }
@@ -221,7 +221,7 @@ impl Acceptor {
 
     fn start_greeting(&mut self, socket: Socket, peer: SockAddr) -> io::Result<()> {
         let greeting = greet(Stream::adopt(socket, &peer)?, self.keys.clone(), self.terms.clone());
-        self.refusal.update(Option::take);
+        self.turned_away.update(Option::take);
         let (admitted, peer) = (self.admitted.clone(), peer.as_socket());
         let handshake = tokio::spawn(async move {
             match timeout(timeouts::HANDSHAKE, greeting)

@@ -21,11 +21,11 @@ const RECORD_HEADER: usize = 5;
 const MAX_RECORD: usize = RECORD_HEADER + (16 << 10) + 256;
 /// How far to read beyond what is needed. Also the most clear bulk that is copied twice.
 const READ_AHEAD: usize = 2 << 10;
-/// How far to read ahead in the middle of a long sealed stretch.
+/// How far to read ahead in the middle of a long encrypted stretch.
 const LONG_READ_AHEAD: usize = 64 << 10;
 
 /// Opens TLS records. A fuzzer can stand in for it, and so reach the frames inside.
-pub trait Unseal: Send {
+pub trait Decrypt: Send {
     /// Takes in one whole record, header included.
     fn open(&mut self, record: &[u8]) -> io::Result<()>;
     /// Hands over as much plain text as there is and as fits, and says how much that was.
@@ -36,17 +36,18 @@ pub trait Unseal: Send {
 
 /// Turns a stream of bytes into frames.
 pub struct FrameReader<S, U> {
-    intake: Intake<S>,
+    intake: ReadAhead<S>,
     tls: U,
     pub(super) protection: Protection,
     /// Of the frame being read.
     preamble: Preamble,
 }
 
-impl<S: AsyncRead + Unpin + Send, U: Unseal> FrameReader<S, U> {
+impl<S: AsyncRead + Unpin + Send, U: Decrypt> FrameReader<S, U> {
     /// Reads from `source`.
     pub fn new(source: S, tls: U, protection: Protection) -> Self {
-        let intake = Intake { source, buffer: Vec::new(), unread: 0..0, progress: Arc::default() };
+        let intake =
+            ReadAhead { source, buffer: Vec::new(), unread: 0..0, progress: Arc::default() };
         Self { intake, tls, protection, preamble: Preamble::default() }
     }
 
@@ -67,7 +68,7 @@ impl<S: AsyncRead + Unpin + Send, U: Unseal> FrameReader<S, U> {
         Ok(length)
     }
 
-    async fn read_sealed(&mut self, into: &mut [u8]) -> io::Result<()> {
+    async fn read_encrypted(&mut self, into: &mut [u8]) -> io::Result<()> {
         if into.len() > MAX_RECORD {
             self.intake.grow(LONG_READ_AHEAD);
         }
@@ -93,7 +94,7 @@ impl<S: AsyncRead + Unpin + Send, U: Unseal> FrameReader<S, U> {
 }
 
 #[async_trait]
-impl<S: AsyncRead + Unpin + Send, U: Unseal> Receiver for FrameReader<S, U> {
+impl<S: AsyncRead + Unpin + Send, U: Decrypt> Receiver for FrameReader<S, U> {
     async fn head(&mut self) -> io::Result<(Vec<u8>, usize)> {
         // This is where an idle connection waits.
         if self.intake.unread.is_empty() && self.intake.buffer.len() > READ_AHEAD {
@@ -101,17 +102,17 @@ impl<S: AsyncRead + Unpin + Send, U: Unseal> Receiver for FrameReader<S, U> {
             self.tls.shrink();
         }
         let mut preamble = [0; Preamble::LENGTH];
-        self.read_sealed(&mut preamble).await?;
+        self.read_encrypted(&mut preamble).await?;
         self.preamble = Preamble::decode(&preamble)?;
         let mut head = vec![0; self.preamble.head_length];
-        self.read_sealed(&mut head).await?;
+        self.read_encrypted(&mut head).await?;
         Ok((head, self.preamble.bulk_length))
     }
 
     async fn bulk(&mut self, into: &mut [u8]) -> io::Result<()> {
         debug_assert_eq!(into.len(), self.preamble.bulk_length);
-        if into.is_empty() || self.protection == Protection::Sealed {
-            self.read_sealed(into).await
+        if into.is_empty() || self.protection == Protection::Encrypted {
+            self.read_encrypted(into).await
         } else {
             self.read_clear(into).await
         }
@@ -119,14 +120,14 @@ impl<S: AsyncRead + Unpin + Send, U: Unseal> Receiver for FrameReader<S, U> {
 }
 
 /// A source, and what has been read from it ahead of need.
-struct Intake<S> {
+struct ReadAhead<S> {
     source: S,
     buffer: Vec<u8>,
     unread: Range<usize>,
     progress: Arc<AtomicU64>,
 }
 
-impl<S: AsyncRead + Unpin> Intake<S> {
+impl<S: AsyncRead + Unpin> ReadAhead<S> {
     fn grow(&mut self, length: usize) {
         self.buffer.resize(self.buffer.len().max(length), 0);
     }

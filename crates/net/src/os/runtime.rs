@@ -22,7 +22,7 @@ use super::cluster_file::ClusterFile;
 use super::credentials::Credentials;
 use super::folder::OsFolder;
 use super::listener::OsListener;
-use super::presence::Presence;
+use super::mount_check::MountCheck;
 use super::socket::Priority;
 use super::usage::memory_figure;
 use super::{Site, block_signals, handshake, processor_time};
@@ -37,13 +37,13 @@ const WIDE_THREADS: usize = 4;
 /// The threads block signals, and a program that is started from one inherits that.
 pub struct Runtime {
     threads: Threads,
-    shared: Arc<Shared>,
+    shared: Arc<RuntimeState>,
 }
 
-struct Shared {
+struct RuntimeState {
     site: Site,
     cluster_file: ClusterFile,
-    folder_presence: Arc<Presence>,
+    mount_check: Arc<MountCheck>,
     started: Instant,
     /// Held for reading while a timer is polled, since tokio panics if its threads are gone.
     stopped: RwLock<bool>,
@@ -53,10 +53,10 @@ struct Shared {
 impl Runtime {
     /// Starts `threads` workers, and at least one. They use no processor while they are idle.
     pub fn new(site: &Site, threads: usize) -> io::Result<Self> {
-        let shared = Shared {
+        let shared = RuntimeState {
             site: site.clone(),
             cluster_file: ClusterFile::new(site),
-            folder_presence: Arc::default(),
+            mount_check: Arc::default(),
             started: Instant::now(),
             stopped: RwLock::new(false),
             wide: Mutex::new(None),
@@ -111,7 +111,7 @@ fn start_threads(workers: usize) -> io::Result<Threads> {
 #[derive(Clone)]
 struct Os {
     handle: Handle,
-    shared: Arc<Shared>,
+    shared: Arc<RuntimeState>,
     may_widen: bool,
     credentials: Credentials,
     interface: Option<Interface>,
@@ -125,8 +125,8 @@ impl Os {
         let workers = if cores > 1 { WIDE_THREADS } else { 1 };
         let (stopped, mut wide) = (self.shared.stopped.read(), self.shared.wide.lock());
         if wide.is_none() && workers > 1 && !*stopped {
-            let complain = |error: &_| tracing::warn!("carrying on with few threads: {error}");
-            *wide = start_threads(workers).inspect_err(complain).ok();
+            let warn = |error: &_| tracing::warn!("carrying on with few threads: {error}");
+            *wide = start_threads(workers).inspect_err(warn).ok();
         }
         wide.as_ref().map(|threads| threads.handle().clone())
     }
@@ -208,7 +208,7 @@ impl Machine for Os {
         if self.shared.site.cluster.folder.is_some() {
             return std::future::ready(None).boxed();
         }
-        // The file may be on a shared file system, whose troubles must not become a call's.
+        // The file may be on a shared file system, and a call must not hang because that does.
         let (shared, too_long) = (self.shared.clone(), self.sleep(timeouts::CLUSTER_FILE_READ));
         let read = self.handle.spawn_blocking(move || shared.cluster_file.read(&shared.site));
         Box::pin(async {
@@ -225,7 +225,7 @@ impl Machine for Os {
         let folder = || OsFolder {
             host: Host::new(Arc::new(self.clone())),
             root: path.clone(),
-            presence: self.shared.folder_presence.clone(),
+            mount_check: self.shared.mount_check.clone(),
         };
         cluster.folder.map(|_| Arc::new(folder()) as _)
     }

@@ -14,7 +14,7 @@ pub fn block_signals() {
     signals.thread_block().ok();
 }
 
-/// Standard error, for a guest in a program that may die of `SIGPIPE`.
+/// Standard error, for a library in a program that may die of `SIGPIPE`.
 pub struct GuestStderr;
 
 impl io::Write for GuestStderr {

@@ -27,7 +27,7 @@ const LOCAL_SEND_BUFFER: usize = 2 << 20;
 
 /// The most slices that the kernel takes in one call.
 const MAX_SLICES: usize = 1024;
-/// The pause before knocking again at a local listener whose backlog is full.
+/// The pause before connecting again to a local listener whose backlog is full.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(10);
 /// How many sockets are tried in turn, before the last is left to the kernel.
 const FRESH_SOCKETS: u32 = 15;
@@ -97,8 +97,8 @@ impl Stream {
             }
         }
         let stream = Self::adopt(socket, place)?;
-        let refusal = stream.socket.writable().await?.get_inner().take_error()?;
-        refusal.map_or(Ok(stream), Err)
+        let error = stream.socket.writable().await?.get_inner().take_error()?;
+        error.map_or(Ok(stream), Err)
     }
 
     /// Whether the other end is a process of this user, on a local socket.

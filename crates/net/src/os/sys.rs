@@ -50,7 +50,7 @@ pub const LUSTRE_DELAY_LAYOUT: i32 = libc::O_NOCTTY | libc::O_ASYNC;
 pub fn stripe_widely(file: &File, size: u32) {
     /// `struct lov_user_md_v1` of `lustre_user.h`, with no list of targets.
     #[repr(C)]
-    struct Layout {
+    struct LustreLayout {
         magic: u32,
         pattern: u32,
         object: [u64; 2],
@@ -60,10 +60,10 @@ pub fn stripe_widely(file: &File, size: u32) {
         /// Some versions read as much as a `lov_user_md_v3` has, which adds the name of a pool.
         pool: [u8; 16],
     }
-    const _: () = assert!(std::mem::offset_of!(Layout, pool) == 32);
+    const _: () = assert!(std::mem::offset_of!(LustreLayout, pool) == 32);
     const MAGIC_V1: u32 = 0x0BD1_0BD0;
     const RAID0: u32 = 1;
-    let mut layout = Layout {
+    let mut layout = LustreLayout {
         magic: MAGIC_V1,
         pattern: RAID0,
         object: [0; 2],

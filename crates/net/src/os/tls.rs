@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rustls::{AlertDescription as Alert, Connection, Error};
 use sheaf_core::message::PROTOCOL_VERSION;
 
-use super::Unseal;
+use super::Decrypt;
 use super::frame::invalid;
 
 /// More than TLS adds to a full record, and to each kilobyte of a long run of them.
@@ -19,7 +19,7 @@ pub struct Tls(Arc<Mutex<Connection>>);
 
 impl Tls {
     pub fn new(mut connection: Connection) -> Self {
-        // The writer bounds what it seals at once.
+        // The writer bounds what it encrypts at once.
         connection.set_buffer_limit(None);
         Self(Arc::new(Mutex::new(connection)))
     }
@@ -34,13 +34,13 @@ impl Tls {
         if is_agreed { Ok(()) } else { Err(verdict(Error::NoApplicationProtocol)) }
     }
 
-    /// Whatever TLS has to say for itself, even after it has failed.
+    /// TLS's own pending records, such as the alert that follows a failure.
     pub fn own_records(&self) -> io::Result<Bytes> {
         drain(&mut self.0.lock(), 0)
     }
 
     /// The records that carry `plain`, perhaps among some of TLS's own.
-    pub fn seal(&self, plain: &[Bytes]) -> io::Result<Bytes> {
+    pub fn encrypt(&self, plain: &[Bytes]) -> io::Result<Bytes> {
         let slices: Vec<_> = plain.iter().map(|part| IoSlice::new(part)).collect();
         let mut connection = self.0.lock();
         let length = connection.writer().write_vectored(&slices)?;
@@ -59,7 +59,7 @@ fn drain(connection: &mut Connection, expected: usize) -> io::Result<Bytes> {
     Ok(records.into())
 }
 
-impl Unseal for Tls {
+impl Decrypt for Tls {
     fn open(&mut self, mut record: &[u8]) -> io::Result<()> {
         let mut connection = self.0.lock();
         while !record.is_empty() {

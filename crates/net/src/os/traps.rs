@@ -1,6 +1,6 @@
 //! How a fault test reaches into a real process. Release builds leave this file out.
 //!
-//! `SHEAF_INJECTED_BUG` lists flaws, separated by commas. `SHEAF_TRAPS` names a folder, in which a file
+//! `SHEAF_INJECTED_BUG` lists bugs to inject, separated by commas. `SHEAF_TRAPS` names a folder, in which a file
 //! `<pid>.<Step>` that says `kill` or `stop` is a trap. A trap springs once.
 
 use std::path::Path;

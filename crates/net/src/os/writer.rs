@@ -11,11 +11,11 @@ use super::socket::Stream;
 use super::tls::Tls;
 use crate::{Frame, Sender};
 
-/// The most bytes that are sealed before they are written. Their copy is charged to no budget.
+/// The most bytes that are encrypted before they are written. Their copy is charged to no budget.
 const BURST: usize = 64 << 10;
 
 /// A stretch of the bytes to send.
-enum Part {
+enum Chunk {
     Secret(Bytes),
     Clear(Bytes),
 }
@@ -27,48 +27,48 @@ pub struct FrameWriter {
 }
 
 impl FrameWriter {
-    /// Sends what TLS has to say for itself.
+    /// Sends TLS's own pending records.
     pub async fn flush(&self) -> io::Result<()> {
         self.stream.write_all(&[self.tls.own_records()?]).await
     }
 
-    fn lay_out(&self, frames: Vec<Frame>) -> io::Result<VecDeque<Part>> {
+    fn lay_out(&self, frames: Vec<Frame>) -> io::Result<VecDeque<Chunk>> {
         let mut parts = VecDeque::new();
         for frame in frames {
             let preamble = Preamble::describe(&frame, self.protection)?;
-            parts.extend([preamble.encode(), frame.head.into()].map(Part::Secret));
-            if self.protection == Protection::Sealed {
-                parts.extend(frame.bulk.into_iter().map(Part::Secret));
+            parts.extend([preamble.encode(), frame.head.into()].map(Chunk::Secret));
+            if self.protection == Protection::Encrypted {
+                parts.extend(frame.bulk.into_iter().map(Chunk::Secret));
             } else if preamble.bulk_length > 0 {
-                parts.push_back(Part::Clear(Bytes::from_static(&[CLEAR_MARK])));
-                parts.extend(frame.bulk.into_iter().map(Part::Clear));
+                parts.push_back(Chunk::Clear(Bytes::from_static(&[CLEAR_MARK])));
+                parts.extend(frame.bulk.into_iter().map(Chunk::Clear));
             }
         }
         Ok(parts)
     }
 
-    /// Takes the next parts, as they go on the wire. Neighbouring secrets share records.
-    fn next_burst(&self, parts: &mut VecDeque<Part>) -> io::Result<Vec<Bytes>> {
+    /// Takes the next parts, as they go on the wire. Neighbouring parts that are encrypted share records.
+    fn next_burst(&self, parts: &mut VecDeque<Chunk>) -> io::Result<Vec<Bytes>> {
         let (mut burst, mut room) = (Vec::new(), BURST);
         while room > 0
             && let Some(part) = parts.front_mut()
         {
-            if let Part::Clear(bytes) = part {
+            if let Chunk::Clear(bytes) = part {
                 burst.push(std::mem::take(bytes));
                 parts.pop_front();
             } else {
-                burst.push(self.tls.seal(&take_secrets(parts, &mut room))?);
+                burst.push(self.tls.encrypt(&take_plaintext(parts, &mut room))?);
             }
         }
         Ok(burst)
     }
 }
 
-/// Takes secrets from the front of `parts` for as long as there is `room`, which it uses up.
-fn take_secrets(parts: &mut VecDeque<Part>, room: &mut usize) -> Vec<Bytes> {
+/// Takes the bytes to encrypt from the front of `parts` for as long as there is `room`, which it uses up.
+fn take_plaintext(parts: &mut VecDeque<Chunk>, room: &mut usize) -> Vec<Bytes> {
     let mut secrets = Vec::new();
     while *room > 0
-        && let Some(Part::Secret(bytes)) = parts.front_mut()
+        && let Some(Chunk::Secret(bytes)) = parts.front_mut()
     {
         let length = bytes.len().min(*room);
         *room -= length;

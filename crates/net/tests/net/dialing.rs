@@ -17,7 +17,7 @@ use tokio::net::{TcpStream, UnixListener};
 
 use crate::rig::{Rig, loopback};
 
-fn refusal(rig: &Rig, host: &Host, address: &Address) -> ErrorKind {
+fn dial_error(rig: &Rig, host: &Host, address: &Address) -> ErrorKind {
     rig.run(host.dial(address)).err().expect("the dial succeeds").kind()
 }
 
@@ -48,7 +48,10 @@ fn another_clusters_key_is_denied() {
     let (ours, theirs) = (Rig::new(""), Rig::new(""));
     for address in [loopback(), ours.local()] {
         let listener = ours.host.listen(&address).unwrap();
-        assert_eq!(refusal(&ours, &theirs.host, &listener.address()), ErrorKind::PermissionDenied);
+        assert_eq!(
+            dial_error(&ours, &theirs.host, &listener.address()),
+            ErrorKind::PermissionDenied
+        );
     }
 }
 
@@ -60,7 +63,7 @@ fn a_dial_is_denied_although_only_the_listener_objects() {
     let impostor = Runtime::new(&Site::load(&theirs.site.path).unwrap(), 1).unwrap();
     for address in [loopback(), ours.local()] {
         let listener = ours.host.listen(&address).unwrap();
-        let kind = refusal(&ours, &impostor.host(), &listener.address());
+        let kind = dial_error(&ours, &impostor.host(), &listener.address());
         assert_eq!(kind, ErrorKind::PermissionDenied);
     }
 }
@@ -82,7 +85,7 @@ fn a_listener_with_another_protocol_or_none_is_unsupported() {
         let address = Address::Network(listener.local_addr().unwrap().to_string());
         let mut server = ServerConnection::new(config.into()).unwrap();
         std::thread::spawn(move || server.complete_io(&mut listener.accept()?.0));
-        assert_eq!(refusal(&rig, &rig.host, &address), ErrorKind::Unsupported);
+        assert_eq!(dial_error(&rig, &rig.host, &address), ErrorKind::Unsupported);
     }
 }
 
@@ -95,7 +98,7 @@ fn a_local_name_has_one_listener_and_is_free_as_soon_as_that_is_dropped() {
         let _listener = rig.host.listen(&name).unwrap();
         assert_eq!(rig.host.listen(&name).err().unwrap().kind(), ErrorKind::AddrInUse);
     }
-    assert_eq!(refusal(&rig, &rig.host, &name), ErrorKind::ConnectionRefused);
+    assert_eq!(dial_error(&rig, &rig.host, &name), ErrorKind::ConnectionRefused);
 }
 
 /// Takes a local name without the key, and with room for one to wait.
@@ -124,7 +127,7 @@ fn a_squatter_cannot_relay_a_local_name_to_a_real_listener() {
         let (mut near, _) = UnixListener::from_std(squatter.into())?.accept().await?;
         tokio::io::copy_bidirectional(&mut near, &mut TcpStream::connect(target).await?).await
     });
-    assert_eq!(refusal(&rig, &rig.host, &name), ErrorKind::InvalidData);
+    assert_eq!(dial_error(&rig, &rig.host, &name), ErrorKind::InvalidData);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use sheaf_core::codec::checksum;
-use sheaf_net::os::{FrameReader, Protection, Unseal, traffic};
+use sheaf_net::os::{Decrypt, FrameReader, Protection, traffic};
 use sheaf_net::{Frame, MAX_BULK, MAX_HEAD, Receiver};
 
 use crate::relay::relay;
@@ -132,7 +132,7 @@ fn keys_may_change_between_a_head_and_its_clear_bulk() {
 #[derive(Default)]
 struct Plain(std::collections::VecDeque<u8>);
 
-impl Unseal for Plain {
+impl Decrypt for Plain {
     fn open(&mut self, record: &[u8]) -> io::Result<()> {
         self.0.write_all(&record[5..])
     }
@@ -164,7 +164,7 @@ fn decode_all(wire: &[u8], protection: Protection) -> ErrorKind {
 
 #[test]
 fn a_claim_beyond_the_limits_is_refused_at_once() {
-    let claim = |head, bulk| decode_all(&record(&preamble(head, bulk, 0)), Protection::Sealed);
+    let claim = |head, bulk| decode_all(&record(&preamble(head, bulk, 0)), Protection::Encrypted);
     assert_eq!(claim(MAX_HEAD, MAX_BULK), ErrorKind::UnexpectedEof);
     assert_eq!(claim(MAX_HEAD + 1, 0), ErrorKind::InvalidData);
     assert_eq!(claim(0, MAX_BULK + 1), ErrorKind::InvalidData);
@@ -177,7 +177,7 @@ proptest! {
         vec(any::<u8>(), 0..40).prop_map(|contents| record(&contents)),
         vec(0..3u8, 0..40),
     ], 0..20)) {
-        for protection in [Protection::Bare, Protection::Checksummed, Protection::Sealed] {
+        for protection in [Protection::Bare, Protection::Checksummed, Protection::Encrypted] {
             decode_all(&stretches.concat(), protection);
         }
     }

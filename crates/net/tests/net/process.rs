@@ -163,11 +163,11 @@ fn the_last_descriptors_are_kept_for_the_catalog() {
         let mut hoard = take_all_descriptors();
         hoard.truncate(hoard.len() - 4);
 
-        let refusal = |host: &sheaf_net::Host| rig.run(host.dial(&address)).err().unwrap();
+        let dial_error = |host: &sheaf_net::Host| rig.run(host.dial(&address)).err().unwrap();
         let shortage = "out of file descriptors: raise `ulimit -n`, now 64";
-        assert_eq!(refusal(&rig.host).to_string(), shortage);
+        assert_eq!(dial_error(&rig.host).to_string(), shortage);
         // One that takes it for the catalog gets through, to a listener that is as short.
-        assert_eq!(refusal(&client.host()).to_string(), format!("the other end is {shortage}"));
+        assert_eq!(dial_error(&client.host()).to_string(), format!("the other end is {shortage}"));
         drop(hoard);
         assert_unharmed(&rig, &mut *listener);
     });

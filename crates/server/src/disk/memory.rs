@@ -53,9 +53,9 @@ struct File {
     version: u64,
 }
 
-struct Dice(u64);
+struct Rng(u64);
 
-impl Dice {
+impl Rng {
     fn below(&mut self, limit: usize) -> usize {
         self.0 = scramble(self.0);
         (self.0 % limit as u64) as usize
@@ -63,7 +63,7 @@ impl Dice {
 }
 
 impl MemoryDisk {
-    /// The disk for one life of a server, with an alignment of one byte. Earlier mounts stop
+    /// The disk for one boot of a server, with an alignment of one byte. Earlier mounts stop
     /// working, as if their process had been killed; what they left unsynced stays so.
     pub fn mount(&self) -> Arc<dyn Disk> {
         let mut device = self.0.lock();
@@ -77,7 +77,7 @@ impl MemoryDisk {
     pub fn crash(&self, seed: u64) {
         let mut device = self.0.lock();
         device.mount += 1;
-        device.folder.crash(&mut Dice(seed));
+        device.folder.crash(&mut Rng(seed));
     }
 
     /// Lets the mount finish this many more operations, and then none: the moment for a crash.
@@ -108,7 +108,7 @@ impl MemoryDisk {
 
     /// Silently flips one durable bit, if there is one, and names the file that it is in.
     pub fn rot(&self, seed: u64) -> Option<String> {
-        self.0.lock().folder.rot(&mut Dice(seed))
+        self.0.lock().folder.rot(&mut Rng(seed))
     }
 
     /// What it holds now.
@@ -162,21 +162,21 @@ impl Folder {
         self.files.retain(|inode, _| named.contains(inode));
     }
 
-    fn crash(&mut self, dice: &mut Dice) {
-        self.settle(|| dice.below(2) == 0);
+    fn crash(&mut self, rng: &mut Rng) {
+        self.settle(|| rng.below(2) == 0);
         self.names = self.durable_names.clone();
-        self.files.values_mut().for_each(|file| file.crash(dice));
+        self.files.values_mut().for_each(|file| file.crash(rng));
     }
 
-    fn rot(&mut self, dice: &mut Dice) -> Option<String> {
+    fn rot(&mut self, rng: &mut Rng) -> Option<String> {
         let files = self.names.iter().filter_map(|(name, at)| Some((name, self.files.get(at)?)));
         let writes: Vec<_> =
             files.flat_map(|(name, file)| file.durable.keys().map(move |at| (name, *at))).collect();
-        let (name, offset) = *writes.get(dice.below(writes.len().max(1)))?;
+        let (name, offset) = *writes.get(rng.below(writes.len().max(1)))?;
         let name = name.clone();
         let write = self.file(&name).ok()?.durable.get_mut(&offset)?;
         let mut rotten = write.to_vec();
-        rotten[dice.below(write.len())] ^= 1 << dice.below(8);
+        rotten[rng.below(write.len())] ^= 1 << rng.below(8);
         *write = rotten.into();
         Some(name)
     }
@@ -260,10 +260,10 @@ impl File {
         self.durable.insert(offset, torn.into());
     }
 
-    fn crash(&mut self, dice: &mut Dice) {
+    fn crash(&mut self, rng: &mut Rng) {
         for (offset, bytes) in std::mem::take(&mut self.dirty) {
-            let cut = dice.below(bytes.len());
-            match dice.below(4) {
+            let cut = rng.below(bytes.len());
+            match rng.below(4) {
                 0 => self.tear(offset, &bytes, 0..bytes.len()),
                 1 => self.tear(offset, &bytes, 0..cut),
                 2 => self.tear(offset, &bytes, cut..bytes.len()),
@@ -274,7 +274,7 @@ impl File {
 }
 
 /// Whether this is one of the `remaining` operations that were told to fail.
-fn strikes(remaining: &mut u32) -> io::Result<()> {
+fn fail_if_due(remaining: &mut u32) -> io::Result<()> {
     let Some(fewer) = remaining.checked_sub(1) else { return Ok(()) };
     *remaining = fewer;
     Err(io::Error::other("input/output error"))
@@ -329,7 +329,7 @@ impl Disk for Mount {
         if room.is_some_and(|room| file.growth(ByteRange::at(offset, bytes.len() as u64)) > room) {
             return Err(ErrorKind::StorageFull.into());
         }
-        let outcome = strikes(&mut device.failing_writes);
+        let outcome = fail_if_due(&mut device.failing_writes);
         file.version = device.operations;
         file.write(offset, if outcome.is_ok() { bytes } else { &bytes[..bytes.len() / 2] });
         outcome
@@ -348,7 +348,7 @@ impl Disk for Mount {
     fn sync(&self, name: &str) -> io::Result<()> {
         let device = &mut *self.device()?;
         let file = device.folder.file(name)?;
-        let outcome = strikes(&mut device.failing_syncs);
+        let outcome = fail_if_due(&mut device.failing_syncs);
         for (offset, bytes) in std::mem::take(&mut file.dirty) {
             match outcome {
                 Ok(()) => _ = file.durable.insert(offset, bytes),
@@ -373,7 +373,7 @@ impl Disk for Mount {
 
     fn sync_folder(&self) -> io::Result<()> {
         let mut device = self.device()?;
-        let outcome = strikes(&mut device.failing_syncs);
+        let outcome = fail_if_due(&mut device.failing_syncs);
         device.folder.settle(|| outcome.is_ok());
         outcome
     }

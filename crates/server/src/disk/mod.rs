@@ -1,5 +1,6 @@
 //! One flat folder of files, which is all that the server asks of a file system.
 
+mod error;
 mod memory;
 mod os;
 mod sharing;
@@ -8,9 +9,13 @@ use std::io;
 
 use bytes::Bytes;
 
+pub(crate) use error::{damage, if_present, server_error};
 pub use memory::{DiskSnapshot, MemoryDisk};
 pub use os::OsDisk;
 pub use sharing::Sharing;
+
+/// Calls to the disk at once, each with a thread and a descriptor.
+pub(crate) const DISK_DEPTH: usize = 32;
 
 /// A folder. Every call blocks, and looks its file up afresh by name.
 ///
@@ -75,14 +80,6 @@ pub struct Space {
 pub struct Stat {
     /// In bytes.
     pub length: u64,
-    /// Changes when the file is written or another takes its place, but not when it rots.
+    /// Changes when the file is written or another takes its place, but not when the media decay.
     pub version: u64,
-}
-
-/// Takes the absence of a file for an answer instead of an error.
-pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        other => other.map(Some),
-    }
 }

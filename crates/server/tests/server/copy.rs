@@ -9,11 +9,11 @@ use sheaf_core::message::server::{Delete, DescribeCopy, ExpectServer, FetchCopy,
 use sheaf_core::{RunId, ServerId};
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{Faraway, Life, Rig, STRIPE, Site, object, seconds};
+use crate::rig::{FlakyCatalog, Rig, Running, STRIPE, Site, object, seconds};
 
 /// The keys in the copy that a recovery would fetch.
-async fn keys(life: &Life) -> Vec<String> {
-    let page = life.ask(FetchCopy { after: None }).await.unwrap();
+async fn keys(server: &Running) -> Vec<String> {
+    let page = server.ask(FetchCopy { after: None }).await.unwrap();
     page.records.into_iter().map(|(key, _)| key).collect()
 }
 
@@ -114,7 +114,7 @@ async fn another_history_is_marked_outdated_and_gets_nothing_deleted() {
     rig.ask(ours.clone()).await.unwrap();
 
     // It is longer than the server's own, so counting changes would not tell.
-    let (host, other) = (rig.site.host.clone(), Faraway::open(&rig.site.host).await);
+    let (host, other) = (rig.site.host.clone(), FlakyCatalog::open(&rig.site.host).await);
     for _ in 0..10 {
         other.change(&host).await;
     }
@@ -122,12 +122,12 @@ async fn another_history_is_marked_outdated_and_gets_nothing_deleted() {
     let site =
         Site { catalog: Arc::clone(&other), disk: rig.site.disk.clone(), ..Site::new(1).await };
     drop(rig);
-    let life = site.start().await;
+    let server = site.start().await;
     let delete = Delete { objects: vec![object(0)], position: theirs.position };
-    assert_eq!(life.ask(theirs).await, Err(ServerError::OutOfTouch));
-    assert!(life.ask(delete).await.is_err());
+    assert_eq!(server.ask(theirs).await, Err(ServerError::OutOfTouch));
+    assert!(server.ask(delete).await.is_err());
     assert_eq!(
-        (life.inventory().await, life.health().await.position),
+        (server.inventory().await, server.health().await.position),
         (vec![object(0)], ours.position)
     );
     assert!(matches!(other.ledger(&host).snapshot().await, Err(CatalogError::Outdated(_))));

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use sheaf_core::image::Part;
 use sheaf_core::message::server::{Confirm, Scrub, Seal};
 
-use crate::rig::{Life, STRIPE, Site, object};
+use crate::rig::{Running, STRIPE, Site, object};
 
 const STRIPES: [(u64, u64); 3] = [(2, 7), (0, STRIPE), (3, 40)];
 const SEEDS: u64 = 24;
@@ -21,39 +21,39 @@ struct Promises {
 }
 
 impl Promises {
-    async fn save(&mut self, life: &Life, serials: [u32; 2]) {
+    async fn save(&mut self, server: &Running, serials: [u32; 2]) {
         let writes =
-            serials.map(|serial| STRIPES.map(|(slot, length)| life.put(serial, slot, length)));
+            serials.map(|serial| STRIPES.map(|(slot, length)| server.put(serial, slot, length)));
         if join_all(writes.into_iter().flatten()).await.iter().all(Result::is_ok) {
-            let parts = serials.map(|serial| life.part(serial, STRIPE + 47));
-            let refused = life.ask(Seal(parts.to_vec())).await.0;
+            let parts = serials.map(|serial| server.part(serial, STRIPE + 47));
+            let refused = server.ask(Seal(parts.to_vec())).await.0;
             let is_sealed = |part: &Part| refused.iter().all(|(id, _)| *id != part.object);
             self.sealed.extend(parts.into_iter().filter(is_sealed));
         }
-        if let Ok(position) = life.copy_a_change().await {
+        if let Ok(position) = server.copy_a_change().await {
             self.copied = position.index;
         }
     }
 
-    async fn reclaim(&mut self, life: &Life) {
+    async fn reclaim(&mut self, server: &Running) {
         if let Some(part) = self.sealed.pop()
-            && life.delete([part.object]).await.is_ok()
+            && server.delete([part.object]).await.is_ok()
         {
             self.deleted.push(part);
         }
     }
 
-    async fn are_kept_by(&self, life: &Life) -> bool {
-        let listed = life.inventory().await;
+    async fn are_kept_by(&self, server: &Running) -> bool {
+        let listed = server.inventory().await;
         let stripes = self.sealed.iter().flat_map(|part| {
-            STRIPES.map(|(slot, length)| life.get(part.object.serial, slot, length))
+            STRIPES.map(|(slot, length)| server.get(part.object.serial, slot, length))
         });
         join_all(stripes).await.iter().all(Result::is_ok)
-            && life.ask(Confirm(self.sealed.clone())).await.0.is_empty()
+            && server.ask(Confirm(self.sealed.clone())).await.0.is_empty()
             && self.deleted.iter().all(|part| !listed.contains(&part.object))
-            && life.health().await.position.index >= self.copied
+            && server.health().await.position.index >= self.copied
             // Nor may a crash leave anything that passes for sealed and is not whole.
-            && life.ask(Scrub(listed)).await.0.is_empty()
+            && server.ask(Scrub(listed)).await.0.is_empty()
     }
 }
 
@@ -62,21 +62,23 @@ impl Promises {
 async fn survives(site: &Site, operations: u64, seed: u64) -> (bool, bool) {
     let (disk, mut promises) = (site.disk.mount(), Promises::default());
     site.disk.stop_after(operations);
-    if let Ok(life) = site.start_on(disk).await {
-        promises.save(&life, [0, 1]).await;
-        promises.save(&life, [2, 3]).await;
-        promises.reclaim(&life).await;
-        promises.save(&life, [4, 5]).await;
+    if let Ok(server) = site.start_on(disk).await {
+        promises.save(&server, [0, 1]).await;
+        promises.save(&server, [2, 3]).await;
+        promises.reclaim(&server).await;
+        promises.save(&server, [4, 5]).await;
     }
     let cut_short = site.disk.operations() == operations;
     if seed.is_multiple_of(2) {
         // Only the process dies at first, and what the next one confirms is a promise too.
-        let life = site.start().await;
-        let listed = life.inventory().await;
+        let server = site.start().await;
+        let listed = server.inventory().await;
         let found = (0..6).filter(|serial| listed.contains(&object(*serial)));
         let boot = promises.sealed.first().map(|part| part.boot);
-        promises.sealed.extend(found.filter_map(|n| Some(Part { boot: boot?, ..life.part(n, 1) })));
-        promises.copied = promises.copied.max(life.health().await.position.index);
+        promises
+            .sealed
+            .extend(found.filter_map(|n| Some(Part { boot: boot?, ..server.part(n, 1) })));
+        promises.copied = promises.copied.max(server.health().await.position.index);
     }
     site.disk.crash(seed);
     // Or the server would fetch again what it has lost.
@@ -109,7 +111,7 @@ async fn no_crash_breaks_a_promise() {
     assert_eq!(broken, 0);
 }
 
-/// Flaws exist only in debug builds.
+/// Injected bugs exist only in debug builds.
 #[cfg(debug_assertions)]
 #[tokio::test(start_paused = true)]
 async fn a_missing_sync_is_caught() {

@@ -140,7 +140,7 @@ async fn a_fence_that_was_forgotten_is_learnt_again() {
 
 #[cfg(debug_assertions)]
 #[tokio::test(start_paused = true)]
-async fn the_flaw_lets_a_fenced_write_through() {
+async fn the_injected_bug_lets_a_fenced_write_through() {
     let rig = Rig::new().await;
     *rig.site.machine.bug.lock() = Some(sheaf_net::InjectedBug::NoFence);
     fence(&rig).await;

@@ -3,12 +3,12 @@
 use sheaf_core::message::server::{Confirm, ServerError};
 use sheaf_core::{ServerId, Status};
 
-use crate::rig::{Life, Rig, STRIPE, Site, object};
+use crate::rig::{Rig, Running, STRIPE, Site, object};
 
-async fn refusal(site: &Site, id: u16) -> String {
+async fn start_error(site: &Site, id: u16) -> String {
     let (disk, catalog) = (site.disk.mount(), site.catalog.clone());
     let failure =
-        Life::begin(&site.host, &site.cluster, ServerId(id), disk, catalog).await.err().unwrap();
+        Running::begin(&site.host, &site.cluster, ServerId(id), disk, catalog).await.err().unwrap();
     assert_eq!(failure.status, Status::Invalid);
     failure.message
 }
@@ -18,18 +18,18 @@ async fn anothers_folder_is_refused_and_left_alone() {
     let mut site = Site::new(0).await;
     site.start().await.put(0, 0, 1).await.unwrap();
     let names = site.disk.names();
-    assert!(refusal(&site, 1).await.contains("belongs to server 0"));
+    assert!(start_error(&site, 1).await.contains("belongs to server 0"));
     site.cluster.stripe *= 2;
-    assert!(refusal(&site, 0).await.contains("stripe: 64"));
+    assert!(start_error(&site, 0).await.contains("stripe: 64"));
     site.cluster.id = "other".into();
-    assert!(refusal(&site, 0).await.contains("belongs to cluster test"));
+    assert!(start_error(&site, 0).await.contains("belongs to cluster test"));
     assert_eq!(site.disk.names(), names);
     site.disk.mount().remove("stamp").unwrap();
-    assert!(refusal(&site, 0).await.contains("no stamp"));
+    assert!(start_error(&site, 0).await.contains("no stamp"));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rotten_copy_of_the_stamp_is_mended() {
+async fn a_rotten_copy_of_the_stamp_is_repaired() {
     let mut rig = Rig::new().await;
     for at in 0..rig.files.stat("stamp").unwrap().length {
         rig.flip("stamp", 0, at);
@@ -40,12 +40,12 @@ async fn a_rotten_copy_of_the_stamp_is_mended() {
 #[tokio::test(start_paused = true)]
 async fn a_life_ends_with_its_disk_and_the_next_claims_only_what_it_has() {
     let site = Site::new(0).await;
-    let life = site.start().await;
-    let (old, snapshot) = (life.store(0, &[STRIPE]).await, site.disk.snapshot());
-    let new = life.store(1, &[STRIPE]).await;
+    let server = site.start().await;
+    let (old, snapshot) = (server.store(0, &[STRIPE]).await, site.disk.snapshot());
+    let new = server.store(1, &[STRIPE]).await;
     site.disk.restore(&snapshot);
-    assert_eq!(life.ask(Confirm(vec![old, new])).await.0.len(), 2);
-    assert_eq!(life.serving.await.status, Status::Unavailable);
+    assert_eq!(server.ask(Confirm(vec![old, new])).await.0.len(), 2);
+    assert_eq!(server.serving.await.status, Status::Unavailable);
     let confirmed = site.start().await.ask(Confirm(vec![old, new])).await.0;
     assert_eq!(confirmed, [(object(1), ServerError::Missing)]);
 }

@@ -8,14 +8,14 @@ use sheaf_core::{AttemptId, Call, Epoch, ObjectId, RunId};
 use sheaf_server::format::{Checksums, Geometry, Kind, Stamp, Trailer, Unreadable, record};
 
 /// A record with a true checksum, so that decoding gets past that.
-fn vouched_for(value: &[u8], version: u32) -> Vec<u8> {
+fn framed(value: &[u8], version: u32) -> Vec<u8> {
     let covered = [value, &(value.len() as u32).to_le_bytes(), &version.to_le_bytes()].concat();
     [&covered[..], &checksum(&covered).to_le_bytes()].concat()
 }
 
 #[test]
 fn another_format_is_told_from_damage() {
-    let stamp = vouched_for(b"from the future", 3).repeat(2);
+    let stamp = framed(b"from the future", 3).repeat(2);
     assert_eq!(Stamp::from_file(&stamp), Err(Unreadable::Incompatible(3)));
     assert_eq!(Stamp::from_file(&stamp[1..stamp.len() - 1]), Err(Unreadable::Damaged));
 }
@@ -47,7 +47,7 @@ proptest! {
 
     #[test]
     fn no_bytes_make_a_decoder_panic(bytes in vec(any::<u8>(), 0..100)) {
-        for file in [vouched_for(&bytes, record::FORMAT_VERSION), bytes] {
+        for file in [framed(&bytes, record::FORMAT_VERSION), bytes] {
             Trailer::from_record(&file, Geometry::new(64, 1).unwrap()).ok();
             Stamp::from_file(&file.repeat(2)).ok();
             Kind::parse(&String::from_utf8_lossy(&file));

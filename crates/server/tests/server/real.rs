@@ -15,14 +15,14 @@ use sheaf_server::OsDisk;
 use sheaf_server::format::Kind;
 use tempfile::TempDir;
 
-use crate::rig::{Faraway, Life, cluster_of_one, content, object};
+use crate::rig::{FlakyCatalog, Running, cluster_of_one, content, object};
 
 const STRIPE: u64 = 1 << 20;
 
 struct Machine {
     site: Site,
     dir: PathBuf,
-    catalog: tokio::sync::OnceCell<Arc<Faraway>>,
+    catalog: tokio::sync::OnceCell<Arc<FlakyCatalog>>,
     _root: TempDir,
 }
 
@@ -45,14 +45,15 @@ impl Machine {
         Self::under(env!("CARGO_TARGET_TMPDIR"))
     }
 
-    /// One life of the server's process.
-    fn live<T>(&self, story: impl AsyncFnOnce(Life) -> T) -> T {
+    /// One boot of the server's process.
+    fn live<T>(&self, story: impl AsyncFnOnce(Running) -> T) -> T {
         let runtime = Runtime::new(&self.site, 2).unwrap();
         let (host, disk) = (runtime.host(), Arc::new(OsDisk::open(&self.dir).unwrap()));
         runtime.block_on(async {
-            let catalog = self.catalog.get_or_init(|| Faraway::open(&host)).await.clone();
-            let life = Life::begin(&host, &self.site.cluster, ServerId(0), disk, catalog).await;
-            story(life.unwrap()).await
+            let catalog = self.catalog.get_or_init(|| FlakyCatalog::open(&host)).await.clone();
+            let server =
+                Running::begin(&host, &self.site.cluster, ServerId(0), disk, catalog).await;
+            story(server.unwrap()).await
         })
     }
 
@@ -63,29 +64,29 @@ impl Machine {
 
 fn saves_and_restarts(machine: &Machine) {
     let stripes = [(4, 100_001), (0, STRIPE), (1, 1), (2, 64 << 10)];
-    let (part, position) = machine.live(async |life| {
-        let written = join_all(stripes.map(|(slot, length)| life.put(0, slot, length))).await;
+    let (part, position) = machine.live(async |server| {
+        let written = join_all(stripes.map(|(slot, length)| server.put(0, slot, length))).await;
         assert!(written.iter().all(Result::is_ok));
-        let part = life.part(0, stripes.iter().map(|(_, length)| length).sum());
-        assert_eq!(life.ask(Seal(vec![part])).await.0, []);
-        life.put(1, 0, 5).await.unwrap();
-        let position = life.copy_a_change().await.unwrap();
-        assert_eq!(life.ask(Identify).await.pid, std::process::id());
+        let part = server.part(0, stripes.iter().map(|(_, length)| length).sum());
+        assert_eq!(server.ask(Seal(vec![part])).await.0, []);
+        server.put(1, 0, 5).await.unwrap();
+        let position = server.copy_a_change().await.unwrap();
+        assert_eq!(server.ask(Identify).await.pid, std::process::id());
         (part, position)
     });
     assert_eq!(fs::metadata(machine.sealed(0)).unwrap().len(), 4 * STRIPE + 26 * 4096);
-    machine.live(async |life| {
+    machine.live(async |server| {
         assert_eq!(
-            (life.inventory().await, life.health().await.position),
+            (server.inventory().await, server.health().await.position),
             (vec![object(0)], position)
         );
-        assert_eq!(life.ask(Confirm(vec![part])).await.0, []);
+        assert_eq!(server.ask(Confirm(vec![part])).await.0, []);
         for (slot, length) in stripes {
-            assert_eq!(life.get(0, slot, length).await, Ok(()));
+            assert_eq!(server.get(0, slot, length).await, Ok(()));
         }
         let middle = content(0, 4, 100_001).slice(65_000..99_000);
-        assert_eq!(life.read_at(0, 4 * STRIPE + 65_000, 34_000).await, Ok(middle));
-        life.delete([object(0)]).await.unwrap();
+        assert_eq!(server.read_at(0, 4 * STRIPE + 65_000, 34_000).await, Ok(middle));
+        server.delete([object(0)]).await.unwrap();
     });
     assert!(!machine.sealed(0).exists());
 }
@@ -102,50 +103,53 @@ fn saves_and_restarts_on_tmpfs() {
 
 #[test]
 fn unaligned_writes_are_merged() {
-    Machine::new().live(async |life| {
+    Machine::new().live(async |server| {
         let (whole, piece) = (content(0, 0, 2 * STRIPE), 300_001);
         let writes = (0..).zip(whole.chunks(piece)).map(|(client, bytes)| {
             let write = Write { object: object(0), offset: client * piece as u64, client };
-            life.write(write, whole.slice_ref(bytes))
+            server.write(write, whole.slice_ref(bytes))
         });
         assert!(join_all(writes).await.iter().all(Result::is_ok));
-        assert_eq!(life.ask(Seal(vec![life.part(0, 2 * STRIPE)])).await.0, []);
-        assert_eq!(life.read_at(0, 0, STRIPE).await.unwrap(), whole[..1 << 20]);
-        assert_eq!(life.read_at(0, STRIPE, STRIPE).await.unwrap(), whole[1 << 20..]);
+        assert_eq!(server.ask(Seal(vec![server.part(0, 2 * STRIPE)])).await.0, []);
+        assert_eq!(server.read_at(0, 0, STRIPE).await.unwrap(), whole[..1 << 20]);
+        assert_eq!(server.read_at(0, STRIPE, STRIPE).await.unwrap(), whole[1 << 20..]);
     });
 }
 
 #[test]
 fn files_that_were_changed_cut_or_removed_are_noticed() {
     let machine = Machine::new();
-    machine.live(async |life| {
-        let parts = join_all((0..4).map(|serial| life.store(serial, &[STRIPE]))).await;
+    machine.live(async |server| {
+        let parts = join_all((0..4).map(|serial| server.store(serial, &[STRIPE]))).await;
         let file = |serial| fs::File::options().write(true).open(machine.sealed(serial)).unwrap();
         file(0).write_all_at(b"rot", 500_000).unwrap();
         file(1).write_all_at(b"rot", STRIPE + 100).unwrap();
         file(2).set_len(1000).unwrap();
         fs::remove_file(machine.sealed(3)).unwrap();
-        assert_eq!(life.get(0, 0, STRIPE).await, Err(ServerError::Damaged));
-        assert_eq!(life.ask(Scrub(vec![object(1)])).await.0.len(), 1);
-        assert_eq!(life.get(2, 0, STRIPE).await, Err(ServerError::Damaged));
-        assert_eq!(life.ask(Confirm(parts)).await.0.len(), 4);
-        assert_eq!(life.health().await.damage_found, 4);
+        assert_eq!(server.get(0, 0, STRIPE).await, Err(ServerError::Damaged));
+        assert_eq!(server.ask(Scrub(vec![object(1)])).await.0.len(), 1);
+        assert_eq!(server.get(2, 0, STRIPE).await, Err(ServerError::Damaged));
+        assert_eq!(server.ask(Confirm(parts)).await.0.len(), 4);
+        assert_eq!(server.health().await.damage_found, 4);
     });
 }
 
 #[test]
 fn a_copy_of_the_folder_is_not_the_same_disk() {
     let machine = Machine::new();
-    machine.live(async |life| {
-        let (part, aside) = (life.store(0, &[9]).await, machine.dir.with_extension("aside"));
+    machine.live(async |server| {
+        let (part, aside) = (server.store(0, &[9]).await, machine.dir.with_extension("aside"));
         fs::rename(&machine.dir, &aside).unwrap();
         fs::create_dir(&machine.dir).unwrap();
         for file in fs::read_dir(aside).unwrap().flatten() {
             fs::copy(file.path(), machine.dir.join(file.file_name())).unwrap();
         }
         // The server may have left already, which confirms nothing either.
-        assert_ne!(life.link.call(&Confirm(vec![part])).await.map(|refused| refused.0), Ok(vec![]));
-        assert!(life.serving.await.message.contains("removed or replaced"));
+        assert_ne!(
+            server.link.call(&Confirm(vec![part])).await.map(|refused| refused.0),
+            Ok(vec![])
+        );
+        assert!(server.serving.await.message.contains("removed or replaced"));
     });
 }
 
@@ -162,17 +166,17 @@ fn a_folder_has_one_server() {
 fn markers_make_the_disk_fail() {
     let machine = Machine::new();
     let mark = |name: &str| fs::write(machine.dir.join(name), "").unwrap();
-    machine.live(async |life| {
-        life.store(0, &[9]).await;
+    machine.live(async |server| {
+        server.store(0, &[9]).await;
         mark("fault.full");
-        assert_eq!(life.put(1, 0, 9).await, Err(ServerError::NoSpace));
+        assert_eq!(server.put(1, 0, 9).await, Err(ServerError::NoSpace));
     });
-    machine.live(async |life| {
-        life.copy_a_change().await.unwrap();
-        assert_eq!(life.delete([object(0)]).await, Ok(()));
+    machine.live(async |server| {
+        server.copy_a_change().await.unwrap();
+        assert_eq!(server.delete([object(0)]).await, Ok(()));
         fs::remove_file(machine.dir.join("fault.full")).unwrap();
         mark("fault.fsync");
-        life.put(2, 0, 9).await.unwrap();
-        assert_eq!(life.ask(Seal(vec![life.part(2, 9)])).await.0.len(), 1);
+        server.put(2, 0, 9).await.unwrap();
+        assert_eq!(server.ask(Seal(vec![server.part(2, 9)])).await.0.len(), 1);
     });
 }

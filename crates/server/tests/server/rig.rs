@@ -57,7 +57,7 @@ pub fn seconds(seconds: f64) -> Duration {
 
 /// A catalog whose answers to the server can be late, or not come.
 #[derive(Default)]
-pub struct Faraway {
+pub struct FlakyCatalog {
     memory: Arc<MemoryCatalog>,
     pub reads: AtomicU64,
     pub delay_ms: AtomicU64,
@@ -65,7 +65,7 @@ pub struct Faraway {
 }
 
 #[async_trait]
-impl Catalog for Faraway {
+impl Catalog for FlakyCatalog {
     async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         let is_for_fences = |one: &Selector| one.matches(&format!("open/{}", ATTEMPT.run));
         self.reads.fetch_add(selectors.iter().any(is_for_fences).into(), Relaxed);
@@ -79,7 +79,7 @@ impl Catalog for Faraway {
     }
 }
 
-impl Faraway {
+impl FlakyCatalog {
     /// A catalog in which [`ATTEMPT`] is open.
     pub async fn open(host: &Host) -> Arc<Self> {
         let catalog = Arc::new(Self::default());
@@ -108,23 +108,23 @@ impl Faraway {
     }
 }
 
-/// One life of a server, and a link to it.
-pub struct Life {
+/// One boot of a server, and a link to it.
+pub struct Running {
     pub link: Link,
     pub boot: Boot,
     pub serving: JoinHandle<SheafError>,
     stripe: u64,
     host: Host,
-    catalog: Arc<Faraway>,
+    catalog: Arc<FlakyCatalog>,
 }
 
-impl Life {
+impl Running {
     pub async fn begin(
         host: &Host,
         cluster: &Cluster,
         id: ServerId,
         disk: Arc<dyn Disk>,
-        catalog: Arc<Faraway>,
+        catalog: Arc<FlakyCatalog>,
     ) -> Result<Self, SheafError> {
         let ledger = Ledger::new(host, catalog.clone());
         let server = Server::start(host, Arc::new(cluster.clone()), id, disk, ledger).await?;
@@ -212,7 +212,7 @@ pub struct Site {
     pub machine: Arc<TestMachine>,
     pub host: Host,
     pub cluster: Cluster,
-    pub catalog: Arc<Faraway>,
+    pub catalog: Arc<FlakyCatalog>,
     pub disk: MemoryDisk,
 }
 
@@ -222,7 +222,7 @@ impl Site {
         let host = Host::new(machine.clone());
         let cluster = Cluster { stripe: STRIPE, ..cluster_of_one() };
         Self {
-            catalog: Faraway::open(&host).await,
+            catalog: FlakyCatalog::open(&host).await,
             machine,
             host,
             cluster,
@@ -230,12 +230,12 @@ impl Site {
         }
     }
 
-    pub async fn start_on(&self, disk: Arc<dyn Disk>) -> Result<Life, SheafError> {
-        Life::begin(&self.host, &self.cluster, ServerId(0), disk, self.catalog.clone()).await
+    pub async fn start_on(&self, disk: Arc<dyn Disk>) -> Result<Running, SheafError> {
+        Running::begin(&self.host, &self.cluster, ServerId(0), disk, self.catalog.clone()).await
     }
 
-    /// Kills any earlier life, and starts another.
-    pub async fn start(&self) -> Life {
+    /// Kills any earlier boot, and starts another.
+    pub async fn start(&self) -> Running {
         self.start_on(self.disk.mount()).await.unwrap()
     }
 
@@ -248,7 +248,7 @@ impl Site {
 pub struct Rig {
     pub site: Site,
     pub files: Arc<dyn Disk>,
-    life: Life,
+    server: Running,
 }
 
 impl Rig {
@@ -258,14 +258,14 @@ impl Rig {
 
     pub async fn on(site: Site) -> Self {
         let files = site.disk.mount();
-        let life = site.start_on(files.clone()).await.unwrap();
+        let server = site.start_on(files.clone()).await.unwrap();
         // Its first copy of the catalog takes room and disk operations, which tests count.
-        life.ask(Replicate::default()).await.ok();
-        Self { life, files, site }
+        server.ask(Replicate::default()).await.ok();
+        Self { server, files, site }
     }
 
     pub async fn restart(self) -> Self {
-        drop(self.life);
+        drop(self.server);
         Self::on(self.site).await
     }
 
@@ -278,9 +278,9 @@ impl Rig {
 }
 
 impl Deref for Rig {
-    type Target = Life;
+    type Target = Running;
 
-    fn deref(&self) -> &Life {
-        &self.life
+    fn deref(&self) -> &Running {
+        &self.server
     }
 }

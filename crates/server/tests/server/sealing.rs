@@ -28,7 +28,7 @@ async fn sealing_twice_is_harmless_and_a_late_write_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_life_vouches_only_for_the_writes_that_it_took() {
+async fn a_boot_confirms_only_the_writes_that_it_took() {
     let rig = Rig::new().await;
     rig.put(0, 0, STRIPE).await.unwrap();
     let (earlier, missing) = (rig.part(0, STRIPE), [(object(0), ServerError::Missing)]);
@@ -208,7 +208,7 @@ async fn the_inventory_is_in_order_and_can_be_continued() {
 }
 
 /// The folder's sync has failed, and the server has died before it could remove the file. The next
-/// life's sync succeeds, but does not make the name durable.
+/// boot's sync succeeds, but does not make the name durable.
 #[tokio::test(start_paused = true)]
 async fn a_later_life_does_not_finish_a_seal_whose_sync_may_have_failed() {
     let rig = Rig::new().await;

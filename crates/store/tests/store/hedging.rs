@@ -6,14 +6,14 @@ use sheaf_core::{ByteRange, ServerId};
 use sheaf_net::Budget;
 use sheaf_store::{SegmentReader, SegmentWriter};
 
-use crate::rig::{Rig, STRIPE, SUSPICION, server_of};
+use crate::rig::{Rig, STRIPE, SUSPECT_AFTER, server_of};
 
 #[tokio::test(start_paused = true)]
 async fn a_read_of_one_stripe_is_hedged() {
     let rig = Rig::new(10, 1);
     let blob = rig.put(0).await;
     rig.disk(server_of(&blob, 0)).hang_secretly();
-    rig.within(SUSPICION / 2, rig.check(&blob, 100)).await;
+    rig.within(SUSPECT_AFTER / 2, rig.check(&blob, 100)).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -22,13 +22,13 @@ async fn a_rebuild_turns_to_the_second_parity_if_one_of_its_sources_is_late() {
     let blob = rig.put(0).await;
     rig.kill(server_of(&blob, 0));
     rig.disk(server_of(&blob, 1)).hang_secretly();
-    rig.within(SUSPICION / 2, rig.check(&blob, 100)).await;
-    rig.within(SUSPICION / 2, rig.check(&blob, 2 * STRIPE)).await;
+    rig.within(SUSPECT_AFTER / 2, rig.check(&blob, 100)).await;
+    rig.within(SUSPECT_AFTER / 2, rig.check(&blob, 2 * STRIPE)).await;
 }
 
-/// Mending one stripe reads only that stripe, and writes only that stripe.
+/// Repairing one stripe reads only that stripe, and writes only that stripe.
 #[tokio::test(start_paused = true)]
-async fn a_mend_waits_neither_for_the_old_server_nor_for_the_new_one() {
+async fn a_repair_waits_neither_for_the_old_server_nor_for_the_new_one() {
     for late in 0..2 {
         let rig = Rig::new(11, 1);
         let (first, length) = (rig.writer(0), 8 * STRIPE as u64);
@@ -42,9 +42,8 @@ async fn a_mend_waits_neither_for_the_old_server_nor_for_the_new_one() {
         let segment = first.finish(&[Entry { extents, data }], &[]).await.unwrap();
         let (lost, memory) = ([(stripe.server, stripe.object)].into(), Budget::new(1 << 20));
         let (reader, writer) = (rig.reader(), rig.writer(1));
-        let rebuild_segment =
-            sheaf_store::rebuild_segment(&segment, &lost, &reader, &writer, &memory);
-        let mended = rig.within(SUSPICION, rebuild_segment).await.unwrap();
-        rig.check(&reader.entries(&mended).await.unwrap()[0].data, 8 * STRIPE).await;
+        let repair = sheaf_store::rebuild_segment(&segment, &lost, &reader, &writer, &memory);
+        let rebuilt = rig.within(SUSPECT_AFTER, repair).await.unwrap();
+        rig.check(&reader.entries(&rebuilt).await.unwrap()[0].data, 8 * STRIPE).await;
     }
 }

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use sheaf_core::ServerId;
 use tokio::time::sleep;
 
-use crate::rig::{Rig, STRIPE, SUSPICION, server_of};
+use crate::rig::{Rig, STRIPE, SUSPECT_AFTER, server_of};
 
 /// A silent server is given up on within this.
 const SILENCE: Duration = Duration::from_millis(4500);
@@ -17,10 +17,10 @@ async fn a_hung_server_is_down_until_its_disk_is_back() {
     let rig = Rig::new(10, 1);
     rig.disk(SICK).hang();
     assert!(!rig.within(SILENCE, rig.seal_on(0..10)).await);
-    sleep(100 * SUSPICION).await;
+    sleep(100 * SUSPECT_AFTER).await;
     assert_eq!(rig.servers.down(), [SICK].into());
     rig.disk(SICK).recover();
-    sleep(SUSPICION / 4).await;
+    sleep(SUSPECT_AFTER / 4).await;
     assert!(rig.seal_on(0..10).await);
 }
 
@@ -41,8 +41,8 @@ async fn a_hung_disk_is_found_although_its_only_request_was_hedged() {
     let rig = Rig::new(10, 1);
     let blob = rig.put(0).await;
     rig.disk(server_of(&blob, 0)).hang();
-    rig.within(SUSPICION / 8, rig.check(&blob, 8 * STRIPE)).await;
-    sleep(SUSPICION).await;
+    rig.within(SUSPECT_AFTER / 8, rig.check(&blob, 8 * STRIPE)).await;
+    sleep(SUSPECT_AFTER).await;
     assert_eq!(rig.servers.down(), [server_of(&blob, 0)].into());
 }
 
@@ -54,7 +54,7 @@ async fn a_request_has_a_deadline_even_if_the_server_says_that_all_is_well() {
     rig.disk(server_of(&blob, 1)).hang_secretly();
     let reader = rig.reader();
     let read = reader.read(&blob, sheaf_core::ByteRange::at(0, 1));
-    let failure = rig.within(31 * SUSPICION, read).await.unwrap_err();
+    let failure = rig.within(31 * SUSPECT_AFTER, read).await.unwrap_err();
     assert!(failure.message.contains("no answer within 120s"), "{failure}");
 }
 
@@ -62,7 +62,7 @@ async fn a_request_has_a_deadline_even_if_the_server_says_that_all_is_well() {
 async fn long_syncs_on_many_servers_are_waited_for() {
     for count in [3, 10] {
         let rig = Rig::new(count, 1);
-        (0..count).for_each(|id| rig.disk(ServerId(id)).make_syncs_take(8 * SUSPICION));
+        (0..count).for_each(|id| rig.disk(ServerId(id)).make_syncs_take(8 * SUSPECT_AFTER));
         assert!(rig.seal_on(0..count).await);
     }
 }
@@ -71,7 +71,7 @@ async fn long_syncs_on_many_servers_are_waited_for() {
 #[tokio::test(start_paused = true)]
 async fn disks_that_are_slow_one_after_another_are_waited_for_the_second_time() {
     let rig = Rig::new(100, 1);
-    (0..100).for_each(|id| rig.disk(ServerId(id)).make_syncs_take(2 * SUSPICION));
+    (0..100).for_each(|id| rig.disk(ServerId(id)).make_syncs_take(2 * SUSPECT_AFTER));
     assert!(!rig.seal_on(0..2).await);
     assert!(rig.seal_on(2..4).await);
 }
@@ -80,7 +80,7 @@ async fn disks_that_are_slow_one_after_another_are_waited_for_the_second_time() 
 async fn disks_that_all_hang_are_down_in_the_end() {
     let rig = Rig::new(10, 1);
     (0..10).for_each(|id| rig.disk(ServerId(id)).hang());
-    assert!(!rig.within(11 * SUSPICION, rig.seal_on(0..10)).await);
-    sleep(SUSPICION).await;
+    assert!(!rig.within(11 * SUSPECT_AFTER, rig.seal_on(0..10)).await);
+    sleep(SUSPECT_AFTER).await;
     assert_eq!(rig.servers.down().len(), 10);
 }

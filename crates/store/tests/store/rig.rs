@@ -17,7 +17,7 @@ use sheaf_store::{Reader, SegmentWriter, Servers, Writer};
 
 pub const STRIPE: usize = 1024;
 /// The default of `suspect_after`.
-pub const SUSPICION: Duration = Duration::from_secs(4);
+pub const SUSPECT_AFTER: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum State {
@@ -114,7 +114,8 @@ impl Rig {
             let disk = Arc::new(Disk { host: host.clone(), state, sync_takes, stripes });
             let listener = host.listen(&Address::Network(address.clone())).unwrap();
             let (there, service) = (host.clone(), disk.clone().service());
-            let serve = async move { sheaf_net::serve(&there, listener, service, SUSPICION).await };
+            let serve =
+                async move { sheaf_net::serve(&there, listener, service, SUSPECT_AFTER).await };
             serving.insert(id, host.task(serve));
             disks.push(disk);
             let (dir, failure_domain, retired) = Default::default();

@@ -47,10 +47,10 @@ impl Machine for Simulated {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        self.spawn_disk_job(DiskAccess::Other, work);
+        self.spawn_disk_work(DiskAccess::Other, work);
     }
 
-    fn spawn_disk_job(&self, access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
+    fn spawn_disk_work(&self, access: DiskAccess, work: Box<dyn FnOnce() + Send>) {
         let (world, site) = (self.world.clone(), self.process.site);
         let latency = world.sleep(world.disk_latency(site));
         self.spawn(Box::pin(async move {

@@ -14,7 +14,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use sheaf_core::codec::{Malformed, decode, encode};
 use sheaf_core::message::{Identify, Request};
 
-use crate::{Arena, Budget, Frame, Host, Link, Listener, Permit};
+use super::Link;
+use crate::{Arena, Budget, Frame, Host, Listener, Permit};
 
 /// A request that has arrived.
 ///

@@ -12,11 +12,16 @@ use sheaf_core::folder::OWN_DIR;
 
 /// Whether this process has ever found anything in Sheaf's own directory, which is never removed.
 #[derive(Default)]
-pub struct Presence(AtomicBool);
+pub struct MountCheck(AtomicBool);
 
-impl Presence {
+impl MountCheck {
     /// Passes on the `result` of a call on `path`, unless it is an absence that proves nothing.
-    pub fn vouch_for<T>(&self, root: &Path, path: &Path, result: io::Result<T>) -> io::Result<T> {
+    pub fn check_absence<T>(
+        &self,
+        root: &Path,
+        path: &Path,
+        result: io::Result<T>,
+    ) -> io::Result<T> {
         let own_dir = root.join(OWN_DIR);
         match result.as_ref().map_err(io::Error::kind) {
             Ok(_) if path.starts_with(&own_dir) => self.0.store(true, Relaxed),

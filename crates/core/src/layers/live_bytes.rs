@@ -1,7 +1,7 @@
-//! The densest band at each place of an image, whichever layer it is in.
+//! An estimate of an image's live bytes: at each place, the densest band of any layer.
 //!
-//! Folding cannot leave fewer bytes than the backbone has, so the rest count as stale. Its seams
-//! are where the image can be rewritten without leaving part of a large segment behind.
+//! Compaction cannot leave fewer bytes than that, so the rest count as stale. The boundaries of those
+//! bands are where the image can be rewritten without leaving part of a large segment behind.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,10 +10,11 @@ use crate::image::{Manifest, Slice, bands};
 use crate::range::scale;
 use crate::{ByteRange, Cluster};
 
-/// In a large image. One plot is then little work beside a full save, even for one aggregator.
-const PLOTS_AN_AGGREGATOR: u64 = 32;
-/// The most slices of the backbone in a plot, which bounds the message that grants it.
-const MAX_SLICES: usize = 24;
+/// A large image is divided into this many ranges for each aggregator. Compacting one of them then
+/// takes little time beside a full save.
+const RANGES_PER_AGGREGATOR: u64 = 32;
+/// The most spans in a range, which bounds the message that grants it.
+const MAX_SPANS: usize = 24;
 
 /// A range, with bytes spread evenly over it.
 #[derive(Clone, Copy)]
@@ -42,9 +43,9 @@ impl Span {
 }
 
 /// Sorted, disjoint spans.
-pub struct Backbone(Vec<Span>);
+pub struct LiveBytes(Vec<Span>);
 
-impl Backbone {
+impl LiveBytes {
     pub fn of(image: &Manifest) -> Self {
         let mut spans: Vec<_> =
             image.layers.iter().flat_map(|layer| bands(layer)).map(Span::of).collect();
@@ -70,23 +71,23 @@ impl Backbone {
             .sum()
     }
 
-    /// Divides it into *plots*, the units of folding: about a group each, or more in a large image.
-    pub fn plots(&self, cluster: &Cluster) -> Vec<ByteRange> {
-        let most = PLOTS_AN_AGGREGATOR * cluster.aggregators.len().max(1) as u64;
+    /// Divides the image into the ranges that are compacted as one: about a group each, or more in a large image.
+    pub fn ranges(&self, cluster: &Cluster) -> Vec<ByteRange> {
+        let most = RANGES_PER_AGGREGATOR * cluster.aggregators.len().max(1) as u64;
         let groups = self.bytes_within(ByteRange::ALL) / most / cluster.group_bytes();
         let grain = groups.max(1) * cluster.group_bytes();
-        let (mut plots, mut bytes, mut slices) = (Vec::<ByteRange>::new(), 0, 0);
+        let (mut ranges, mut bytes, mut slices) = (Vec::<ByteRange>::new(), 0, 0);
         for part in self.0.iter().flat_map(|span| divide(span, grain)) {
-            match plots.last_mut() {
-                Some(last) if bytes < grain / 2 && slices < MAX_SLICES => last.end = part.range.end,
+            match ranges.last_mut() {
+                Some(last) if bytes < grain / 2 && slices < MAX_SPANS => last.end = part.range.end,
                 _ => {
-                    plots.push(part.range);
+                    ranges.push(part.range);
                     (bytes, slices) = (0, 0);
                 }
             }
             (bytes, slices) = (bytes + part.estimated_bytes(), slices + 1);
         }
-        plots
+        ranges
     }
 }
 

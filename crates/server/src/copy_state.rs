@@ -1,0 +1,65 @@
+//! What a server keeps in memory about its [copy of the catalog](crate::catalog_copy).
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+use parking_lot::Mutex;
+use sheaf_catalog::Ledger;
+use sheaf_core::catalog_log::{History, LogPosition};
+use sheaf_core::message::server::ServerError;
+
+use crate::copy_files::CopyFiles;
+use crate::disk::Disk;
+
+pub struct CatalogCopy {
+    pub ledger: Ledger,
+    /// What is durable. Only the holder of `files` changes it.
+    pub history: Mutex<History>,
+    /// Never held while waiting for the catalog.
+    pub files: Arc<tokio::sync::Mutex<Files>>,
+    /// The number of the last update that ran to its end, and how it went. Held during an update.
+    pub last_update: Arc<tokio::sync::Mutex<(u64, Result<(), ServerError>)>>,
+    pub updates_begun: AtomicU64,
+    /// The bytes of objects that have been deleted since the server started.
+    pub deleted: AtomicU64,
+    /// Whether an update has succeeded since the server started. Read it before the position.
+    pub has_caught_up: AtomicBool,
+}
+
+pub struct Files {
+    pub files: CopyFiles,
+    /// Whether the copy on the disk is damaged, so that the next update must store a whole one.
+    pub is_damaged: bool,
+    /// How often a recovery or a verification has asked about the copy.
+    pub reads: u64,
+}
+
+impl CatalogCopy {
+    /// Reads the copy that an earlier process left. Blocks.
+    pub fn open(disk: &dyn Disk, ledger: Ledger) -> io::Result<Self> {
+        let (files, catalog) = CopyFiles::open(disk)?;
+        let files = Files { files, is_damaged: false, reads: 0 };
+        Ok(Self {
+            ledger,
+            history: Mutex::new(catalog.history),
+            files: Arc::new(files.into()),
+            last_update: Arc::new((0, Ok(())).into()),
+            updates_begun: AtomicU64::new(0),
+            deleted: AtomicU64::new(0),
+            has_caught_up: AtomicBool::new(false),
+        })
+    }
+
+    pub fn note_deleted(&self, bytes: u64) {
+        self.deleted.fetch_add(bytes, SeqCst);
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(SeqCst)
+    }
+
+    pub fn position(&self) -> LogPosition {
+        self.history.lock().position()
+    }
+}

@@ -1,0 +1,30 @@
+//! Errors of the disk, and what clients are told of them.
+
+use std::io;
+
+use sheaf_core::message::server::ServerError;
+use sheaf_net::is_full;
+
+/// The error for bytes that are not what was written.
+pub fn damage(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
+
+/// What a client is told of the disk's error.
+pub fn server_error(error: &io::Error) -> ServerError {
+    match error.kind() {
+        _ if is_full(error) => ServerError::NoSpace,
+        io::ErrorKind::NotFound => ServerError::Missing,
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof => ServerError::Damaged,
+        _ => ServerError::Failed(format!("the disk failed: {error}")),
+    }
+}
+
+/// Turns the error for a missing file into `None`. Unlike [`sheaf_net::if_present`], this does not
+/// take a stale NFS handle for absence, because a server must not mistake that for an empty disk.
+pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
