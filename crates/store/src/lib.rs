@@ -13,6 +13,8 @@ mod folder;
 mod image;
 mod recently_used;
 mod servers;
+#[cfg(test)]
+mod testing;
 
 pub use backend::{SegmentReader, SegmentWriter, used_by};
 pub use folder::Folder;

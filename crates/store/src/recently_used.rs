@@ -38,3 +38,21 @@ impl<T: Clone> RecentlyUsed<T> {
         cell
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::object;
+
+    #[tokio::test]
+    async fn the_value_that_was_used_longest_ago_is_opened_again_and_so_is_a_failed_one() {
+        let cache = RecentlyUsed::new(2);
+        let get = async |serial, opened: Result<u32, ()>| {
+            cache.get_or_open(object(serial), async || opened).await
+        };
+        assert_eq!([get(1, Err(())).await, get(1, Ok(10)).await], [Err(()), Ok(10)]);
+        assert_eq!([get(2, Ok(20)).await, get(1, Ok(11)).await], [Ok(20), Ok(10)]);
+        assert_eq!(get(3, Ok(30)).await, Ok(30));
+        assert_eq!([get(1, Ok(12)).await, get(2, Ok(21)).await], [Ok(10), Ok(21)]);
+    }
+}

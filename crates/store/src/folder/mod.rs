@@ -11,6 +11,8 @@
 mod description;
 mod flat;
 mod reader;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -4,6 +4,8 @@
 //! So nothing is built that grows with the number of pieces.
 
 mod runs;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::pin::pin;

@@ -185,6 +185,17 @@ mod tests {
         }
     }
 
+    #[test]
+    fn every_byte_but_zero_has_an_inverse() {
+        assert!((1..=255).all(|byte| multiply(byte, power(byte, 254)) == 1));
+    }
+
+    #[test]
+    fn a_group_of_one_stripe_is_a_mirror() {
+        let group = Shape { width: 1, parity: 2, length: 4 }.complete(vec![Bytes::from("abc")]);
+        assert!(group[1..].iter().all(|parity| parity.bytes == "abc\0"));
+    }
+
     proptest! {
         #[test]
         fn any_range_of_any_stripe_is_rebuilt_from_any_others(

@@ -244,3 +244,17 @@ impl SegmentReader for Reader {
         self.traffic.load(Relaxed)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_is_cut_at_the_ends_of_stripes_and_of_the_data() {
+        let group = Group { length: 25, stripe_length: 10, stripes: Vec::new() };
+        let expected = [(0, 9, 10), (1, 0, 10), (2, 0, 5)];
+        let expected = expected.map(|(stripe, start, end)| (stripe, ByteRange::new(start, end)));
+        assert_eq!(data_ranges(&group, ByteRange::new(9, 99)), expected);
+        assert_eq!(data_ranges(&group, ByteRange::new(10, 20)), expected[1..2]);
+    }
+}

@@ -62,3 +62,47 @@ impl Stalls {
         stalling.len() > smallest_group || working.len() < smallest_group
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use sheaf_core::cluster::ServerConfig;
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Servers with one parity stripe, of which the first `stalled` report a stall of 5 s.
+    fn stalls(servers: u16, per_domain: u16, stalled: u16) -> Stalls {
+        let server = |id| ServerConfig {
+            id: ServerId(id),
+            address: String::new(),
+            dir: Default::default(),
+            failure_domain: Some(format!("rack{}", id / per_domain)),
+            retired: false,
+        };
+        let servers = (0..servers).map(server).collect();
+        let mut stalls = Stalls::new(&Arc::new(Cluster { servers, ..Cluster::default() }));
+        (0..stalled).for_each(|id| stalls.report(ServerId(id), 5 * SECOND, Duration::ZERO));
+        stalls
+    }
+
+    #[test]
+    fn a_few_stalled_disks_are_hung_and_many_are_waited_for() {
+        let is_hung = |stalls: Stalls| stalls.is_hung(ServerId(0), Duration::ZERO);
+        assert!(is_hung(stalls(10, 1, 2)));
+        assert!(!is_hung(stalls(10, 1, 3)));
+        assert!(is_hung(stalls(12, 3, 3)), "they are all in one failure domain");
+        assert!(!is_hung(stalls(2, 1, 1)), "the other server cannot hold a group alone");
+    }
+
+    #[test]
+    fn a_shared_stall_excuses_a_disk_only_for_a_while() {
+        let mut stalls = stalls(10, 1, 5);
+        stalls.report(ServerId(1), 40 * SECOND, Duration::ZERO);
+        assert!(stalls.is_hung(ServerId(1), Duration::ZERO));
+        assert!(!stalls.is_hung(ServerId(0), 20 * SECOND));
+        assert!(stalls.is_hung(ServerId(0), 21 * SECOND));
+        stalls.report(ServerId(0), Duration::ZERO, 21 * SECOND);
+        assert!(!stalls.is_hung(ServerId(0), 21 * SECOND));
+    }
+}

@@ -1,0 +1,74 @@
+//! Fixtures for this crate's tests: a real folder that is removed afterwards.
+
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use sheaf_core::codec::scramble;
+use sheaf_core::extents::Extents;
+use sheaf_core::folder::{DATA_DIR, FolderOptions, object_path};
+use sheaf_core::image::Entry;
+use sheaf_core::{AttemptId, ByteRange, Call, Epoch, ObjectId, RunId};
+use sheaf_net::os::{Location, Runtime, Site};
+use tempfile::TempDir;
+
+use crate::{Folder, SegmentWriter};
+
+/// With this stripe, a checksum covers 64 bytes.
+pub const STRIPE: u64 = 1024;
+
+pub struct TempFolder {
+    pub folder: Folder,
+    runtime: Runtime,
+    dir: TempDir,
+}
+
+impl TempFolder {
+    /// A folder in which the attempts of calls 1 and 2 have begun.
+    pub fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        std::fs::create_dir_all(dir.path().join(DATA_DIR)).unwrap();
+        let site = Site::open(&Location::Folder(dir.path().into(), FolderOptions::default()));
+        let runtime = Runtime::new(&site.unwrap(), 1).unwrap();
+        let folder = Folder::of(&runtime.host(), STRIPE).unwrap();
+        (1..=2).for_each(|call| runtime.block_on(folder.begin(attempt(call))).unwrap());
+        Self { folder, runtime, dir }
+    }
+
+    pub fn run<T>(&self, test: impl Future<Output = T>) -> T {
+        self.runtime.block_on(test)
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn path_of(&self, object: ObjectId) -> PathBuf {
+        self.path(&object_path(object))
+    }
+}
+
+pub fn attempt(call: u64) -> AttemptId {
+    AttemptId { run: RunId(1), call: Call(call) }
+}
+
+/// An object of the first attempt.
+pub fn object(serial: u32) -> ObjectId {
+    ObjectId { attempt: attempt(1), epoch: Epoch(1), serial }
+}
+
+/// Extents from their offsets and lengths.
+pub fn extents(ranges: &[(u64, u64)]) -> Extents {
+    ranges.iter().map(|(offset, length)| ByteRange::at(*offset, *length)).collect()
+}
+
+/// The bytes that some `version` of a file has in `extents`, back to back. None of them is zero.
+pub fn content(version: u64, extents: &Extents) -> Bytes {
+    let offsets = extents.iter().flat_map(|range| range.start..range.end);
+    offsets.map(|offset| scramble(version << 32 | offset) as u8 | 1).collect()
+}
+
+/// Stores the [`content`] of one window.
+pub async fn put_window(writer: &dyn SegmentWriter, version: u64, extents: Extents) -> Entry {
+    let data = writer.put_window(&extents, content(version, &extents)).await.unwrap();
+    Entry { extents, data }
+}
