@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use sheaf_core::AttemptId;
 use sheaf_core::message::Renew;
+use sheaf_core::{AttemptId, timeouts};
 
 use crate::Context;
 use crate::tree::{JobTree, Proxy};
@@ -29,13 +29,15 @@ impl Context {
         tree: Option<&dyn JobTree>,
     ) -> Infallible {
         loop {
-            self.host.sleep(every / 2).await;
-            if let Some(Ok(_)) = self.host.timeout(every / 2, self.ledger.peek_loss(id.run)).await {
+            let check = timeouts::proxy_check(every);
+            self.host.sleep(check).await;
+            if let Some(Ok(_)) = self.host.timeout(check, self.ledger.peek_loss(id.run)).await {
                 continue;
             }
             let leaders = tree.map(|tree| tree.renewers(id)).unwrap_or_default();
             let proxies = self.some_of(leaders).chain(self.some_of(self.renewing_servers(id)));
-            self.host.timeout(every * 2, self.ask_in_turn(proxies.collect(), every / 16)).await;
+            let round = self.ask_in_turn(proxies.collect(), timeouts::proxy_head_start(every));
+            self.host.timeout(timeouts::proxy_round(every), round).await;
         }
     }
 

@@ -16,6 +16,22 @@ pub fn lease_renewal(cluster: &Cluster, silence: Duration) -> Duration {
     (lease(silence) / 6).min(suspect_after(cluster))
 }
 
+/// A coordinator asks the catalog a question this often, and waits this long for the answer. Without
+/// one it has other processes renew its lease, which it would otherwise do every `renewal`.
+pub fn proxy_check(renewal: Duration) -> Duration {
+    renewal / 2
+}
+
+/// How long one round of asking those proxies may take. The next round asks others.
+pub fn proxy_round(renewal: Duration) -> Duration {
+    renewal * 2
+}
+
+/// How long one proxy has before the next is asked as well. Sixteen are asked within one `renewal`.
+pub fn proxy_head_start(renewal: Duration) -> Duration {
+    renewal / 16
+}
+
 /// How long nothing may work before an attempt is refused with `status`. A job must survive a cut
 /// of up to `silence`, and after the cut has ended a dial that began during it may still fail.
 /// Lack of space is no cut, so it only has to outlast a round of reclaiming.

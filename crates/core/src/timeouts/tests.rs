@@ -30,6 +30,8 @@ fn a_lease_outlasts_its_renewals() {
     for_all_settings(|cluster, silence| {
         let (lease, renewal) = (lease(silence), lease_renewal(cluster, silence));
         shorter(renewal * 5, lease, "a few failed renewals end an attempt");
+        let by_proxy = proxy_check(renewal) * 2 + proxy_round(renewal);
+        shorter(renewal + by_proxy, lease, "the lease lapses before a proxy has renewed it");
         shorter(silence + renewal, lease, "a pause that a job must survive ends its attempt");
         shorter(job_link_silence(silence), lease, "maintenance gives up before the ranks do");
         shorter(owner_renewal(cluster) * 2, owner_takeover(cluster), "one failure loses ownership");
