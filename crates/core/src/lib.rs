@@ -33,6 +33,7 @@ pub mod table;
 #[cfg(test)]
 mod testing;
 pub mod timeouts;
+pub mod tree;
 pub mod window;
 
 pub use cluster::Cluster;

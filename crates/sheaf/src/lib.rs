@@ -33,6 +33,7 @@ mod loan;
 mod log;
 mod member;
 mod memory;
+mod permits;
 mod settings;
 mod view;
 

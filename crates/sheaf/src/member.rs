@@ -9,11 +9,11 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use sheaf_coordinator::Context;
 use sheaf_core::message::job::{Arrive, Describe, Enter, Greet, Leave, Welcome};
-use sheaf_core::records::RunOutcomes;
 use sheaf_core::summary::{CallSummary, Intent, SummaryResult};
 use sheaf_core::table::{BadPiece, Overlaps, Table};
+use sheaf_core::tree::{RankAction, RankEvent, RankProtocol};
 use sheaf_core::{
-    AttemptId, Call, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status, timeouts,
+    AttemptId, MAX_FILE_SIZE, Outcome, Piece, Rank, RunId, SheafError, Status, timeouts,
 };
 use sheaf_net::{Address, Backoff, InjectedBug, JoinHandle, Link, LinkError, Service, Step};
 use xxhash_rust::xxh3::xxh3_128;
@@ -36,13 +36,10 @@ pub struct Member {
     context: Context,
     rank: Rank,
     run: RunId,
-    /// The next call.
-    call: Call,
+    protocol: RankProtocol,
     link: Link,
     lender: Arc<Lender>,
     layout: Option<Layout>,
-    /// What the catalog said, once the run is lost.
-    fate: RunOutcomes,
     /// The node's leader, if it runs in this process.
     leader: Option<JoinHandle<()>>,
 }
@@ -66,8 +63,8 @@ impl Member {
             context.ledger.run_in_memory(&settings.job, run, refusal).await;
         }
         let Settings { rank, size, .. } = *settings;
-        let (call, layout, fate) = Default::default();
-        let mut member = Self { context, rank, run, call, link, lender, layout, fate, leader };
+        let (protocol, layout) = Default::default();
+        let mut member = Self { context, rank, run, protocol, link, lender, layout, leader };
         let arrival = Arrive { rank, ticket: member.context.host.random(), size, node_ranks: 1 };
         let joined = match member.link.call(&arrival).await {
             Ok(false) => {
@@ -88,7 +85,7 @@ impl Member {
 
     /// The attempt that the next call will be.
     pub fn next_attempt(&self) -> AttemptId {
-        AttemptId { run: self.run, call: self.call }
+        AttemptId { run: self.run, call: self.protocol.next_call() }
     }
 
     /// Makes a collective call, with `pieces` that lie back to back in `memory`.
@@ -186,28 +183,30 @@ impl Member {
     }
 
     /// Enters the next call, and waits for its outcome. Joining is the call without a summary.
-    async fn enter(&mut self, summary: Option<SummaryResult>) -> Outcome {
-        let (host, call) = (&self.context.host, self.call);
-        self.call.0 += 1;
+    async fn enter(&mut self, mut summary: Option<SummaryResult>) -> Outcome {
+        let (host, mut action) = (&self.context.host, self.protocol.enter());
         host.step(Step::RankEntering).await;
         loop {
-            if let Some(outcome) = self.fate.outcome(call) {
-                return outcome;
-            }
-            let error = match self.link.call(&Enter { call, summary: summary.clone() }).await {
-                Ok(Err(lost)) if lost.status == Status::PeerLost => {
-                    self.fate.give_up(&lost.message);
-                    continue;
+            let event = match action {
+                RankAction::Return(outcome) => return outcome,
+                RankAction::AskLeader(call) => {
+                    let answer = self.link.call(&Enter { call, summary: summary.take() }).await;
+                    let lost =
+                        |error| format!("rank {} lost its node's leader: {error}", self.rank);
+                    answer
+                        .map_err(lost)
+                        .map_or_else(RankEvent::LeaderLost, RankEvent::LeaderAnswered)
                 }
-                Ok(outcome) => return outcome,
-                Err(error) => error,
+                RankAction::GiveUp(_, reason) if host.has_bug(InjectedBug::RankGuesses) => {
+                    return Err(Status::PeerLost.because(reason));
+                }
+                RankAction::GiveUp(call, reason) => {
+                    self.link.close();
+                    let id = AttemptId { run: self.run, call };
+                    RankEvent::CatalogAnswered(self.context.give_up(id, &reason).await)
+                }
             };
-            let reason = format!("rank {} lost its node's leader: {error}", self.rank);
-            if host.has_bug(InjectedBug::RankGuesses) {
-                return Err(Status::PeerLost.because(reason));
-            }
-            self.link.close();
-            self.fate = self.context.give_up(AttemptId { run: self.run, call }, &reason).await;
+            action = self.protocol.handle(event)?;
         }
     }
 

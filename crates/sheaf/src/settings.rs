@@ -53,11 +53,6 @@ impl Settings {
         timeouts::job_link_silence(self.silence)
     }
 
-    /// How long a link between leaders may hear nothing, or a dial may take, before another is tried.
-    pub(crate) fn redial_after(&self) -> Duration {
-        timeouts::leader_redial(self.silence)
-    }
-
     /// The settings of one rank on this machine, with the default times.
     pub fn new(location: impl Into<Location>, job: &str, rank: Rank, size: u32) -> Self {
         let host_name = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();

@@ -13,7 +13,6 @@ mod batch;
 mod cache;
 mod direct;
 mod launch;
-pub(crate) mod permits;
 mod stream;
 
 use std::collections::VecDeque;
@@ -43,10 +42,10 @@ pub use self::batch::SpanBatch;
 use self::cache::Cache;
 pub use self::direct::DirectReader;
 use self::launch::Launch;
-use self::permits::TransferPermits;
-pub use self::permits::{PermitHolder, TransferPermit};
 use self::stream::Stream;
 use crate::exiting::{block_on, on_a_live_thread};
+use crate::permits::TransferPermits;
+pub use crate::permits::{PermitHolder, TransferPermit};
 use crate::{
     CallArguments, Checkpoint, Member, Outcome, Piece, Rank, RankMemory, Settings, SheafError,
 };
@@ -87,7 +86,7 @@ impl Session {
         let name = xxh3_128(&encode(&(site.scope(), run, &settings.node)));
         let (host, patience) =
             (context.host.clone(), timeouts::memory_holder_answer(&site.cluster));
-        let places = TransferPermits { host, name, patience, calls: Arc::default() };
+        let places = TransferPermits::new(host, name, patience);
         let settings = Settings { memory_group: Some(!name), ..settings };
         let (allowance, launch) = (Allowance::from_env(), Launch::from_env());
         let cache = Arc::new(Cache::new(allowance.window));

@@ -1,282 +1,192 @@
-//! A leader's life: call after call, until its ranks leave or the run is lost.
-//!
-//! A leader enters a call at its parent once all its children have entered it, and gives them
-//! whatever outcome comes back. Between calls nobody is watched, and a lost neighbour is only noted.
-//! During one, a lost neighbour or a late child makes the leader give up *at the catalog*, and what
-//! it learns there, which may well be that the call succeeded, spreads through the tree.
+//! Carrying out the actions of the [`LeaderProtocol`](sheaf_core::tree::LeaderProtocol), and turning
+//! its messages into events. The rules themselves are all in that state machine.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{BoxFuture, Fuse, join_all};
+use futures::lock::Mutex;
 use sheaf_coordinator::{Context, Coordinator};
-use sheaf_core::message::job::{CallStarted, EdgeId, Enter, Leave, RunLost, TreePosition};
+use sheaf_core::message::Request;
+use sheaf_core::message::job::{CallStarted, Enter, Leave, RunLost};
+use sheaf_core::records::RunOutcomes;
 use sheaf_core::summary::SummaryResult;
-use sheaf_core::{AttemptId, Call, NodeId, Outcome, Report, RunId, Status, timeouts};
+use sheaf_core::tree::{LeaderAction, LeaderEvent, SignOff, describe_late};
+use sheaf_core::{AttemptId, Call, Outcome, Report, RunId, timeouts};
 use sheaf_net::{Incoming, Link, Step};
 
-use super::neighbour::{Lost, Neighbour};
-use super::{Child, Leader, Presence, State, Subtree, unless_breached};
+use super::neighbour::{Neighbour, or_wait_forever};
+use super::state::{Leader, LeaderState};
 
-/// The most late ranks or nodes that a message names.
-const MAX_NAMED: usize = 4;
-/// Mapping an aggregator's buffers again takes some tens of milliseconds, which is little after
-/// a rest of this length.
+/// After this long without a call, the node's aggregator gives its buffers back to the kernel.
+/// Mapping them again takes some tens of milliseconds, which is little after such a pause.
 const KEEP_BUFFERS: Duration = Duration::from_secs(5);
 
-impl State {
-    /// Why the call in progress cannot be completed. Between calls a breach harms nobody.
-    fn breach_in_a_call(&self) -> Option<String> {
-        self.breach.clone().filter(|_| self.stirred >= self.call)
-    }
+/// The root has a coordinator from the end of joining until the run is lost.
+type CoordinatorSlot = Mutex<Option<Coordinator>>;
 
-    /// Takes the outcome of `call` from above, unless the run has been lost meanwhile.
-    fn conclude(&mut self, call: Call, outcome: Outcome) {
-        match outcome {
-            Err(lost) if lost.status == Status::PeerLost => self.fate.give_up(&lost.message),
-            _ if self.fate.lost.is_some() => {}
-            outcome => (self.fate.decided, self.call) = (Some((call, outcome)), Call(call.0 + 1)),
-        }
-    }
+/// An action that is being carried out. Replacing it abandons the action.
+type Running<'a> = Fuse<BoxFuture<'a, ()>>;
 
-    fn yet_to_enter(&self, call: Call) -> impl Iterator<Item = &Child> {
-        self.children.iter().filter(move |child| child.entered < call)
-    }
-
-    /// The names of those who are keeping `call` waiting.
-    fn latecomers(&self, call: Call) -> Vec<String> {
-        match &self.roll {
-            Some(roll) if call == Call(0) => roll.absentees(),
-            _ => self.yet_to_enter(call).map(|child| child.name.clone()).collect(),
-        }
-    }
+fn running<'a>(action: impl Future<Output = ()> + Send + 'a) -> Running<'a> {
+    action.boxed().fuse()
 }
 
 impl Leader {
-    pub(super) async fn lead(self: &Arc<Self>) {
-        let seated = self.find_seat().await;
-        let node = |seat: &Option<TreePosition>| seat.as_ref().map_or(NodeId(0), |seat| seat.node);
-        let seat = seated.as_ref().map(|(run, seat)| (*run, node(seat))).map_err(Clone::clone);
-        self.state.update(|state| state.seat = Some(seat));
-        let Ok((run, seat)) = seated else { return self.all_gone().await };
-        let signed_off = self.all_gone().then(|()| self.sign_off(run));
-        tokio::select! {
-            biased;
-            () = signed_off => {}
-            never = self.take_part(run, seat) => match never {},
-            never = self.keep_children(run) => match never {},
-            never = self.watch_neighbours(run) => match never {},
-        }
-    }
-
-    async fn all_gone(&self) {
-        let is_gone = |child: &Child| child.presence != Presence::Here;
-        self.state
-            .wait_until(|state| !state.children.is_empty() && state.children.iter().all(is_gone))
-            .await;
-    }
-
-    /// If every rank of the job has left in good order, nobody can ask for an outcome again.
-    async fn sign_off(&self, run: RunId) {
-        let (in_good_order, parent, is_root) = self.state.read(|state| {
-            let all_left = state.children.iter().all(|child| child.presence == Presence::Left);
-            (state.call > Call(0) && all_left, state.parent.clone(), state.roll.is_some())
-        });
-        self.withdraw_job_file().await;
-        self.context.finish_reclaiming().await;
-        match parent {
-            _ if !in_good_order => {}
-            Some(parent) => _ = parent.call(&Leave).await,
-            None if is_root => _ = self.context.ledger.forget_run(&self.settings.job, run).await,
-            None => {}
-        }
-    }
-
-    /// Conducts calls until the run is lost, and then passes that on to the leaders next to it.
-    async fn take_part(self: &Arc<Self>, run: RunId, seat: Option<TreePosition>) -> Infallible {
-        let is_lost = |state: &State| state.fate.lost.is_some();
-        let until_lost = async {
-            let mut coordinator = None;
-            let reason = tokio::select! {
+    /// Carries out the protocol's actions, and returns once the leader has signed off.
+    pub(super) async fn follow_protocol(&self, run: RunId) {
+        let (coordinator, id) = (&CoordinatorSlot::default(), |call| AttemptId { run, call });
+        // At most one action of each kind runs at a time.
+        let [mut stopping, mut request, mut timer] = std::array::from_fn(|_| Running::terminated());
+        loop {
+            let action = tokio::select! {
                 biased;
-                reason = self.conduct_calls(run, seat.is_none(), &mut coordinator) => reason,
-                reason = self.state.wait_for(|state| state.breach_in_a_call()) => reason,
+                () = &mut stopping => return,
+                () = &mut request => continue,
+                () = &mut timer => continue,
+                action = self.state.wait_for(|state| state.protocol.next_action()) => action,
             };
-            let call = self.state.read(|state| state.call);
-            let is_undecided = coordinator.is_some_and(|own| !own.has_proposed(call));
-            self.give_up(AttemptId { run, call }, is_undecided, &reason).await;
-        };
-        let mourn = async {
-            tokio::select! {
-                biased;
-                () = self.state.wait_until(is_lost) => {}
-                () = until_lost => {}
+            match action {
+                LeaderAction::AwaitCall => timer = running(self.release_idle_buffers()),
+                LeaderAction::AnnounceCall(call) => timer = running(self.announce_call(call)),
+                LeaderAction::EnterAtParent(call, summary) => {
+                    request = running(self.enter_at_parent(call, summary));
+                }
+                LeaderAction::Decide(call, summary) => {
+                    request = running(self.decide(id(call), summary, coordinator));
+                }
+                LeaderAction::GiveUp(call, reason) => {
+                    request = running(self.give_up(id(call), reason, coordinator));
+                    timer = Running::terminated();
+                }
+                LeaderAction::SpreadLoss(outcomes) => {
+                    request = running(self.spread_loss(outcomes, coordinator));
+                    timer = Running::terminated();
+                }
+                LeaderAction::Stop(how) => stopping = running(self.sign_off(run, how)),
             }
-            let (fate, leaders) =
-                self.state.read(|state| (RunLost(state.fate.clone()), state.leaders()));
-            join_all(leaders.iter().map(|leader| leader.call(&fate))).await;
-        };
-        tokio::join!(biased; self.keep_parent(run, seat.as_ref()), mourn);
-        std::future::pending().await
-    }
-
-    /// Attaches to the parent, if there is one, and notes a breach when it is lost.
-    async fn keep_parent(self: &Arc<Self>, run: RunId, seat: Option<&TreePosition>) {
-        let Some(seat) = seat else { return };
-        let parent = Neighbour::new(EdgeId(self.context.host.random()), seat.parent.clone());
-        self.state.update(|state| state.parent = Some(parent.clone()));
-        let Lost(why) = self.keep_connected(run, &parent).await;
-        let breach = format!("node {} lost the leader above it: {why}", self.node.name);
-        self.state.update(|state| _ = state.breach.get_or_insert(breach));
-    }
-
-    /// Declares the run lost in the catalog, and takes on what that says of its calls. Only the root
-    /// can know that the call `is_undecided`.
-    async fn give_up(&self, id: AttemptId, is_undecided: bool, reason: &str) {
-        // If this node cannot reach the catalog, others may: losing this one sends them to try.
-        let pass_it_on = async {
-            self.context.host.sleep(timeouts::record_loss_alone(&self.context.cluster)).await;
-            self.state.read(State::leaders).iter().for_each(|one| one.lose(reason.to_owned()));
-            std::future::pending::<Infallible>().await
-        };
-        let known = self.state.read(|state| state.fate.clone());
-        let ask = async {
-            match is_undecided {
-                true => self.context.end_run(id, &known, reason).await,
-                false => self.context.give_up(id, reason).await,
-            }
-        };
-        tokio::select! {
-            biased;
-            fate = ask => self.state.update(|state| state.fate = fate),
-            never = pass_it_on => match never {},
         }
     }
 
-    /// Ends only with a reason to give up.
-    async fn conduct_calls(
-        &self,
-        run: RunId,
-        is_root: bool,
-        coordinator: &mut Option<Coordinator>,
-    ) -> String {
-        for call in (0..).map(Call) {
-            self.rest_until(call).await;
-            let id = AttemptId { run, call };
-            let outcome = tokio::select! {
-                biased;
-                outcome = self.conduct(id, is_root, coordinator) => outcome,
-                reason = self.keep_watch(call) => return reason,
-            };
-            self.context.host.step(Step::LeaderAnnouncing).await;
-            self.state.update(|state| state.conclude(call, outcome));
-        }
-        unreachable!("a run makes fewer than 2^64 calls")
-    }
-
-    /// Waits until some rank enters `call`. If that takes long, the node's aggregator gives its
-    /// buffers back to the kernel.
-    async fn rest_until(&self, call: Call) {
+    async fn release_idle_buffers(&self) {
         let Context { host, cluster, .. } = &self.context;
-        let entered = || self.state.wait_until(move |state| state.stirred >= call);
-        if cluster.aggregators.is_empty() && host.timeout(KEEP_BUFFERS, entered()).await.is_none() {
+        if cluster.aggregators.is_empty() {
+            host.sleep(KEEP_BUFFERS).await;
             sheaf_net::release_buffers();
             self.arenas.release();
         }
-        entered().await;
     }
 
-    /// Once all below have entered a call: enters it at the parent or, as the root, decides it.
-    async fn conduct(
-        &self,
-        id: AttemptId,
-        is_root: bool,
-        coordinator: &mut Option<Coordinator>,
-    ) -> Outcome {
-        let summary = self.gather(id.call).await;
-        if !is_root {
-            let parent = self.state.wait_for(|state| state.parent.clone()).await;
-            return unless_breached(parent.call(&Enter { call: id.call, summary }).await).await;
+    /// Tells the neighbours that `call` has started, and times the children's lateness. For as long
+    /// as this runs, the node's ranks are pinged, so that the link to a silent one closes.
+    async fn announce_call(&self, call: Call) {
+        let (Context { host, cluster, .. }, lateness) = (&self.context, self.settings.lateness);
+        let _pinging: Vec<_> =
+            self.state.read(|state| state.ranks.values().map(Link::keep_alive).collect());
+        tokio::join!(biased; self.tell_neighbours(CallStarted(call)), host.sleep(lateness));
+        if self.state.read(|state| state.protocol.defers_lateness(call)) {
+            host.sleep(timeouts::late_leader_delay(cluster)).await;
         }
-        if let (Some(coordinator), Some(summary)) = (coordinator.as_mut(), summary) {
-            return coordinator.run_call(id, summary, self).await;
-        }
-        let joined = self.call_the_roll(id.run).await.map(|nodes| {
-            let crate::Settings { silence, domains, .. } = self.settings;
-            *coordinator = Some(Coordinator::new(self.context.clone(), nodes, silence, domains));
-            Report::default()
+        // In joining, the late ranks are nobody's children yet, and only the root knows of them.
+        let missing = self.state.read(|state| state.arrivals.as_ref().map(|it| it.missing_ranks()));
+        self.report(match missing.and_then(|names| describe_late(&names, lateness)) {
+            Some(late) => LeaderEvent::CannotContinue(late + &self.advice()),
+            None => LeaderEvent::LatenessExpired(call, lateness),
         });
-        self.context.ledger.decide(id, joined).await
+        std::future::pending().await
     }
 
-    /// What all the children ask for, once they have all entered `call`.
-    async fn gather(&self, call: Call) -> Option<SummaryResult> {
-        let all_entered = |state: &State| state.yet_to_enter(call).next().is_none();
-        self.state.wait_for(|state| all_entered(state).then(|| state.summary.take())).await
+    async fn enter_at_parent(&self, call: Call, summary: Option<SummaryResult>) {
+        let parent = self.state.wait_for(|state| state.parent.clone()).await;
+        let outcome = or_wait_forever(parent.call(&Enter { call, summary }).await).await;
+        self.report_outcome(call, outcome).await;
     }
 
-    /// Wakes the rest of the tree, and listens for its ranks' silence. Ends if a rank is too late.
-    async fn keep_watch(&self, call: Call) -> String {
-        let vigils = |state: &State| state.ranks.values().map(Link::keep_alive).collect::<Vec<_>>();
-        let (_vigils, leaders) = (self.state.read(vigils), self.state.read(State::leaders));
-        let (lateness, stir) = (self.settings.lateness, CallStarted(call));
-        let stirred = join_all(leaders.iter().map(|leader| leader.call(&stir)));
-        tokio::join!(biased; stirred, self.context.host.sleep(lateness));
-        let is_leader = |child: &Child| child.subtree.leader().is_some();
-        if self.state.read(|state| state.yet_to_enter(call).all(is_leader)) {
-            self.context.host.sleep(timeouts::late_leader_delay(&self.context.cluster)).await;
-        }
-        let late = self.state.read(|state| state.latecomers(call));
-        let names = match late.split_at(late.len().min(MAX_NAMED)) {
-            ([], _) => std::future::pending().await,
-            (all, []) => all.join(", "),
-            (some, rest) => format!("{} and {} more", some.join(", "), rest.len()),
+    async fn decide(&self, id: AttemptId, summary: Option<SummaryResult>, slot: &CoordinatorSlot) {
+        let mut slot = slot.lock().await;
+        let outcome = if let (Some(coordinator), Some(summary)) = (slot.as_mut(), summary) {
+            coordinator.run_call(id, summary, self).await
+        } else {
+            let joined = self.wait_for_all_ranks(id.run).await.map(|nodes| {
+                let (silence, domains) = (self.settings.silence, self.settings.domains);
+                *slot = Some(Coordinator::new(self.context.clone(), nodes, silence, domains));
+                Report::default()
+            });
+            self.context.ledger.decide(id, joined).await
         };
-        let advice = if call == Call(0) { self.advice() } else { String::new() };
-        format!("{names} did not arrive within {lateness:?}{advice}")
+        self.report_outcome(id.call, outcome).await;
     }
 
-    pub(super) async fn enter(
-        self: Arc<Self>,
-        Incoming { request, link, .. }: Incoming<Enter>,
-    ) -> Outcome {
-        let Enter { call, summary } = request;
-        self.state.update(|state| {
-            let is_current = call == state.call;
-            let Some(child) = state.child(&link).filter(|child| is_current && child.entered < call)
-            else {
-                return;
-            };
-            child.entered = call;
-            state.stirred = state.stirred.max(call);
-            state.summary =
-                state.summary.take().into_iter().chain(summary).reduce(|a, b| a?.merge(b?));
-        });
-        self.state.wait_for(|state| state.fate.outcome(call)).await
+    async fn report_outcome(&self, call: Call, outcome: Outcome) {
+        self.context.host.step(Step::LeaderAnnouncing).await;
+        self.report(LeaderEvent::Decided(call, outcome));
     }
 
-    pub(super) async fn stir(
-        self: Arc<Self>,
-        Incoming { request: CallStarted(call), .. }: Incoming<CallStarted>,
-    ) {
-        self.state.update(|state| state.stirred = state.stirred.max(call));
-    }
-
-    pub(super) async fn mourn(
-        self: Arc<Self>,
-        Incoming { request: RunLost(fate), .. }: Incoming<RunLost>,
-    ) {
-        self.state.update(|state| {
-            if state.fate.lost.is_none() {
-                state.fate = fate;
+    async fn give_up(&self, id: AttemptId, reason: String, slot: &CoordinatorSlot) {
+        let Context { host, cluster, .. } = &self.context;
+        // If the root's coordinator has proposed no outcome, no catalog can have one for this call.
+        let is_undecided = slot.lock().await.take().is_some_and(|it| !it.has_proposed(id.call));
+        let known = self.state.read(|state| state.protocol.outcomes().clone());
+        let ask_catalog = async {
+            match is_undecided {
+                true => self.context.end_run(id, &known, &reason).await,
+                false => self.context.give_up(id, &reason).await,
             }
-        });
+        };
+        // Other nodes may reach a catalog that this one cannot. Dropping them makes them try.
+        let drop_neighbours = async {
+            host.sleep(timeouts::record_loss_alone(cluster)).await;
+            let neighbours = self.state.read(LeaderState::neighbours);
+            neighbours.iter().for_each(|neighbour| neighbour.lose(reason.clone()));
+            std::future::pending::<Infallible>().await
+        };
+        tokio::select! {
+            biased;
+            outcomes = ask_catalog => self.report(LeaderEvent::CatalogAnswered(outcomes)),
+            never = drop_neighbours => match never {},
+        }
     }
 
-    pub(super) async fn leave(self: Arc<Self>, Incoming { link, .. }: Incoming<Leave>) {
-        let is_it = |child: &Subtree| child.owns(&link);
-        self.state.update(|state| state.part_from(is_it, Presence::Left, "has left the job"));
+    async fn spread_loss(&self, outcomes: RunOutcomes, slot: &CoordinatorSlot) {
+        *slot.lock().await = None;
+        self.tell_neighbours(RunLost(outcomes)).await;
+    }
+
+    /// Returns when each neighbour has answered or is lost.
+    async fn tell_neighbours(&self, message: impl Request) {
+        let neighbours: Vec<Neighbour> = self.state.read(LeaderState::neighbours);
+        join_all(neighbours.iter().map(|neighbour| neighbour.call(&message))).await;
+    }
+
+    async fn sign_off(&self, run: RunId, how: SignOff) {
+        self.withdraw_job_file().await;
+        self.context.finish_reclaiming().await;
+        match (how, self.state.read(|state| state.parent.clone())) {
+            (SignOff::TellParent, Some(parent)) => _ = parent.call(&Leave).await,
+            (SignOff::ForgetRun, _) => {
+                _ = self.context.ledger.forget_run(&self.settings.job, run).await;
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) async fn on_enter(self: Arc<Self>, incoming: Incoming<Enter>) -> Outcome {
+        let Enter { call, summary } = incoming.request;
+        self.report_for(&incoming.link, |child| LeaderEvent::ChildEntered { child, call, summary });
+        self.state.wait_for(|state| state.protocol.outcome(call)).await
+    }
+
+    pub(super) async fn on_call_started(self: Arc<Self>, incoming: Incoming<CallStarted>) {
+        self.report(LeaderEvent::CallStarted(incoming.request.0));
+    }
+
+    pub(super) async fn on_run_lost(self: Arc<Self>, incoming: Incoming<RunLost>) {
+        self.report(LeaderEvent::RunLost(incoming.request.0));
+    }
+
+    pub(super) async fn on_leave(self: Arc<Self>, incoming: Incoming<Leave>) {
+        self.report_for(&incoming.link, LeaderEvent::ChildLeft);
     }
 }

@@ -1,5 +1,6 @@
 //! The node's side of the exchange. The leader holds its ranks' piece lists in compact form and
-//! answers for all of them in one message. Bytes it only passes on, as each rank packs them.
+//! answers for all of them in one message. It does not hold their bytes: each rank packs those when
+//! it is asked, and the leader passes them on.
 //!
 //! The leader also hosts an aggregator, which is idle unless the cluster file lists none.
 
@@ -14,21 +15,16 @@ use sheaf_core::message::job::{
     CopyResult, Deliver, DeliverWindow, Describe, Direction, List, Listed, PingRanks, Pull,
     RankRanges, Stale, WindowMap,
 };
-use sheaf_core::{AttemptId, timeouts};
+use sheaf_core::timeouts;
 use sheaf_net::{Answer, Buffer, Incoming, Link, Permit, Router, Service, SlotGuard};
 
-use super::windows::ReleaseSlots;
-use super::{Leader, State, ping_all};
-use crate::drafts::permits::{PermitHolder, TransferPermits};
+use super::arenas::ReleaseSlots;
+use super::census::ping_all;
+use super::state::{Leader, LeaderState};
+use crate::permits::{PermitHolder, TransferPermits};
 
 /// The most pieces that one listing has, however many are asked for.
 const MAX_LISTED: u32 = 1 << 16;
-
-impl State {
-    pub(super) fn is_in(&self, attempt: AttemptId) -> bool {
-        matches!(self.seat, Some(Ok((run, _))) if run == attempt.run) && self.call == attempt.call
-    }
-}
 
 impl Leader {
     pub(super) fn exchange_service(self: &Arc<Self>) -> Service {
@@ -43,20 +39,20 @@ impl Leader {
         );
         Router::new(self.clone())
             .on(async |leader, asked: Incoming<List>| leader.list(asked.request).await)
-            .on(Self::answer_pull)
+            .on(Self::on_pull)
             .on(async |leader, asked: Incoming<Deliver>| {
                 leader.deliver(asked.request, asked.bulk).await
             })
             .on(async |leader, _: Incoming<PingRanks>| leader.ping_ranks().await)
-            .on(Self::pull_window)
-            .on(Self::deliver_window)
-            .sharing::<DeliverWindow>(self.arenas.guests.clone())
+            .on(Self::on_pull_window)
+            .on(Self::on_deliver_window)
+            .sharing::<DeliverWindow>(self.arenas.remote.clone())
             .including(&aggregator)
             .admitting(self.budget.clone())
             .build()
     }
 
-    pub(super) async fn describe(
+    pub(super) async fn on_describe(
         self: Arc<Self>,
         Incoming { request, link, .. }: Incoming<Describe>,
     ) {
@@ -74,9 +70,9 @@ impl Leader {
     fn split(&self, request: &Pull) -> Result<Vec<(Link, Pull)>, Stale> {
         request.length()?;
         self.state.read(|state| {
-            let for_one = |share: &RankRanges| {
-                let link = state.ranks.get(&share.rank).ok_or(Stale)?;
-                Ok((link.clone(), Pull { attempt: request.attempt, ranks: vec![*share] }))
+            let for_one = |ranges: &RankRanges| {
+                let link = state.ranks.get(&ranges.rank).ok_or(Stale)?;
+                Ok((link.clone(), Pull { attempt: request.attempt, ranks: vec![*ranges] }))
             };
             state
                 .is_in(request.attempt)
@@ -85,10 +81,10 @@ impl Leader {
         })
     }
 
-    /// Each rank's bytes, and the room that they take.
-    async fn pull_shares(&self, request: &Pull) -> Result<(Vec<Bytes>, Permit), Stale> {
+    /// Each rank's bytes, and the permit for the memory that they take.
+    async fn pull_from_ranks(&self, request: &Pull) -> Result<(Vec<Bytes>, Permit), Stale> {
         let pulls = self.split(request)?;
-        let room = request.ranks.iter().map(|share| Buffer::footprint(share.bytes as usize)).sum();
+        let room = request.ranks.iter().map(|rank| Buffer::footprint(rank.bytes as usize)).sum();
         let permit = self.budget.reserve(room).await;
         let pull = async |(link, pull): &(Link, Pull)| -> Result<Bytes, Stale> {
             let (reply, bytes) = link.exchange(pull, Vec::new()).await.map_err(|_| Stale)?;
@@ -97,11 +93,11 @@ impl Leader {
         Ok((try_join_all(pulls.iter().map(pull)).await?, permit))
     }
 
-    async fn answer_pull(
+    async fn on_pull(
         self: Arc<Self>,
         Incoming { request, .. }: Incoming<Pull>,
     ) -> Answer<Result<(), Stale>> {
-        match self.pull_shares(&request).await {
+        match self.pull_from_ranks(&request).await {
             Ok((bulk, permit)) => Answer { reply: Ok(()), bulk, permit: Some(permit) },
             Err(stale) => Err(stale).into(),
         }
@@ -122,14 +118,14 @@ impl LocalNode for Leader {
     }
 
     async fn pull(&self, request: Pull) -> Result<Bytes, Stale> {
-        let (shares, _room) = self.pull_shares(&request).await?;
-        if let [only] = &shares[..] {
+        let (parts, _room) = self.pull_from_ranks(&request).await?;
+        if let [only] = &parts[..] {
             return Ok(only.clone());
         }
-        let mut parcel = Buffer::new(shares.iter().map(Bytes::len).sum());
-        shares.iter().fold(0, |start, share| {
-            parcel[start..][..share.len()].copy_from_slice(share);
-            start + share.len()
+        let mut parcel = Buffer::new(parts.iter().map(Bytes::len).sum());
+        parts.iter().fold(0, |start, part| {
+            parcel[start..][..part.len()].copy_from_slice(part);
+            start + part.len()
         });
         Ok(parcel.freeze())
     }
@@ -146,7 +142,8 @@ impl LocalNode for Leader {
     }
 
     fn shared_buffer(&self, length: usize) -> Option<(Buffer, SlotGuard)> {
-        // A small task has not waited for memory, and a slot takes much more than it needs.
+        // In a memory group a small task runs without a permit, so it must not take a slot, which is
+        // much larger than the task needs.
         let is_small = length as u64 <= self.context.cluster.stripe / 2;
         if is_small && self.settings.memory_group.is_some() {
             return None;
@@ -166,13 +163,13 @@ impl LocalNode for Leader {
 
     async fn wait_for_memory(&self) -> Box<dyn Send + Sync> {
         let Some(name) = self.settings.memory_group else { return Box::new(()) };
-        let (host, patience) =
+        let (host, timeout) =
             (self.context.host.clone(), timeouts::memory_holder_answer(&self.context.cluster));
-        let places = TransferPermits { host, name, patience, calls: Arc::default() };
-        Box::new((ReleaseSlots(self.arenas.clone()), places.take(PermitHolder::Alone).await))
+        let permits = TransferPermits::new(host, name, timeout);
+        Box::new((ReleaseSlots(self.arenas.clone()), permits.take(PermitHolder::Alone).await))
     }
 
     async fn ping_ranks(&self) -> Result<(), Stale> {
-        ping_all(self.state.read(|state| state.ranks.values().cloned().collect())).await
+        ping_all(self.state.read(LeaderState::rank_links)).await
     }
 }

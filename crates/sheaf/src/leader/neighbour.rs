@@ -4,13 +4,14 @@
 //! on the one that it has, and a request is sent again until it is answered. So every request
 //! between leaders must be safe to repeat.
 //!
-//! A neighbour is *lost*, for good, when its address refuses connections, when whoever answers there
-//! does not know it, or when it has been [silent](super::silence) for too long.
+//! A neighbour is *lost*, for good, when its address refuses connections, when the process at that
+//! address does not know this leader, or when it has been [silent](super::silence) for too long.
 
 use std::sync::Arc;
 
 use sheaf_core::message::Request;
 use sheaf_core::message::job::EdgeId;
+use sheaf_core::tree::NeighbourStatus;
 use sheaf_net::{Link, Watched};
 
 /// If both ends dial at once they may disagree on which link is the newer, so each keeps both.
@@ -20,34 +21,35 @@ const MAX_BREAKS: u32 = 256;
 
 /// Why a neighbour is lost.
 #[derive(Debug, Clone)]
-pub struct Lost(pub String);
+pub struct NeighbourLost(pub String);
 
 /// A handle to a neighbour.
 #[derive(Clone)]
-pub struct Neighbour(Arc<Shared>);
+pub struct Neighbour(Arc<NeighbourInner>);
 
-struct Shared {
+struct NeighbourInner {
     edge: EdgeId,
     address: String,
-    state: Watched<State>,
+    state: Watched<Connections>,
 }
 
 #[derive(Default)]
-struct State {
+struct Connections {
     /// The links that both ends have agreed to use. Requests go on the last one that is open.
     links: Vec<Link>,
-    /// Those that this end is proposing. The other may use one before its agreement has arrived.
-    dialled: Vec<Link>,
+    /// The links that this end has dialled and asked the other end to use. The other end may send
+    /// requests over one before its agreement has arrived here.
+    proposed: Vec<Link>,
     /// How many links have been added.
     added: u64,
-    /// Whether to dial although a link is open.
-    is_doubted: bool,
+    /// Whether to dial although a link is open, because that link may be stuck.
+    needs_redial: bool,
     /// Why the last dial failed, unless a link has been added since.
     dial_error: Option<String>,
-    lost: Option<Lost>,
+    lost: Option<NeighbourLost>,
 }
 
-impl State {
+impl Connections {
     fn link(&self) -> Option<Link> {
         self.links.iter().rfind(|link| !link.is_closed()).cloned()
     }
@@ -56,7 +58,7 @@ impl State {
 impl Neighbour {
     /// The leader that listens at `address`, with no link to it yet.
     pub fn new(edge: EdgeId, address: String) -> Self {
-        Self(Arc::new(Shared { edge, address, state: Watched::default() }))
+        Self(Arc::new(NeighbourInner { edge, address, state: Watched::default() }))
     }
 
     pub fn edge(&self) -> EdgeId {
@@ -67,9 +69,9 @@ impl Neighbour {
         &self.0.address
     }
 
-    /// Asks, as often as it takes, and waits for the reply.
-    pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, Lost> {
-        let usable = |state: &mut State| match &state.lost {
+    /// Sends `request`, again over each new link, until it is answered or the neighbour is lost.
+    pub async fn call<R: Request>(&self, request: &R) -> Result<R::Reply, NeighbourLost> {
+        let usable = |state: &mut Connections| match &state.lost {
             Some(lost) => Some(Err(lost.clone())),
             None => state.link().map(|link| Ok((link, state.added))),
         };
@@ -93,23 +95,23 @@ impl Neighbour {
 
     /// The link that requests go on now.
     pub fn link(&self) -> Option<Link> {
-        self.0.state.read(State::link)
+        self.0.state.read(Connections::link)
     }
 
     /// Whether a request that came over `link` is from this neighbour.
     pub fn owns(&self, link: &Link) -> bool {
-        self.0.state.read(|state| state.links.contains(link) || state.dialled.contains(link))
+        self.0.state.read(|state| state.links.contains(link) || state.proposed.contains(link))
     }
 
     /// Notes a link that this end has dialled, before it asks the other end to use it.
     pub fn propose(&self, link: Link) {
-        self.0.state.update(|state| state.dialled.push(link));
+        self.0.state.update(|state| state.proposed.push(link));
     }
 
     /// Ends such a proposal, and closes the link unless it has been added.
     pub fn withdraw(&self, link: &Link) {
         self.0.state.update(|state| {
-            state.dialled.retain(|other| other != link);
+            state.proposed.retain(|other| other != link);
             if !state.links.contains(link) {
                 link.close();
             }
@@ -124,7 +126,7 @@ impl Neighbour {
         self.0.state.read(|state| state.dial_error.clone())
     }
 
-    /// Moves all requests to `link`. Says whether it did, which it does not once it is lost.
+    /// Moves all requests to `link`. Returns false, and does nothing, if the neighbour is lost.
     pub fn add_link(&self, link: Link) -> bool {
         self.0.state.update(|state| {
             if state.lost.is_some() {
@@ -134,24 +136,28 @@ impl Neighbour {
             state.links.push(link);
             let excess = state.links.len().saturating_sub(LINKS_KEPT);
             state.links.drain(..excess).for_each(|old| old.close());
-            (state.added, state.is_doubted, state.dial_error) = (state.added + 1, false, None);
+            (state.added, state.needs_redial, state.dial_error) = (state.added + 1, false, None);
             true
         })
     }
 
-    /// A value that changes whenever anything is heard from the neighbour.
-    pub fn signs_of_life(&self) -> (u64, u64) {
-        self.0.state.read(|state| (state.added, state.links.iter().map(Link::received).sum()))
+    /// What the [watch on silence](super::silence) needs to know.
+    pub fn status(&self) -> NeighbourStatus {
+        self.0.state.read(|state| NeighbourStatus {
+            edge: self.0.edge,
+            signs_of_life: (state.added, state.links.iter().map(Link::received).sum()),
+            has_link: state.link().is_some(),
+        })
     }
 
     pub fn has_ever_had_a_link(&self) -> bool {
         self.0.state.read(|state| state.added > 0)
     }
 
-    /// Says whether the open link may be stuck.
-    pub fn doubt(&self, is_doubted: bool) {
-        if self.0.state.read(|state| state.is_doubted != is_doubted) {
-            self.0.state.update(|state| state.is_doubted = is_doubted);
+    /// Sets whether to dial although a link is open.
+    pub fn set_needs_redial(&self, needs_redial: bool) {
+        if self.0.state.read(|state| state.needs_redial != needs_redial) {
+            self.0.state.update(|state| state.needs_redial = needs_redial);
         }
     }
 
@@ -160,17 +166,17 @@ impl Neighbour {
         while let Some(link) = self.link() {
             tokio::select! {
                 biased;
-                () = self.0.state.wait_until(|state| state.is_doubted) => return,
+                () = self.0.state.wait_until(|state| state.needs_redial) => return,
                 _ = link.closed() => {}
             }
         }
     }
 
-    /// Gives the neighbour up. It learns that when it next dials.
+    /// Gives the neighbour up for good. The neighbour learns this when it next dials.
     pub fn lose(&self, reason: String) {
         self.0.state.update(|state| {
-            state.lost.get_or_insert(Lost(reason));
-            state.links.drain(..).chain(state.dialled.drain(..)).for_each(|link| link.close());
+            state.lost.get_or_insert(NeighbourLost(reason));
+            state.links.drain(..).chain(state.proposed.drain(..)).for_each(|link| link.close());
         });
     }
 
@@ -178,7 +184,16 @@ impl Neighbour {
         self.0.state.read(|state| state.lost.is_some())
     }
 
-    pub async fn lost(&self) -> Lost {
+    pub async fn lost(&self) -> NeighbourLost {
         self.0.state.wait_for(|state| state.lost.clone()).await
+    }
+}
+
+/// The value of a request within the tree. Such a request fails only if a neighbour is lost, and the
+/// protocol then abandons the call. So after a failure this only waits to be dropped.
+pub async fn or_wait_forever<T, E>(result: Result<T, E>) -> T {
+    match result {
+        Ok(value) => value,
+        Err(_) => std::future::pending().await,
     }
 }

@@ -10,14 +10,16 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use sheaf_core::message::job::{Attach, EdgeId, Reattach};
-use sheaf_core::{Call, RunId};
-use sheaf_net::{Address, Backoff, Incoming, Link};
+use sheaf_core::message::job::{Attach, Reattach};
+use sheaf_core::tree::{ChildId, LeaderEvent};
+use sheaf_core::{RunId, timeouts};
+use sheaf_net::{Address, Backoff, Incoming, Link, Service};
 
-use super::neighbour::{Lost, Neighbour};
-use super::{Leader, Presence, State, Subtree};
+use super::neighbour::{Neighbour, NeighbourLost};
+use super::state::{Leader, LeaderState};
 
-/// A link between leaders never closes for silence, since [`super::silence`] judges that.
+/// A link between leaders never closes for silence, because [`super::silence`] decides when a
+/// neighbour has been silent for too long.
 pub const NO_SILENCE_LIMIT: Duration = Duration::MAX;
 const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
 
@@ -25,7 +27,7 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(250);
 enum DialError {
     /// The neighbour is dead, or has given this leader up.
     Gone(String),
-    /// Nothing is known.
+    /// The dial failed in a way that says nothing about the neighbour.
     Failed(String),
 }
 
@@ -38,48 +40,56 @@ impl<F: FnMut()> Drop for OnDrop<F> {
     }
 }
 
-impl State {
-    fn neighbour(&self, edge: EdgeId) -> Option<Neighbour> {
-        self.leaders().into_iter().find(|neighbour| neighbour.edge() == edge)
-    }
+/// Dials the neighbours of one leader.
+pub(super) struct Dialler<'a> {
+    pub leader: &'a Leader,
+    pub run: RunId,
+    /// Answers the requests that a neighbour sends over a link that this end has dialled.
+    pub service: &'a Service,
 }
 
-impl Leader {
-    /// Keeps in touch with each child that is a leader, and notes the loss of any.
-    pub(super) async fn keep_children(self: &Arc<Self>, run: RunId) -> Infallible {
-        let keep = async |child: Neighbour| {
-            let Lost(why) = self.keep_connected(run, &child).await;
-            let story = format!("was lost: {why}");
-            let is_it = |other: &Subtree| other.leader().is_some_and(|l| l.edge() == child.edge());
-            self.state.update(|state| state.part_from(is_it, Presence::Vanished, &story));
+impl Dialler<'_> {
+    /// Attaches to the parent, if there is one, stays connected to it, and reports its loss.
+    pub async fn keep_parent(&self, parent: Option<Neighbour>) -> Infallible {
+        if let Some(parent) = parent {
+            let NeighbourLost(why) = self.keep_connected(&parent).await;
+            let reason = format!("node {} lost the leader above it: {why}", self.leader.node.name);
+            self.leader.report(LeaderEvent::CannotContinue(reason));
+        }
+        std::future::pending().await
+    }
+
+    /// Stays connected to each child that is a leader, and reports the loss of any.
+    pub async fn keep_children(&self) -> Infallible {
+        let keep = async |id: ChildId, child: Neighbour| {
+            let NeighbourLost(why) = self.keep_connected(&child).await;
+            self.leader.report(LeaderEvent::ChildLost(id, why));
         };
         let (mut kept, mut count) = (FuturesUnordered::new(), 0);
         loop {
-            let next = move |state: &mut State| state.leaders_below().get(count).cloned();
+            let next = move |state: &mut LeaderState| {
+                state.child_leaders().nth(count).map(|(id, child)| (id, child.clone()))
+            };
             tokio::select! {
                 biased;
                 Some(()) = kept.next() => {}
-                child = self.state.wait_for(next) => {
-                    kept.push(keep(child));
+                (id, child) = self.leader.state.wait_for(next) => {
+                    kept.push(keep(id, child));
                     count += 1;
                 }
             }
         }
     }
 
-    /// Dials `neighbour` whenever it needs a link, until it is lost. Dropping this loses it.
-    pub(super) async fn keep_connected(
-        self: &Arc<Self>,
-        run: RunId,
-        neighbour: &Neighbour,
-    ) -> Lost {
+    /// Dials `neighbour` whenever it needs a link, until it is lost. Dropping this gives it up.
+    async fn keep_connected(&self, neighbour: &Neighbour) -> NeighbourLost {
         let _lose = OnDrop(|| neighbour.lose("this leader has stopped".into()));
-        let host = &self.context.host;
+        let host = &self.leader.context.host;
         let redial = async {
             let mut backoff = Backoff::up_to(LONGEST_BACKOFF);
             loop {
                 neighbour.needs_a_link().await;
-                match self.dial_until_answered(run, neighbour).await {
+                match self.dial_until_answered(neighbour).await {
                     Ok(()) => backoff = Backoff::up_to(LONGEST_BACKOFF),
                     Err(DialError::Gone(why)) => return neighbour.lose(why),
                     Err(DialError::Failed(why)) => neighbour.note_dial_error(why),
@@ -94,31 +104,28 @@ impl Leader {
         }
     }
 
-    /// A dial may be slow, or may itself be stuck behind TCP's back-off. So the first is never
-    /// given up, and fresh ones are tried beside it.
-    async fn dial_until_answered(
-        self: &Arc<Self>,
-        run: RunId,
-        neighbour: &Neighbour,
-    ) -> Result<(), DialError> {
-        let (host, patience) = (&self.context.host, self.settings.redial_after());
-        let afresh = async {
-            host.sleep(patience).await;
+    /// A dial may be slow, or may itself be stuck behind TCP's back-off. So the first dial is
+    /// never abandoned, and fresh ones are tried beside it.
+    async fn dial_until_answered(&self, neighbour: &Neighbour) -> Result<(), DialError> {
+        let (host, timeout) =
+            (&self.leader.context.host, timeouts::leader_redial(self.leader.settings.silence));
+        let more_dials = async {
+            host.sleep(timeout).await;
             loop {
-                if let Some(result) = host.timeout(patience, self.dial(run, neighbour)).await {
+                if let Some(result) = host.timeout(timeout, self.dial(neighbour)).await {
                     return result;
                 }
             }
         };
         tokio::select! {
             biased;
-            result = self.dial(run, neighbour) => result,
-            result = afresh => result,
+            result = self.dial(neighbour) => result,
+            result = more_dials => result,
         }
     }
 
-    async fn dial(self: &Arc<Self>, run: RunId, neighbour: &Neighbour) -> Result<(), DialError> {
-        let (host, edge) = (&self.context.host, neighbour.edge());
+    async fn dial(&self, neighbour: &Neighbour) -> Result<(), DialError> {
+        let (host, edge) = (&self.leader.context.host, neighbour.edge());
         let pipe = host.dial(&Address::Network(neighbour.address().to_owned())).await;
         let pipe = pipe.map_err(|error| match error.kind() {
             // The last two mean that some other program has the port now.
@@ -127,44 +134,37 @@ impl Leader {
             }
             _ => DialError::Failed(error.to_string()),
         })?;
-        let link = Link::open(host, pipe, self.tree_service(), NO_SILENCE_LIMIT);
+        let link = Link::open(host, pipe, self.service.clone(), NO_SILENCE_LIMIT);
         let _close_if_unused = OnDrop(|| neighbour.withdraw(&link));
         neighbour.propose(link.clone());
-        let (answer, refusal) = if neighbour.has_ever_had_a_link() {
+        let (answer, why_refused) = if neighbour.has_ever_had_a_link() {
             (link.call(&Reattach(edge)).await, "it has ended, or has given this node up")
         } else {
-            let (name, tree_address) = (self.node.name.clone(), self.tree_address.clone());
+            let Leader { node, tree_address, .. } = self.leader;
+            let (run, name, tree_address) = (self.run, node.name.clone(), tree_address.clone());
             (link.call(&Attach { run, edge, name, tree_address }).await, "it has finished joining")
         };
         let is_welcome = answer.map_err(|error| DialError::Failed(error.to_string()))?;
         let is_added = is_welcome && neighbour.add_link(link.clone());
-        is_added.then_some(()).ok_or_else(|| DialError::Gone(refusal.into()))
+        is_added.then_some(()).ok_or_else(|| DialError::Gone(why_refused.into()))
     }
+}
 
-    pub(super) async fn attach(
-        self: Arc<Self>,
-        Incoming { request, link, .. }: Incoming<Attach>,
-    ) -> bool {
-        let Attach { run, edge, name, tree_address } = request;
+impl Leader {
+    pub(super) async fn on_attach(self: Arc<Self>, incoming: Incoming<Attach>) -> bool {
+        let Incoming { request: Attach { run, edge, name, tree_address }, link, .. } = incoming;
         let is_ours = self.own_run().await == Ok(run);
-        self.state.update(|state| {
-            if let Some(known) = state.neighbour(edge) {
-                return known.add_link(link);
-            }
-            let is_welcome = is_ours && state.call == Call(0) && state.fate.lost.is_none();
-            if is_welcome {
+        self.state.update(|state| match state.neighbour(edge) {
+            Some(known) => known.add_link(link),
+            None => {
                 let child = Neighbour::new(edge, tree_address);
-                child.add_link(link);
-                state.adopt(Subtree::Leader(child), format!("node {name}"));
+                is_ours && state.adopt_leader(&name, &child) && child.add_link(link)
             }
-            is_welcome
         })
     }
 
-    pub(super) async fn reattach(
-        self: Arc<Self>,
-        Incoming { request: Reattach(edge), link, .. }: Incoming<Reattach>,
-    ) -> bool {
-        self.state.read(|state| state.neighbour(edge)).is_some_and(|known| known.add_link(link))
+    pub(super) async fn on_reattach(self: Arc<Self>, incoming: Incoming<Reattach>) -> bool {
+        let known = self.state.read(|state| state.neighbour(incoming.request.0));
+        known.is_some_and(|known| known.add_link(incoming.link))
     }
 }

@@ -9,91 +9,38 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::join_all;
-use sheaf_core::Cluster;
 use sheaf_core::message::job::{
     CopyResult, CopyShared, DeliverWindow, Direction, PullWindow, RankPlaces, Stale, WindowMap,
 };
-use sheaf_net::{Answer, Arena, Host, Incoming, InjectedBug, Link, SlotGuard};
+use sheaf_net::{Answer, Incoming, InjectedBug, Link, SlotGuard};
 
-use super::Leader;
-use crate::Settings;
-
-/// Stripes' worth of windows for the aggregator in this process, which its own budget also bounds.
-const OWN_ROOM: u64 = 80;
-/// The same, for an aggregator of [`sheaf_aggregator::Size::Small`].
-const SMALL_OWN_ROOM: u64 = 24;
-/// Windows on their way to or from other aggregators. Two are too few to keep one of them busy.
-const GUEST_WINDOWS: u64 = 4;
-
-/// Other aggregators wait for slots, and this node's own may be waiting for their nodes. So the two
-/// have different slots.
-pub struct Arenas {
-    pub own: Arena,
-    pub guests: Arena,
-}
-
-impl Arenas {
-    pub fn new(host: &Host, cluster: &Cluster, settings: &Settings) -> Self {
-        let size = cluster.group_bytes();
-        let arena = |room| Arena::new(host, (room * cluster.stripe / size) as usize, size as usize);
-        let own = if settings.memory_group.is_some() { SMALL_OWN_ROOM } else { OWN_ROOM };
-        let arenas =
-            Self { own: arena(own), guests: arena(GUEST_WINDOWS * cluster.width() as u64) };
-        if settings.memory_group.is_some() {
-            // Several leaders then share the node's 128 MB, which leaves no room for these.
-            arenas.guests.close();
-        }
-        if !settings.shared_windows {
-            arenas.close();
-        }
-        arenas
-    }
-
-    /// Gives the memory of idle slots back to the kernel.
-    pub fn release(&self) {
-        self.own.release();
-        self.guests.release();
-    }
-
-    fn close(&self) {
-        self.own.close();
-        self.guests.close();
-    }
-}
-
-/// Releases the idle slots when it is dropped.
-pub struct ReleaseSlots(pub Arc<Arenas>);
-
-impl Drop for ReleaseSlots {
-    fn drop(&mut self) {
-        self.0.release();
-    }
-}
+use super::arenas::Arenas;
+use super::state::Leader;
 
 impl Leader {
-    pub(super) async fn pull_window(
+    pub(super) async fn on_pull_window(
         self: Arc<Self>,
         Incoming { request: PullWindow(map), .. }: Incoming<PullWindow>,
     ) -> Answer<Result<CopyResult, Stale>> {
-        let Some(window) = self.arenas.guests.buffer(map.length as usize).await else {
+        let Some(window) = self.arenas.remote.buffer(map.length as usize).await else {
             return Ok(CopyResult::Unavailable).into();
         };
-        let slot_guard = self.arenas.guests.slot_guard(&window);
+        let slot_guard = self.arenas.remote.slot_guard(&window);
         match self.have_ranks_copy(map, Direction::ToWindow, slot_guard).await {
             Ok(CopyResult::Copied) => Answer::with_bulk(Ok(CopyResult::Copied), window.freeze()),
             other => other.into(),
         }
     }
 
-    /// The link has received the window into a slot, if it could.
-    pub(super) async fn deliver_window(
+    /// The link has already received the window into a slot, if one was available.
+    pub(super) async fn on_deliver_window(
         self: Arc<Self>,
         Incoming { request: DeliverWindow(map), bulk, .. }: Incoming<DeliverWindow>,
     ) -> Result<CopyResult, Stale> {
         if map.length as usize != bulk.len() {
             return Err(Stale);
         }
-        let slot_guard = self.arenas.guests.slot_guard(&bulk);
+        let slot_guard = self.arenas.remote.slot_guard(&bulk);
         self.have_ranks_copy(map, Direction::FromWindow, slot_guard).await
     }
 
@@ -105,7 +52,7 @@ impl Leader {
         slot_guard: Option<SlotGuard>,
     ) -> Result<CopyResult, Stale> {
         let Some(slot_guard) = slot_guard else { return Ok(CopyResult::Unavailable) };
-        let requests = self.address(map, direction, &slot_guard)?;
+        let requests = self.requests_for_ranks(map, direction, &slot_guard)?;
         let (host, arenas) = (&self.context.host, self.arenas.clone());
         let slot_guard = (!host.has_bug(InjectedBug::EarlySlotReuse)).then_some(slot_guard);
         let (sender, outcome) = oneshot::channel();
@@ -119,7 +66,7 @@ impl Leader {
     }
 
     /// The request for each of the ranks in `map`, and the link to it.
-    fn address(
+    fn requests_for_ranks(
         &self,
         WindowMap { attempt, ranks, .. }: WindowMap,
         direction: Direction,

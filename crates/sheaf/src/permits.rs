@@ -56,6 +56,11 @@ impl TransferPermit {
 }
 
 impl TransferPermits {
+    /// The permits that all processes with this `name` share.
+    pub fn new(host: Host, name: u128, patience: Duration) -> Self {
+        Self { host, name, patience, calls: Arc::default() }
+    }
+
     /// Waits for a place.
     pub async fn take(&self, holder: PermitHolder) -> TransferPermit {
         let mut count = PLACES;

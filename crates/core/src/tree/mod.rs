@@ -1,0 +1,27 @@
+//! The rules by which a job's ranks and node leaders agree on the outcome of each call.
+//!
+//! A job is a tree. Its leaves are ranks, and the rest are node leaders. A call is entered from the
+//! leaves upward, decided in the catalog by the root, and answered from the root downward. Joining
+//! the job is call zero.
+//!
+//! | state machine | runs in | decides |
+//! | --- | --- | --- |
+//! | [`RankProtocol`] | every rank | whom to ask for a call's outcome |
+//! | [`LeaderProtocol`] | every leader | when to enter a call, give up, and stop |
+//! | [`SilenceWatch`] | every leader | when a silent neighbour counts as lost |
+//! | [`Arrivals`] | the root | where each node goes in the tree, and whether the job is complete |
+//!
+//! The library (`crates/sheaf`) carries out their actions. `testing/model` runs the first two
+//! through every order of messages and faults in a small tree.
+
+mod arrivals;
+mod leader;
+mod rank;
+mod silence;
+
+pub use arrivals::Arrivals;
+pub use leader::{
+    ChildId, ChildKind, LeaderAction, LeaderEvent, LeaderProtocol, Merge, SignOff, describe_late,
+};
+pub use rank::{RankAction, RankEvent, RankProtocol};
+pub use silence::{NeighbourStatus, NeighbourVerdict, SilenceWatch};

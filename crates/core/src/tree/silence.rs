@@ -1,0 +1,264 @@
+//! Deciding that a neighbouring leader has been silent for too long.
+//!
+//! A link that carries nothing does not say which end is to blame. If one node is cut off and then
+//! the other is, the link carries nothing for longer than either outage lasts. So while a neighbour
+//! is quiet, a leader *probes*: it checks that the catalog or some other neighbour still answers. If
+//! none does, this node is the one that is cut off, and the count starts again.
+//!
+//! # Invariants
+//!
+//! 1. Time is counted in ticks that this process was awake to see, so its own pause loses nobody.
+//! 2. A neighbour is never lost before it has been silent for [`timeouts::job_link_silence`].
+//! 3. Whoever is to blame, a silent neighbour is not waited for longer than that or a rank's lateness.
+//!
+//! They hold by construction, and the tests check them for arbitrary series of ticks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::message::job::EdgeId;
+use crate::timeouts::{self, NEIGHBOUR_QUIET, NEIGHBOUR_TICK, OWN_OUTAGE};
+
+/// What is known of one neighbour at the end of a tick.
+#[derive(Debug, Clone, Copy)]
+pub struct NeighbourStatus {
+    /// Which neighbour.
+    pub edge: EdgeId,
+    /// A value that changes whenever anything is heard from it.
+    pub signs_of_life: (u64, u64),
+    /// Whether a link to it is open.
+    pub has_link: bool,
+}
+
+/// What to do about one neighbour.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum NeighbourVerdict {
+    /// Nothing.
+    Wait,
+    /// Dial it, even if a link is open.
+    Redial,
+    /// Give it up, since it has been silent for this long.
+    Lose(Duration),
+}
+
+/// A time in which this node could have missed a neighbour that was in order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Outage {
+    CutOrLongPause,
+    /// The kernel keeps what arrives on a link meanwhile, so this matters only if there is no link.
+    /// Starting again after every such pause would delay the news of a death beyond 30 s.
+    ShortPause,
+}
+
+/// For how long one neighbour has not been heard.
+#[derive(Debug, Default)]
+struct Silence {
+    signs_of_life: (u64, u64),
+    total: Duration,
+    /// The part of the total since this node's last [`Outage::CutOrLongPause`].
+    since_cut: Duration,
+    /// The part of the total since this node's last outage of any kind.
+    since_outage: Duration,
+}
+
+impl Silence {
+    fn tick(&mut self, signs_of_life: (u64, u64), outage: Option<Outage>) {
+        let count = |time, restarts| if restarts { Duration::ZERO } else { time + NEIGHBOUR_TICK };
+        let heard = signs_of_life != self.signs_of_life;
+        *self = Self {
+            signs_of_life,
+            total: count(self.total, heard),
+            since_cut: count(self.since_cut, heard || outage == Some(Outage::CutOrLongPause)),
+            since_outage: count(self.since_outage, heard || outage.is_some()),
+        };
+    }
+
+    fn verdict(&self, has_link: bool, silence: Duration, lateness: Duration) -> NeighbourVerdict {
+        let limit = timeouts::job_link_silence(silence);
+        let to_blame = if has_link { self.since_cut } else { self.since_outage };
+        if to_blame >= limit || self.total >= lateness.max(limit) {
+            NeighbourVerdict::Lose(self.total)
+        } else if self.total >= timeouts::leader_redial(silence) {
+            NeighbourVerdict::Redial
+        } else {
+            NeighbourVerdict::Wait
+        }
+    }
+}
+
+/// One leader's count of its neighbours' silences during a call.
+#[derive(Debug)]
+pub struct SilenceWatch {
+    silence: Duration,
+    lateness: Duration,
+    silences: BTreeMap<EdgeId, Silence>,
+    needs_probes: bool,
+    /// For how long probes have been needed, and none has been answered.
+    unanswered_for: Duration,
+}
+
+impl SilenceWatch {
+    /// A watch for a job whose ranks may be silent for `silence`, and late by `lateness`.
+    pub fn new(silence: Duration, lateness: Duration) -> Self {
+        let (silences, needs_probes, unanswered_for) = Default::default();
+        Self { silence, lateness, silences, needs_probes, unanswered_for }
+    }
+
+    /// Forgets all that has been counted. Nobody is watched between calls.
+    pub fn reset(&mut self) {
+        *self = Self::new(self.silence, self.lateness);
+    }
+
+    /// Counts one sleep of [`NEIGHBOUR_TICK`], which really `took` this long. Gives a verdict for
+    /// each neighbour.
+    pub fn tick(
+        &mut self,
+        took: Duration,
+        neighbours: &[NeighbourStatus],
+    ) -> Vec<NeighbourVerdict> {
+        let (outage, mut is_any_quiet) = (self.own_outage(took), false);
+        let judge = |neighbour: &NeighbourStatus| {
+            let silence = self.silences.entry(neighbour.edge).or_default();
+            silence.tick(neighbour.signs_of_life, outage);
+            is_any_quiet |= silence.total >= NEIGHBOUR_QUIET;
+            silence.verdict(neighbour.has_link, self.silence, self.lateness)
+        };
+        let verdicts = neighbours.iter().map(judge).collect();
+        self.needs_probes = is_any_quiet;
+        self.unanswered_for = (self.unanswered_for + NEIGHBOUR_TICK) * u32::from(is_any_quiet);
+        verdicts
+    }
+
+    /// Whether some neighbour is quiet, so that the leader must find out if it can reach anyone.
+    pub fn needs_probes(&self) -> bool {
+        self.needs_probes
+    }
+
+    /// Notes that the catalog or some neighbour has answered.
+    pub fn probe_answered(&mut self) {
+        self.unanswered_for = Duration::ZERO;
+    }
+
+    fn own_outage(&self, took: Duration) -> Option<Outage> {
+        let is_cut_off = self.unanswered_for + NEIGHBOUR_TICK >= OWN_OUTAGE;
+        if is_cut_off || took >= timeouts::long_pause(self.silence) {
+            return Some(Outage::CutOrLongPause);
+        }
+        (took >= OWN_OUTAGE).then_some(Outage::ShortPause)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::NeighbourVerdict::*;
+    use super::*;
+
+    const TICK: Duration = NEIGHBOUR_TICK;
+    const SILENCE: Duration = seconds(20);
+    const LATENESS: Duration = seconds(60);
+
+    const fn seconds(count: u64) -> Duration {
+        Duration::from_secs(count)
+    }
+
+    /// A leader with one neighbour, which is silent unless the test changes its `status`.
+    struct Leader {
+        watch: SilenceWatch,
+        status: NeighbourStatus,
+        is_cut_off: bool,
+    }
+
+    impl Leader {
+        fn new() -> Self {
+            let status = NeighbourStatus { edge: EdgeId(1), signs_of_life: (0, 0), has_link: true };
+            Self { watch: SilenceWatch::new(SILENCE, LATENESS), status, is_cut_off: false }
+        }
+
+        fn tick(&mut self, took: Duration) -> NeighbourVerdict {
+            if self.watch.needs_probes() && !self.is_cut_off {
+                self.watch.probe_answered();
+            }
+            self.watch.tick(took, &[self.status])[0]
+        }
+
+        fn pass(&mut self, time: Duration) -> NeighbourVerdict {
+            (0..time.as_millis() / TICK.as_millis()).fold(Wait, |_, _| self.tick(TICK))
+        }
+    }
+
+    #[test]
+    fn a_silent_neighbour_is_first_dialled_again_and_then_lost() {
+        let mut leader = Leader::new();
+        assert_eq!(leader.pass(seconds(3) - TICK), Wait);
+        assert_eq!(leader.pass(TICK), Redial);
+        assert_eq!(leader.pass(seconds(19) - TICK), Redial);
+        assert_eq!(leader.pass(TICK), Lose(seconds(22)));
+    }
+
+    #[test]
+    fn any_sign_of_life_and_the_end_of_a_call_restart_the_count() {
+        let mut leader = Leader::new();
+        leader.pass(seconds(21));
+        leader.status.signs_of_life.1 += 1;
+        assert_eq!(leader.pass(seconds(1)), Wait);
+        assert!(!leader.watch.needs_probes());
+        leader.pass(seconds(20));
+        leader.watch.reset();
+        assert_eq!(leader.pass(seconds(2)), Wait);
+    }
+
+    #[test]
+    fn two_outages_in_a_row_at_different_ends_lose_nobody() {
+        let mut leader = Leader::new();
+        leader.is_cut_off = true;
+        assert_eq!(leader.pass(seconds(19)), Redial);
+        leader.is_cut_off = false;
+        assert_eq!(leader.pass(seconds(19)), Redial);
+        assert_eq!(leader.pass(seconds(3)), Lose(seconds(41)));
+    }
+
+    #[test]
+    fn a_node_that_stays_cut_off_waits_as_long_as_for_a_late_rank() {
+        let mut leader = Leader { is_cut_off: true, ..Leader::new() };
+        assert_eq!(leader.pass(seconds(60) - TICK), Redial);
+        assert_eq!(leader.pass(TICK), Lose(seconds(60)));
+    }
+
+    #[test]
+    fn a_long_pause_restarts_the_count_and_a_short_one_only_if_there_is_no_link() {
+        let is_lost_after = |pause, has_link| {
+            let mut leader = Leader::new();
+            leader.status.has_link = has_link;
+            leader.pass(seconds(20));
+            leader.tick(pause);
+            matches!(leader.pass(seconds(2)), Lose(_))
+        };
+        assert!(!is_lost_after(seconds(10), true));
+        assert!(!is_lost_after(seconds(2), false));
+        assert!(is_lost_after(seconds(2), true));
+    }
+
+    proptest! {
+        #[test]
+        fn a_neighbour_is_lost_between_the_silence_and_the_lateness(
+            stretches in prop::collection::vec((1..120u32, 0..12u64, any::<[bool; 3]>()), 1..12),
+        ) {
+            let (mut leader, mut silent_for) = (Leader::new(), Duration::ZERO);
+            for (ticks, pause, [is_heard, has_link, is_cut_off]) in stretches {
+                (leader.status.has_link, leader.is_cut_off) = (has_link, is_cut_off);
+                leader.status.signs_of_life.1 += u64::from(is_heard);
+                for tick in 0..ticks {
+                    let is_first = tick == 0;
+                    silent_for = (silent_for + TICK) * u32::from(!(is_first && is_heard));
+                    let took = TICK + seconds(pause) * u32::from(is_first);
+                    match leader.tick(took) {
+                        Lose(_) => prop_assert!(silent_for >= seconds(22)),
+                        _ => prop_assert!(silent_for < LATENESS),
+                    }
+                }
+            }
+        }
+    }
+}

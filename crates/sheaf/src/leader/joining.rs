@@ -1,0 +1,222 @@
+//! How a job's tree comes together.
+//!
+//! The leader of rank zero's node becomes the root, and leaves its address in the catalog under the
+//! job's name. The other leaders read it there, and ask the root for a position in the tree. What
+//! they read may be left over from an earlier run, so they keep reading until a live root takes
+//! them. From then on everything is named by the run, which is new every time, so runs cannot mix.
+//!
+//! The servers keep no copy of the root's address, so the root writes it again if the catalog loses
+//! it. In a [folder](super::folder) the address is in a file of its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use sheaf_catalog::CatalogError;
+use sheaf_coordinator::Context;
+use sheaf_core::message::job::{Arrive, Greet, JoinTree, Node, TreePosition, Welcome};
+use sheaf_core::records::Rendezvous;
+use sheaf_core::tree::Arrivals;
+use sheaf_core::{Rank, RunId, SheafError, Status, timeouts};
+use sheaf_net::{Backoff, Incoming, MAX_HEAD, Peer};
+
+use super::state::{Leader, LeaderState};
+
+/// The bytes of names and addresses that fit in the message that introduces a run to an aggregator.
+const MAX_NAMES: usize = MAX_HEAD - 1024;
+
+impl Leader {
+    /// Becomes the root, or gets a position in the tree from the root. The root has no position.
+    pub(super) async fn find_position(&self) -> Result<(RunId, Option<TreePosition>), SheafError> {
+        if let Some(files) = &self.job_files {
+            // A leader that failed before any rank could greet it would only be started again.
+            self.state.wait_until(|state| !state.ranks.is_empty()).await;
+            files.check_folder().await?;
+        }
+        let has_rank_zero = |state: &LeaderState| state.ranks.contains_key(&Rank(0));
+        let joined = self.context.host.timeout(self.settings.lateness, self.join_tree());
+        let late =
+            || format!("rank 0 of job {} did not arrive{}", self.settings.job, self.advice());
+        tokio::select! {
+            biased;
+            () = self.state.wait_until(has_rank_zero) => Ok((self.start_run().await?, None)),
+            joined = joined => {
+                let (run, position) = joined.ok_or_else(|| Status::PeerLost.because(late()))??;
+                Ok((run, Some(position)))
+            }
+            reason = self.state.wait_for(|state| state.shut_out.clone()) => {
+                Err(Status::PeerLost.because(reason))
+            }
+        }
+    }
+
+    async fn start_run(&self) -> Result<RunId, SheafError> {
+        let run = RunId(self.context.host.random());
+        let arrivals =
+            Arrivals::new(self.settings.size, self.node.clone(), self.tree_address.clone());
+        self.state.update(|state| state.arrivals = Some(arrivals));
+        match &self.job_files {
+            Some(files) => self.start_run_in(files, run).await,
+            None => self.ask_catalog(|| self.publish(run)).await?,
+        }
+        Ok(run)
+    }
+
+    /// Records the run, with the root's address.
+    async fn publish(&self, run: RunId) -> Result<(), CatalogError> {
+        // This context has its own links to the servers, which close when it is dropped. That leaves
+        // the file descriptors free for the other nodes' connections.
+        let Context { host, cluster, ledger, .. } = &self.context;
+        let Context { ledger, .. } = Context::new(host, cluster.clone(), ledger.clone());
+        let generation =
+            ledger.start_run(&self.settings.job, run, Some(&self.tree_address)).await?;
+        self.state.update(|state| state.published_generation = generation);
+        Ok(())
+    }
+
+    async fn publish_if_lost(&self, run: RunId) -> Result<(), CatalogError> {
+        let generation = self.state.read(|state| state.published_generation);
+        if self.context.ledger.may_lack_rendezvous(run, generation).await? {
+            self.publish(run).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the root's address in the catalog. Ends if the catalog was away for so long that other
+    /// nodes may have given up on it, and gives the error that their ranks got.
+    async fn stay_published(&self, run: RunId) -> SheafError {
+        if let Some(files) = &self.job_files {
+            return self.stay_published_in(files).await;
+        }
+        let Context { host, ledger, .. } = &self.context;
+        let longest_outage = timeouts::rendezvous_outage(self.settings.silence);
+        loop {
+            let last_answer = host.now();
+            host.sleep(timeouts::RENDEZVOUS_CHECK).await;
+            let Err(error) = self.publish_if_lost(run).await else { continue };
+            // Nodes that have not given up may still complete the job.
+            ledger.retry_forever(|| self.publish_if_lost(run)).await;
+            // All of the outage counts, since the root may have been slower than others to see it.
+            let error = SheafError::from(error);
+            if error.status != Status::Unavailable || host.now() - last_answer >= longest_outage {
+                return error;
+            }
+        }
+    }
+
+    async fn join_tree(&self) -> Result<(RunId, TreePosition), SheafError> {
+        if let Some(files) = &self.job_files {
+            return self.join_tree_in(files).await;
+        }
+        let Context { host, cluster, ledger, .. } = &self.context;
+        // The larger the job, the more leaders are asking the catalog.
+        let pause = Duration::from_micros(50) * self.settings.size;
+        let mut backoff = Backoff::up_to(pause.max(Duration::from_millis(250)));
+        loop {
+            if let Some(Rendezvous { run, address }) =
+                self.ask_catalog(|| ledger.rendezvous(&self.settings.job)).await?
+            {
+                let request = JoinTree {
+                    run,
+                    node: self.node.clone(),
+                    tree_address: self.tree_address.clone(),
+                };
+                if let Ok(Some(position)) =
+                    Peer::new(host, &address, timeouts::link_silence(cluster)).call(&request).await
+                {
+                    return Ok((run, position));
+                }
+            }
+            backoff.wait(host).await;
+        }
+    }
+
+    /// As the root, waits for every rank. Gives the run's nodes, or what is wrong with its ranks.
+    pub(super) async fn wait_for_all_ranks(&self, run: RunId) -> Result<Vec<Node>, SheafError> {
+        let until = |holds: fn(&Arrivals) -> bool| {
+            self.state.wait_until(move |state| state.arrivals.as_ref().is_some_and(holds))
+        };
+        let outage = tokio::select! {
+            biased;
+            () = until(Arrivals::is_settled) => None,
+            error = self.stay_published(run) => Some(error),
+        };
+        let (host, linger) = (&self.context.host, timeouts::FAILED_JOIN_LINGER);
+        let is_complete = host.timeout(linger, until(Arrivals::is_complete)).await.is_some();
+        outage.filter(|_| !is_complete).map_or(Ok(()), Err)?;
+        self.withdraw_job_file().await;
+        self.check_usable().await?;
+        self.state.wait_for(|state| Some(state.arrivals.as_ref()?.nodes(MAX_NAMES))).await
+    }
+
+    pub(super) async fn on_greet(
+        self: Arc<Self>,
+        Incoming { request: Greet(rank), link, .. }: Incoming<Greet>,
+    ) -> Result<Welcome, SheafError> {
+        if !self.state.update(|state| state.adopt_rank(rank, &link)) {
+            link.close();
+        }
+        let run = self.own_run().await?;
+        let catalog_error =
+            self.context.ledger.read_only_reason().filter(|why| !self.may_save_after(why));
+        Ok(Welcome { run, catalog_error })
+    }
+
+    pub(super) async fn on_join_tree(
+        self: Arc<Self>,
+        Incoming { request, .. }: Incoming<JoinTree>,
+    ) -> Option<TreePosition> {
+        // The port of an earlier run's root may now belong to a leader that is itself looking for
+        // the root, even to the one that asks. Such a leader must answer without waiting for its run.
+        self.state.read(|state| state.arrivals.is_some()).then_some(())?;
+        self.own_run().await.ok().filter(|run| *run == request.run)?;
+        self.state.update(|state| {
+            // The leaders of a later run may find this root's address in the catalog.
+            let arrivals = state.arrivals.as_mut().filter(|_| state.protocol.is_joining())?;
+            arrivals.place_node(request.node, request.tree_address)
+        })
+    }
+
+    /// Passes a rank's arrival up to the root, which alone may refuse it. If the root cannot be
+    /// reached, the rank is not refused, and learns of the loss as the outcome of joining.
+    pub(super) async fn on_arrive(
+        self: Arc<Self>,
+        Incoming { mut request, .. }: Incoming<Arrive>,
+    ) -> bool {
+        request.node_ranks = request.node_ranks.max(self.state.read(|state| state.ranks.len()));
+        let count = |arrivals: &mut Arrivals| arrivals.count_rank(request.clone());
+        if let Some(is_counted) = self.state.update(|state| state.arrivals.as_mut().map(count)) {
+            return is_counted;
+        }
+        self.state
+            .wait_until(|state| state.parent.is_some() || state.protocol.has_obstacle())
+            .await;
+        match self.state.read(|state| state.parent.clone()) {
+            Some(parent) => parent.call(&request).await.unwrap_or(true),
+            None => true,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sheaf_core::message::aggregator::MAX_NODES;
+    use sheaf_core::message::job::MAX_NODE_RANKS;
+
+    use super::*;
+
+    fn is_admitted(nodes: usize, name_length: usize, node_ranks: usize) -> bool {
+        let node = Node { name: "n".repeat(name_length), address: "10.0.0.1:1".into() };
+        let mut arrivals = Arrivals::new(1, node.clone(), "0".into());
+        (1..nodes).for_each(|number| _ = arrivals.place_node(node.clone(), number.to_string()));
+        arrivals.count_rank(Arrive { rank: Rank(0), ticket: 0, size: 1, node_ranks });
+        arrivals.nodes(MAX_NAMES).is_ok()
+    }
+
+    #[test]
+    fn a_job_that_its_messages_could_not_describe_does_not_join() {
+        assert!(is_admitted(MAX_NODES, 30, MAX_NODE_RANKS));
+        assert!(!is_admitted(MAX_NODES + 1, 30, 1));
+        assert!(!is_admitted(MAX_NODES, 255, 1));
+        assert!(!is_admitted(1, 30, MAX_NODE_RANKS + 1));
+    }
+}

@@ -1,0 +1,184 @@
+//! Starting a leader, the tasks that it runs, and which handler answers which request.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use sheaf_catalog::JobFiles;
+use sheaf_coordinator::Context;
+use sheaf_core::message::job::{EdgeId, Node, PingLeader};
+use sheaf_core::tree::LeaderEvent;
+use sheaf_core::{NodeId, SheafError, Status, timeouts};
+use sheaf_net::{
+    Budget, Incoming, Interface, JoinHandle, Link, Listener, Router, Service, Watched,
+};
+
+use super::arenas::Arenas;
+use super::neighbour::Neighbour;
+use super::reconnect::{Dialler, NO_SILENCE_LIMIT};
+use super::state::{Leader, LeaderState};
+use crate::settings::Settings;
+
+/// How many stripes' worth of bytes may be passing through a leader at a time.
+const STRIPES_IN_TRANSIT: usize = 16;
+
+impl Leader {
+    /// Starts to lead the ranks that connect to `local`. The task ends when every child is gone.
+    pub fn start(
+        context: &Context,
+        settings: &Settings,
+        local: Box<dyn Listener>,
+    ) -> Result<JoinHandle<()>, SheafError> {
+        let host = context.host.widened();
+        let is_alone = settings.size == 1 && context.folder.is_some();
+        let interface = settings.interface.clone().or(is_alone.then(Interface::loopback));
+        let host = host.for_leader(interface).unwrap_or(host);
+        let listen = || host.listen_anywhere().map_err(|error| cannot_listen(settings, &error));
+        let (for_leaders, for_aggregators) = (listen()?, listen()?);
+        let room = STRIPES_IN_TRANSIT * context.cluster.stripe as usize;
+        sheaf_net::retain_buffers(room);
+        let leader = Arc::new(Self {
+            context: Context::new(&host, context.cluster.clone(), context.ledger.with_fallback()),
+            settings: settings.clone(),
+            node: Node {
+                name: settings.node.clone(),
+                address: for_aggregators.address().to_string(),
+            },
+            tree_address: for_leaders.address().to_string(),
+            job_files: JobFiles::of(&host, &settings.job),
+            budget: Budget::new(room),
+            arenas: Arc::new(Arenas::new(&host, &context.cluster, settings)),
+            state: Watched::default(),
+        });
+        Ok(host.task(leader.run(local, for_leaders, for_aggregators)))
+    }
+
+    /// If this is stopped, or panics, every link closes and the ranks ask the catalog.
+    async fn run(
+        self: Arc<Self>,
+        for_ranks: Box<dyn Listener>,
+        for_leaders: Box<dyn Listener>,
+        for_aggregators: Box<dyn Listener>,
+    ) {
+        let (host, limit) = (&self.context.host, timeouts::link_silence(&self.context.cluster));
+        let exchange = sheaf_net::serve(host, for_aggregators, self.exchange_service(), limit);
+        let service = self.tree_service();
+        tokio::select! {
+            biased;
+            () = self.lead(&service) => {}
+            never = self.admit_ranks(for_ranks, &service) => match never {},
+            never = self.admit_leaders(for_leaders, &service) => match never {},
+            never = exchange => match never {},
+        }
+    }
+
+    /// The requests that ranks and other leaders may make.
+    fn tree_service(self: &Arc<Self>) -> Service {
+        Router::new(self.clone())
+            .on(Self::on_greet)
+            .on(Self::on_join_tree)
+            .on(Self::on_arrive)
+            .on(Self::on_attach)
+            .on(Self::on_reattach)
+            .on(Self::on_describe)
+            .on(Self::on_enter)
+            .on(Self::on_call_started)
+            .on(Self::on_run_lost)
+            .on(Self::on_leave)
+            .on(Self::on_take_census)
+            .on(Self::on_ping_ranks)
+            .on(Self::on_renew)
+            .on(|_, _: Incoming<PingLeader>| std::future::ready(()))
+            .build()
+    }
+
+    /// Finds a position in the tree, and takes part in the run until every child is gone.
+    async fn lead(&self, service: &Service) {
+        let (run, position) = match self.find_position().await {
+            Ok(found) => found,
+            Err(error) => {
+                // The ranks are told of the error, and then close their links.
+                self.state.update(|state| state.position = Some(Err(error)));
+                return self.state.wait_until(|state| state.protocol.are_all_children_gone()).await;
+            }
+        };
+        let node = position.as_ref().map_or(NodeId(0), |position| position.node);
+        let parent = position
+            .map(|position| Neighbour::new(EdgeId(self.context.host.random()), position.parent));
+        self.state.update(|state| {
+            (state.position, state.parent) = (Some(Ok((run, node))), parent.clone());
+        });
+        self.report(LeaderEvent::Placed { is_root: parent.is_none() });
+        let dialler = Dialler { leader: self, run, service };
+        tokio::select! {
+            biased;
+            never = dialler.keep_parent(parent) => match never {},
+            () = self.follow_protocol(run) => {}
+            never = dialler.keep_children() => match never {},
+            never = self.watch_neighbours(run) => match never {},
+        }
+    }
+
+    /// Accepts connections from other leaders, for as long as this one lasts.
+    async fn admit_leaders(&self, listener: Box<dyn Listener>, service: &Service) -> Infallible {
+        let shut_out = listener.shut_out(timeouts::shut_out(self.settings.silence));
+        let watch = async {
+            tokio::select! {
+                biased;
+                () = self.state.wait_until(LeaderState::has_finished_joining) => {}
+                why = shut_out => self.note_shut_out(&why),
+            }
+        };
+        let serve =
+            sheaf_net::serve(&self.context.host, listener, service.clone(), NO_SILENCE_LIMIT);
+        tokio::join!(biased; serve, watch).0
+    }
+
+    /// Accepts ranks while the job joins, and keeps their links for as long as the leader lasts.
+    /// The listener is closed after joining, which frees its name for the job's next run.
+    async fn admit_ranks(&self, mut listener: Box<dyn Listener>, service: &Service) -> Infallible {
+        let (host, silence) = (&self.context.host, self.settings.link_silence());
+        let (mut accepted, mut held) = (Vec::new(), FuturesUnordered::new());
+        let mut shut_out = listener.shut_out(timeouts::shut_out(self.settings.silence)).fuse();
+        loop {
+            tokio::select! {
+                biased;
+                () = self.state.wait_until(LeaderState::has_finished_joining) => break,
+                Some(()) = held.next() => {}
+                why = &mut shut_out => self.note_shut_out(&why),
+                pipe = listener.accept() => {
+                    let link = Link::open(host, pipe, service.clone(), silence);
+                    accepted.retain(|link: &Link| !link.is_closed());
+                    accepted.push(link.clone());
+                    held.push(self.hold_rank_link(link));
+                }
+            }
+        }
+        drop(listener);
+        let is_stranger = |link: &&Link| self.state.read(|state| state.child_at(link).is_none());
+        accepted.iter().filter(is_stranger).for_each(Link::close);
+        while held.next().await.is_some() {}
+        std::future::pending().await
+    }
+
+    /// Keeps a rank's link open, and reports the rank as lost when the link closes.
+    fn hold_rank_link(&self, link: Link) -> impl Future<Output = ()> {
+        link.clone().hold().map(move |error| {
+            self.report_for(&link, |child| LeaderEvent::ChildLost(child, error.to_string()));
+        })
+    }
+
+    fn note_shut_out(&self, why: &str) {
+        let reason = format!("the leader of node {} is {why}", self.node.name);
+        self.state.update(|state| state.shut_out = Some(reason.clone()));
+        self.report(LeaderEvent::CannotContinue(reason));
+    }
+}
+
+fn cannot_listen(settings: &Settings, error: &io::Error) -> SheafError {
+    let is_bad_setting = error.kind() == io::ErrorKind::InvalidInput;
+    let status = if is_bad_setting { Status::Invalid } else { Status::Unavailable };
+    status.because(format!("node {} cannot listen: {error}", settings.node))
+}
