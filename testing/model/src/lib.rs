@@ -13,6 +13,7 @@ mod job;
 mod promises;
 mod reclaimer;
 mod server;
+pub mod tree;
 mod world;
 
 use sheaf_net::InjectedBug;
