@@ -10,7 +10,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).parents[2]
 PREFIX = Path(os.environ["SHEAF_PREFIX"])
 # Only there so that a test which would hang fails instead.
-PATIENCE = 300
+TIMEOUT = 300
 
 
 class ClusterTest(unittest.TestCase):
@@ -42,7 +42,7 @@ class ClusterTest(unittest.TestCase):
         """Runs a line of shell in the test's folder."""
         place = {"cwd": self.folder, "env": self.environment, "stdin": subprocess.DEVNULL}
         return subprocess.run(
-            command, shell=True, capture_output=True, text=True, timeout=PATIENCE, **place
+            command, shell=True, capture_output=True, text=True, timeout=TIMEOUT, **place
         )
 
     def succeeds(self, command):

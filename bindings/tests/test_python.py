@@ -152,12 +152,12 @@ class Python(ClusterTest):
             self.assertRaises(sheaf.Expired, file.read, 1)
 
     def test_a_file_reads_the_same_from_anywhere(self):
-        dice = np.random.default_rng(2)
-        content = dice.bytes(20_000_001)
+        rng = np.random.default_rng(2)
+        content = rng.bytes(20_000_001)
         self.write(1, content)
         with sheaf.open("f") as file:
             for _ in range(150):
-                start, length = int(dice.integers(21_000_000)), int(2 ** dice.uniform(0, 20))
+                start, length = int(rng.integers(21_000_000)), int(2 ** rng.uniform(0, 20))
                 file.seek(start)
                 self.assertTrue(
                     file.read(length) == content[start : start + length], (start, length)

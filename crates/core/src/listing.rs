@@ -1,6 +1,6 @@
 //! The piece lists of one node's ranks, as its leader holds them and gives them out.
 //!
-//! Each rank's list is sorted and disjoint. Every change raises the edition. A copy is cheap, and
+//! Each rank's list is sorted and disjoint. Every change raises the version. A copy is cheap, and
 //! does not see later changes, so it can be read without a lock.
 
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use crate::{ByteRange, NodeId, Rank};
 struct RankList(Vec<Extents>);
 
 impl RankList {
-    /// Appends a batch that has ranges. Says whether it lies past those before it.
+    /// Appends a batch that has ranges. Returns whether it lies past those before it.
     fn push(&mut self, batch: Extents) -> bool {
         let end = self.0.last().map_or(0, |last| last.hull().end);
         let in_order = end <= batch.hull().start;
@@ -40,7 +40,7 @@ pub struct NodeLists {
 }
 
 impl NodeLists {
-    /// Takes a batch of a rank's list, which may be the `first` of a new one. Says whether it lies
+    /// Takes a batch of a rank's list, which may be the `first` of a new one. Returns whether it lies
     /// past those before it, as it must.
     #[must_use]
     pub fn describe(&mut self, rank: Rank, first: bool, batch: Extents) -> bool {

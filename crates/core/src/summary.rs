@@ -1,8 +1,8 @@
 //! What ranks say as they enter a call, in a form that merges on its way up the tree.
 //!
-//! Ranks that disagree, or one with a bad argument, turn the whole into a failure. So by the root,
-//! a call is either well formed for all or invalid for all. Its size is bounded, whatever the
-//! pieces.
+//! Ranks that disagree, or one with a bad argument, turn the summary into an error. So at the root
+//! a call is either well formed for all ranks or invalid for all. A summary's size is bounded,
+//! however many pieces there are.
 
 use std::fmt;
 
@@ -30,7 +30,7 @@ pub enum Intent {
         inherit: bool,
         /// The arrays that it consists of. They inherit only from a checkpoint of the same arrays.
         arrays: Contents,
-        /// A digest of the names of those that every rank holds whole, and leaves to rank zero.
+        /// A digest of the names of the arrays that every rank holds whole, and rank zero saves.
         replicated: u64,
     },
     /// Read a checkpoint.
@@ -39,7 +39,7 @@ pub enum Intent {
         file: FileName,
         /// This one, or the newest.
         number: Option<Checkpoint>,
-        /// If no other will do, the attempt that saved it.
+        /// The attempt that saved the checkpoint, if only that very checkpoint may be read.
         saved_by: Option<AttemptId>,
     },
 }
@@ -85,7 +85,7 @@ impl fmt::Display for Intent {
     }
 }
 
-/// What some ranks ask for, all of them alike.
+/// What some ranks ask for, all of which have the same intent.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallSummary {
     /// The lowest of the ranks.
@@ -98,11 +98,11 @@ pub struct CallSummary {
     pub bytes: u64,
     /// Their pieces.
     pub pieces: u64,
-    /// Where those lie.
+    /// Roughly where in the file those pieces lie.
     pub sketch: Sketch,
 }
 
-/// A demand, or the first thing found wrong with it.
+/// A summary, or the first thing found wrong with it.
 pub type SummaryResult = Result<CallSummary, SheafError>;
 
 impl CallSummary {

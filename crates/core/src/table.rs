@@ -1,7 +1,7 @@
 //! One rank's pieces, checked, sorted and merged, with the place of each in the rank's memory.
 //!
 //! Every piece in a table has bytes and ends within the file. In a save no two overlap. In a load
-//! they may: each byte is then fetched once, and copied to its other places, its *echoes*.
+//! they may: each byte is then fetched once, and copied to its other places in memory.
 
 use crate::extents::Extents;
 use crate::{ByteRange, MAX_FILE_SIZE, Piece};
@@ -56,7 +56,8 @@ pub struct Table {
     placed: Vec<Placed>,
     primaries: usize,
     has_overlaps: bool,
-    /// Of [`Self::ranges`]. A long table is larger than any cache, so they get no pass of their own.
+    /// The totals of [`Self::ranges`]. They are counted while the table is built, because another
+    /// pass over a table that is larger than the processor's cache would be slow.
     bytes: u64,
     range_count: u64,
 }
@@ -141,9 +142,9 @@ impl Table {
         let (primaries, whole) = self.placed.split_at(self.primaries);
         let pairs = if self.has_overlaps { primaries } else { &[] }.windows(2);
         let heads = pairs.filter_map(|pair| pair[1].cut_to(pair[0].range));
-        heads.chain(whole.iter().copied()).flat_map(|echo| {
-            self.within(echo.range).map(move |source| {
-                let to = echo.position + (source.range.start - echo.range.start);
+        heads.chain(whole.iter().copied()).flat_map(|repeat| {
+            self.within(repeat.range).map(move |source| {
+                let to = repeat.position + (source.range.start - repeat.range.start);
                 (source.position, to, source.range.len())
             })
         })

@@ -1,6 +1,6 @@
 //! What a rank is asked to do, and the checks that it can make alone.
 //!
-//! A [`CallArguments`] that passes them becomes an [`Intent`], on which all ranks must then agree.
+//! [`CallArguments`] that pass those checks become an [`Intent`], on which all ranks must then agree.
 
 use sheaf_core::arrays::Contents;
 use sheaf_core::summary::Intent;
@@ -37,7 +37,7 @@ pub enum CallArguments<'a> {
         number: Checkpoint,
         /// The arrays.
         arrays: &'a Contents,
-        /// A digest of which are replicated, on which the ranks must agree too.
+        /// A digest of the names of the replicated arrays, on which the ranks must agree too.
         replicated: u64,
     },
     /// Read this very checkpoint.
@@ -75,5 +75,48 @@ impl CallArguments<'_> {
             }),
             Self::Draft(intent) => Ok(intent.clone()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+
+    use super::*;
+
+    fn save(file: &str, number: u64, size: u64) -> Result<Intent, SheafError> {
+        CallArguments::Save { file, number: Checkpoint(number), size, inherit: true }.check()
+    }
+
+    #[test]
+    fn a_save_needs_a_name_a_number_from_one_and_a_possible_size() {
+        assert!(save("f", 1, MAX_FILE_SIZE).is_ok() && save("f", u64::MAX, 0).is_ok());
+        let too_long = "f".repeat(1025);
+        for bad in [
+            save("", 1, 0),
+            save(&too_long, 1, 0),
+            save("f", 0, 0),
+            save("f", 1, MAX_FILE_SIZE + 1),
+        ] {
+            assert_eq!(bad.unwrap_err().status, Status::Invalid);
+        }
+    }
+
+    #[test]
+    fn arrays_are_numbered_from_one_too() {
+        let arrays = &Contents::default();
+        let save = |number| CallArguments::SaveArrays { file: "f", number, arrays, replicated: 0 };
+        assert!(save(Checkpoint(1)).check().is_ok() && save(Checkpoint(0)).check().is_err());
+    }
+
+    #[test]
+    fn a_pinned_load_names_the_attempt_that_saved_its_checkpoint_in_another_process_too() {
+        let saved_by =
+            Some(sheaf_core::AttemptId { run: sheaf_core::RunId(9), call: sheaf_core::Call(2) });
+        let (number, arrays) = (Checkpoint(3), Contents::default());
+        let sent = Pinned { file: "f".into(), number, size: 8, arrays, saved_by }.to_bytes();
+        let intent = CallArguments::LoadPinned(&Pinned::from_bytes(&sent).unwrap()).check();
+        let file = FileName::new("f").unwrap();
+        assert_eq!(intent, Ok(Intent::Load { file, number: Some(number), saved_by }));
+        assert_eq!(Pinned::from_bytes(&sent[..3]).unwrap_err().status, Status::Invalid);
     }
 }

@@ -1,25 +1,21 @@
-//! Saving while the model goes on.
+//! Saving while the application goes on computing.
 //!
 //! A save in the background is the ordinary call, made by another thread, so it keeps the same
 //! promises. A job has one at a time: whatever it is asked to do next waits for that to end.
 
 #![allow(unsafe_code)]
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
 use memmap2::{MmapMut, MmapOptions};
-use sheaf_core::{Checkpoint, Outcome, Piece, Status};
+use sheaf_core::{Outcome, Rank};
 
-use crate::arrays::{self, Holdings};
-use crate::exiting::block_on;
-use crate::job::{call_with_buffer, internal_error};
-use crate::log::log_failure;
+use crate::log::log_error;
 use crate::memory::Region;
-use crate::{CallArguments, Job, Member, Metadata, View};
+use crate::unwind::catch_panic;
 
-/// Copies begin at multiples of this, which suits every type and the processor's cache.
+/// The copies in a snapshot begin at multiples of this, which suits every type and the processor's cache.
 const ALIGNMENT: usize = 64;
 
 /// What a save in the background reads from.
@@ -63,6 +59,32 @@ impl Drop for Background {
 }
 
 impl Background {
+    /// Waits for the last save, and then begins to run `save` on a thread of its own.
+    pub fn begin(
+        &mut self,
+        rank: Rank,
+        save: impl Fn() -> Outcome + Send + Sync + 'static,
+    ) -> Saving {
+        self.finish();
+        let saving = Saving::default();
+        let outcome = saving.0.clone();
+        let work = Arc::new(move || {
+            let ended = catch_panic(&save);
+            // The error is logged here because the application may never ask for the outcome.
+            log_error(rank, &ended);
+            outcome.set(ended).ok();
+        });
+        let shared = work.clone();
+        let spawned = thread::Builder::new().name("sheaf-save".into()).spawn(move || {
+            sheaf_net::os::block_signals();
+            shared();
+        });
+        // The other ranks are waiting for this one, so if no thread can be started it saves at once.
+        self.thread = spawned.inspect_err(|_| work()).ok();
+        self.last.insert(saving).clone()
+    }
+
+    /// Waits for the last save.
     pub fn finish(&mut self) {
         self.thread.take().map(JoinHandle::join);
     }
@@ -72,7 +94,11 @@ impl Background {
     ///
     /// # Safety
     /// The regions must be valid for reading.
-    unsafe fn prepare(&mut self, regions: &mut [Region], buffers: Buffers) -> Result<(), String> {
+    pub unsafe fn prepare(
+        &mut self,
+        regions: &mut [Region],
+        buffers: Buffers,
+    ) -> Result<(), String> {
         self.finish();
         if buffers == Buffers::Lent {
             return Ok(());
@@ -103,112 +129,92 @@ impl Background {
     }
 }
 
-impl Job {
-    /// Takes a snapshot of `views`, and begins to [`save`](Self::save) that.
-    pub fn begin_save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Saving {
-        self.begin_save_with(file, checkpoint, views, &Metadata::default())
+#[cfg(test)]
+mod tests {
+
+    use std::sync::Barrier;
+    use std::sync::atomic::AtomicBool;
+    use std::sync::atomic::Ordering::SeqCst;
+
+    use sheaf_core::{Report, Status};
+
+    use super::*;
+
+    fn prepare(background: &mut Background, data: &[&[u8]], buffers: Buffers) -> Vec<Region> {
+        let mut regions: Vec<_> = data.iter().map(|bytes| Region::of(bytes)).collect();
+        // SAFETY: the data is borrowed.
+        unsafe { background.prepare(&mut regions, buffers) }.unwrap();
+        regions
     }
 
-    /// Takes a snapshot of `views`, and begins to [`save_with`](Self::save_with) that.
-    pub fn begin_save_with(
-        &mut self,
-        file: &str,
-        checkpoint: Checkpoint,
-        views: &[View<'_>],
-        metadata: &Metadata,
-    ) -> Saving {
-        // SAFETY: a snapshot needs the views only until this returns.
-        unsafe {
-            self.begin_save_from(Buffers::Snapshot, file, checkpoint, views, metadata.clone())
-        }
+    fn bytes_of(region: Region) -> Vec<u8> {
+        // SAFETY: the tests keep each region's memory until they have read it.
+        unsafe { std::slice::from_raw_parts(region.pointer(), region.length) }.to_vec()
     }
 
-    /// Begins to [`save_with`](Self::save_with).
-    ///
-    /// # Safety
-    /// Memory that is lent must stay valid and unchanged until the save has ended.
-    pub unsafe fn begin_save_from(
-        &mut self,
-        buffers: Buffers,
-        file: &str,
-        checkpoint: Checkpoint,
-        views: &[View<'_>],
-        metadata: Metadata,
-    ) -> Saving {
-        let (rank, file, mut holdings) =
-            (self.rank(), file.to_owned(), Holdings::new(views.iter().copied()));
-        // SAFETY: the views are borrowed.
-        if let Err(why) = unsafe { self.background.prepare(&mut holdings.regions, buffers) } {
-            return self.begin_refusal(why);
-        }
-        // SAFETY: the job keeps its snapshot until the save has ended, and the caller what it lent.
-        self.begin(async move |member| unsafe {
-            arrays::save(member, rank, &file, checkpoint, &holdings, &metadata).await
-        })
+    #[test]
+    fn a_snapshot_is_an_aligned_copy_in_memory_that_is_used_again() {
+        let (mut background, mut field) = (Background::default(), vec![1; 100]);
+        let copies = prepare(&mut background, &[&[7; 3], &[], &field], Buffers::Snapshot);
+        field.fill(2);
+        assert_eq!((bytes_of(copies[0]), bytes_of(copies[2])), (vec![7; 3], vec![1; 100]));
+        assert_eq!(copies[2].start % ALIGNMENT, 0);
+        assert_eq!(
+            prepare(&mut background, &[&field], Buffers::Snapshot)[0].start,
+            copies[0].start
+        );
     }
 
-    /// Begins to [`write_all`](Self::write_all).
-    ///
-    /// # Safety
-    /// If they are lent, `pieces` and `buffer` must stay valid and unchanged until the save has
-    /// ended. A snapshot asks for nothing.
-    pub unsafe fn begin_write_from(
-        &mut self,
-        buffers: Buffers,
-        file: &str,
-        checkpoint: Checkpoint,
-        file_size: u64,
-        pieces: &[Piece],
-        buffer: &[u8],
-    ) -> Saving {
-        let (file, mut regions) = (file.to_owned(), [Region::of(pieces), Region::of(buffer)]);
-        // SAFETY: both are borrowed.
-        if let Err(why) = unsafe { self.background.prepare(&mut regions, buffers) } {
-            return self.begin_refusal(why);
-        }
-        let ([pieces, buffer], count) = (regions, pieces.len());
-        self.begin(async move |member| {
-            let request = CallArguments::Save {
-                file: &file,
-                number: checkpoint,
-                size: file_size,
-                inherit: true,
-            };
-            // SAFETY: as in `begin_save_from`; and a copy is aligned as well as the original.
-            unsafe {
-                let pieces = std::slice::from_raw_parts(pieces.pointer().cast(), count);
-                call_with_buffer(member, request, pieces, buffer).await
-            }
-        })
+    #[test]
+    fn lent_memory_is_not_copied() {
+        let (mut background, field) = (Background::default(), [1; 100]);
+        assert_eq!(prepare(&mut background, &[&field], Buffers::Lent)[0].pointer(), field.as_ptr());
+        assert!(background.snapshot.is_none());
     }
 
-    /// Begins to [`refuse`](Self::refuse), for a rank that cannot begin its part of a save.
-    pub fn begin_refusal(&mut self, why: String) -> Saving {
-        self.begin(async move |member| member.refuse(Status::Invalid.because(&why)).await)
+    #[test]
+    fn a_snapshot_that_is_too_large_is_an_error() {
+        let error = Background::default().reserve(usize::MAX / 2).unwrap_err();
+        assert!(error.contains("no memory for a snapshot"), "{error}");
     }
 
-    fn begin(
-        &mut self,
-        call: impl AsyncFn(&mut Member) -> Outcome + Send + Sync + 'static,
-    ) -> Saving {
-        self.background.finish();
-        let (saving, rank) = (Saving::default(), self.rank());
-        let (member, runtime, outcome) =
-            (self.member.clone(), self.runtime.clone(), saving.0.clone());
-        let work = Arc::new(move || {
-            let work = AssertUnwindSafe(|| block_on(&runtime, call(&mut member.lock())));
-            let ended = catch_unwind(work).unwrap_or_else(|_| Err(internal_error()));
-            // The caller may never ask.
-            log_failure(rank, &ended);
-            outcome.set(ended).ok();
+    #[test]
+    fn a_save_has_no_outcome_until_it_ends_and_then_keeps_it() {
+        let (mut background, may_end) = (Background::default(), Arc::new(Barrier::new(2)));
+        let (waits, error) = (may_end.clone(), || Err(Status::NotCommitted.because("no")));
+        let saving = background.begin(Rank(1), move || {
+            waits.wait();
+            error()
         });
-        let shared = work.clone();
-        let spawned = thread::Builder::new().name("sheaf-save".into()).spawn(move || {
-            sheaf_net::os::block_signals();
-            shared();
-        });
-        // The other ranks are waiting for this one, so without a thread it saves here and now.
-        self.background.thread = spawned.inspect_err(|_| work()).ok();
-        self.background.last.insert(saving).clone()
+        let early = saving.test();
+        may_end.wait();
+        assert_eq!((early, saving.wait(), saving.test()), (None, error(), Some(error())));
+    }
+
+    #[test]
+    fn whatever_comes_next_waits_for_the_save() {
+        let next_steps: [fn(Background) -> Option<Background>; 3] = [
+            |mut it| Some(it.begin(Rank(1), || Ok(Report::default()))).map(|_| it),
+            |mut it| Some(prepare(&mut it, &[&[1]], Buffers::Snapshot)).map(|_| it),
+            |_dropped| None,
+        ];
+        for next_step in next_steps {
+            let (mut background, has_ended) =
+                (Background::default(), Arc::new(AtomicBool::new(false)));
+            let ends = has_ended.clone();
+            _ = background.begin(Rank(1), move || {
+                thread::sleep(std::time::Duration::from_millis(20));
+                ends.store(true, SeqCst);
+                Ok(Report::default())
+            });
+            let _kept = next_step(background);
+            assert!(has_ended.load(SeqCst));
+        }
+    }
+
+    #[test]
+    fn a_panic_in_a_save_becomes_its_error() {
+        let saving = Background::default().begin(Rank(1), || panic!("deliberately"));
+        assert_eq!(saving.wait().unwrap_err().status, Status::PeerLost);
     }
 }

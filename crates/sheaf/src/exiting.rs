@@ -4,7 +4,8 @@
 //! the logger panic without theirs. Such a call is therefore moved to a fresh thread.
 //!
 //! Variables are destroyed in the reverse order of their first use. So a marker that is first used
-//! just after the variables of tokio, or of the logger, tells that those are about to be destroyed.
+//! just after the variables of tokio, or of the logger, is destroyed just before them, and its
+//! destructor records that the thread is exiting.
 
 use std::cell::Cell;
 use std::panic::resume_unwind;

@@ -16,7 +16,7 @@ struct Variables {
     rank: &'static [&'static str],
     /// The first that is set gives the size.
     size: &'static [&'static str],
-    /// Those that are set name the run together.
+    /// The values of those that are set, joined, are the name of the run.
     run: &'static [&'static str],
 }
 
@@ -63,12 +63,12 @@ const LAUNCHERS: [Variables; 7] = [
 const PALS: &str = "PALS";
 
 /// The launcher of this process, which may be none.
-pub struct Launcher<'a> {
+pub struct JobLauncher<'a> {
     variable: &'a dyn Fn(&str) -> Option<String>,
     known: Option<&'static Variables>,
 }
 
-impl<'a> Launcher<'a> {
+impl<'a> JobLauncher<'a> {
     pub fn detect(variable: &'a dyn Fn(&str) -> Option<String>) -> Self {
         let is_in_use = |it: &&Variables| it.rank.iter().any(|name| variable(name).is_some());
         Self { variable, known: LAUNCHERS.iter().find(is_in_use) }
@@ -91,7 +91,7 @@ impl<'a> Launcher<'a> {
         (self.variable)("SHEAF_JOB").or_else(|| self.launch())
     }
 
-    /// The launcher's own name for it, which unlike `SHEAF_JOB` differs from launch to launch.
+    /// The launcher's own name for the launch, which unlike `SHEAF_JOB` differs from launch to launch.
     pub fn launch(&self) -> Option<String> {
         let variable = self.variable;
         let proxy = variable("PMI_RANK").and_then(|_| hydra_control_port());
@@ -100,7 +100,7 @@ impl<'a> Launcher<'a> {
         (!names.is_empty()).then(|| names.join("."))
     }
 
-    /// The failure for when neither the variable `ours` nor the launcher says.
+    /// The error for a value that neither Sheaf's variable `ours` nor the launcher gives.
     pub fn missing(&self, ours: &str) -> SheafError {
         Status::Invalid.because(match self.known {
             Some(Variables { launcher, .. }) => {
@@ -120,13 +120,13 @@ impl<'a> Launcher<'a> {
 /// same `SHEAF_JOB` still differ in it, if their launcher names them.
 pub fn launch_name() -> Option<String> {
     let launchers = |name: &str| environment(name).filter(|_| name != "SHEAF_JOB");
-    let names = [Launcher::detect(&launchers).run(), environment("SHEAF_JOB")];
+    let names = [JobLauncher::detect(&launchers).run(), environment("SHEAF_JOB")];
     names.into_iter().flatten().reduce(|theirs, ours| format!("{theirs}/{ours}"))
 }
 
 /// This process's rank in its launch, if the environment says.
 pub fn launch_rank() -> Option<Rank> {
-    Launcher::detect(&environment).rank().ok()
+    JobLauncher::detect(&environment).rank().ok()
 }
 
 /// PALS may put the size in no variable. It is in the header of a file that it leaves on each node,
@@ -150,4 +150,51 @@ fn hydra_control_port() -> Option<String> {
         let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
         command.split('\0').skip_while(|word| *word != "--control-port").nth(1).map(str::to_owned)
     })
+}
+
+#[cfg(test)]
+mod tests {
+
+    use super::*;
+
+    fn with<T>(variables: &str, ask: impl FnOnce(JobLauncher<'_>) -> T) -> T {
+        let pairs: Vec<_> = variables.split(' ').filter_map(|pair| pair.split_once('=')).collect();
+        let variable = |name: &str| pairs.iter().find(|it| it.0 == name).map(|it| it.1.to_owned());
+        ask(JobLauncher::detect(&variable))
+    }
+
+    #[test]
+    fn a_requeued_job_is_another_launch_whatever_the_user_calls_it() {
+        let first = "SHEAF_JOB=mine SLURM_PROCID=0 SLURM_JOB_ID=77 SLURM_STEP_ID=0";
+        let names =
+            |variables: &str| with(variables, |it| [it.run(), it.launch()].map(Option::unwrap));
+        assert_eq!(names(first), ["mine", "77.0"]);
+        assert_eq!(names(&format!("{first} SLURM_RESTART_COUNT=1")), ["mine", "77.0.1"]);
+        assert_eq!(with("SLURM_JOB_ID=77", |it| it.launch()), None, "an allocation is no launch");
+    }
+
+    #[test]
+    fn an_error_names_the_variable_and_says_what_to_do() {
+        let error = |variables| with(variables, |it| it.rank().and(it.size()).unwrap_err().message);
+        assert!(error("").starts_with("SHEAF_RANK is not set; start ranks with"));
+        assert!(error("PBS_NODENUM=1").starts_with("SHEAF_SIZE is not set, and PBS does not say"));
+        assert!(error("SLURM_PROCID=one").contains("SLURM_PROCID"));
+    }
+
+    #[test]
+    fn under_pals_the_size_comes_from_a_file_of_a_known_version() {
+        let size = |version: u32, launcher: &str| {
+            let mut header = [0; 100];
+            header[..4].copy_from_slice(&version.to_ne_bytes());
+            header[80..84].copy_from_slice(&96u32.to_ne_bytes());
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(&file, header).unwrap();
+            with(&format!("{launcher}=0 PALS_APINFO={}", file.path().display()), |it| {
+                it.size().ok()
+            })
+        };
+        assert_eq!(size(5, "PALS_RANKID"), Some(96));
+        assert_eq!(size(6, "PALS_RANKID"), None);
+        assert_eq!(size(5, "PMI_RANK"), None, "the file may be that of an outer launch");
+    }
 }

@@ -11,18 +11,19 @@
 //! job.write_all("climate", Checkpoint(1), size, &pieces, &state)?;
 //! job.read_all("climate", None, &pieces, &mut state)?;
 //! job.leave();
-//! # Ok::<(), sheaf::Failure>(())
+//! # Ok::<(), sheaf::SheafError>(())
 //! ```
 //!
 //! Every call is collective: all ranks make it, and all get the same result. When a write returns
 //! `Ok` on any rank, the checkpoint is committed and survives the loss of any one server.
 //!
-//! [`Job`] is a blocking wrapper around [`Member`], which is one rank, and which runs its node's
-//! leader too if it is the first on the node to arrive.
+//! [`Job`] is a blocking wrapper around [`Member`], which is one rank. The first rank to arrive on
+//! a node also runs that node's leader.
 
 mod arguments;
-mod arrays;
 mod background;
+mod blocks;
+mod connect;
 pub mod drafts;
 mod exiting;
 mod ffi;
@@ -34,17 +35,19 @@ mod log;
 mod member;
 mod memory;
 mod permits;
+mod pinned;
 mod settings;
+mod unwind;
 mod view;
 
 pub use arguments::CallArguments;
-pub use arrays::Pinned;
 pub use background::{Buffers, Saving};
 pub use job::Job;
 pub use launcher::{launch_name, launch_rank};
 pub use log::log_to_stderr;
 pub use member::Member;
 pub use memory::RankMemory;
+pub use pinned::Pinned;
 pub use settings::Settings;
 pub use sheaf_core::arrays::{
     Array, ArrayMetadata, Attributes, Block, Contents, Element, Metadata, Order, Value,

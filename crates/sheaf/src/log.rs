@@ -7,7 +7,7 @@ use sheaf_net::os::GuestStderr;
 use tracing::level_filters::LevelFilter;
 
 /// Logs on standard error at the level in `SHEAF_LOG`, unless there is a subscriber already. A
-/// program in another language has none, and must still be told why a rank is waiting.
+/// program in another language has no subscriber, and must still be told why a rank is waiting.
 pub fn log_to_stderr() {
     let writer = || {
         crate::exiting::note_logging();
@@ -19,8 +19,9 @@ pub fn log_to_stderr() {
     subscriber.with_max_level(level.unwrap_or(LevelFilter::WARN)).try_init().ok();
 }
 
-/// Logs a failure once for the whole job. Finding no checkpoint is how a first run begins.
-pub(crate) fn log_failure(rank: Rank, outcome: &Outcome) {
-    let is_news = |failure: &&SheafError| rank == Rank(0) && failure.status != Status::NotCommitted;
-    outcome.as_ref().err().filter(is_news).inspect(|failure| tracing::error!("{failure}"));
+/// Logs a call's error once for the whole job. [`Status::NotCommitted`] is not logged, because every
+/// first run begins by finding no checkpoint.
+pub(crate) fn log_error(rank: Rank, outcome: &Outcome) {
+    let is_news = |error: &&SheafError| rank == Rank(0) && error.status != Status::NotCommitted;
+    outcome.as_ref().err().filter(is_news).inspect(|error| tracing::error!("{error}"));
 }

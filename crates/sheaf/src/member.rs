@@ -1,7 +1,7 @@
 //! One rank of a job.
 //!
 //! A rank talks to its node's leader and to nobody else, unless the leader is lost. Then it asks
-//! the catalog, for as long as it takes. It never returns a status that it was not given.
+//! the catalog, for as long as it takes. Those rules are in [`RankProtocol`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,16 +19,16 @@ use sheaf_net::{Address, Backoff, InjectedBug, JoinHandle, Link, LinkError, Serv
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::leader::Leader;
-use crate::loan::{Access, Lender, echo};
+use crate::loan::{Lender, LoanAccess, copy_overlaps};
 use crate::{CallArguments, RankMemory, Settings};
 
-/// The pieces of the last call. A model repeats them, and then they are neither sorted nor
-/// described again.
-struct Layout {
+/// The pieces of the last call. An application usually repeats them, and then they are neither
+/// sorted nor sent to the leader again.
+struct LastPieces {
     digest: u128,
     table: Arc<Table>,
-    /// Its intent is that of the first call, and is replaced in each.
-    demand: CallSummary,
+    /// The intent in this summary is that of the first call, so each later call replaces it.
+    summary: CallSummary,
 }
 
 /// One rank of a job, on any [`sheaf_net::Machine`].
@@ -39,7 +39,7 @@ pub struct Member {
     protocol: RankProtocol,
     link: Link,
     lender: Arc<Lender>,
-    layout: Option<Layout>,
+    last_pieces: Option<LastPieces>,
     /// The node's leader, if it runs in this process.
     leader: Option<JoinHandle<()>>,
 }
@@ -56,29 +56,29 @@ impl Member {
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
         let address = Address::Local(format!("sheaf-{:032x}", xxh3_128(&name)));
-        let (link, Welcome { run, catalog_error: refusal }, leader) =
+        let (link, Welcome { run, catalog_error }, leader) =
             greet_leader(&context, settings, &address, lender.service()).await?;
-        if let Some(refusal) = refusal {
+        if let Some(error) = catalog_error {
             context.ledger = context.ledger.with_fallback();
-            context.ledger.run_in_memory(&settings.job, run, refusal).await;
+            context.ledger.run_in_memory(&settings.job, run, error).await;
         }
         let Settings { rank, size, .. } = *settings;
-        let (protocol, layout) = Default::default();
-        let mut member = Self { context, rank, run, protocol, link, lender, layout, leader };
+        let (protocol, last_pieces) = Default::default();
+        let mut member = Self { context, rank, run, protocol, link, lender, last_pieces, leader };
         let arrival = Arrive { rank, ticket: member.context.host.random(), size, node_ranks: 1 };
         let joined = match member.link.call(&arrival).await {
             Ok(false) => {
                 let job = &settings.job;
                 Err(Status::Invalid.because(format!("job {job} already has a rank {rank}")))
             }
-            // If the link has closed, entering will find that.
+            // If the link has closed, entering the call notices that and asks the catalog.
             _ => member.enter(None).await,
         };
         match joined {
             Ok(_) => Ok(member),
-            Err(failure) => {
+            Err(error) => {
                 member.leave().await;
-                Err(failure)
+                Err(error)
             }
         }
     }
@@ -91,84 +91,84 @@ impl Member {
     /// Makes a collective call, with `pieces` that lie back to back in `memory`.
     pub async fn call(
         &mut self,
-        request: CallArguments<'_>,
+        arguments: CallArguments<'_>,
         pieces: &[Piece],
         memory: Arc<dyn RankMemory>,
     ) -> Outcome {
         let digest = xxh3_128(bytemuck::cast_slice(pieces));
         let build = |size, overlaps| Table::of_buffer(pieces, size, overlaps);
-        self.call_with(request, digest, build, memory).await
+        self.call_with(arguments, digest, build, memory).await
     }
 
-    /// Makes a collective call with the table that `build` gives. That is not asked for if the
-    /// last call had the same `digest`.
+    /// Makes a collective call with the table that `build` gives. If the last call had the same
+    /// `digest`, its table is used again, and `build` is not called.
     pub async fn call_with(
         &mut self,
-        request: CallArguments<'_>,
+        arguments: CallArguments<'_>,
         digest: u128,
         build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
         memory: Arc<dyn RankMemory>,
     ) -> Outcome {
-        let (demand, table) = match self.describe(request, digest, build).await {
+        let (summary, table) = match self.describe(arguments, digest, build).await {
             Ok(described) => described,
-            Err(failure) => return self.enter(Some(Err(failure))).await,
+            Err(error) => return self.enter(Some(Err(error))).await,
         };
-        let access = match demand.intent {
-            Intent::Save { .. } => Access::Read,
-            Intent::Load { .. } => Access::Write,
+        let access = match summary.intent {
+            Intent::Save { .. } => LoanAccess::Read,
+            Intent::Load { .. } => LoanAccess::Write,
         };
         let lender = self.lender.clone();
         let loan = lender.lend(self.next_attempt(), table.clone(), memory.clone(), access);
-        let outcome = self.enter(Some(Ok(demand))).await;
+        let outcome = self.enter(Some(Ok(summary))).await;
         drop(loan);
-        outcome.inspect(|_| echo(&table, &*memory))
+        outcome.inspect(|_| copy_overlaps(&table, &*memory))
     }
 
     /// Makes a collective call fail on all ranks, because of something wrong with this one.
-    pub async fn refuse(&mut self, failure: SheafError) -> Outcome {
-        self.enter(Some(Err(self.blame(failure)))).await
+    pub async fn refuse(&mut self, error: SheafError) -> Outcome {
+        self.enter(Some(Err(self.name_rank_in(error)))).await
     }
 
-    fn blame(&self, SheafError { status, message }: SheafError) -> SheafError {
+    fn name_rank_in(&self, SheafError { status, message }: SheafError) -> SheafError {
         status.because(format!("rank {}: {message}", self.rank))
     }
 
-    /// Checks the call's arguments, and sees to it that the leader has its pieces.
+    /// Checks the call's arguments, and sends the leader this rank's pieces unless it has them.
     async fn describe(
         &mut self,
-        request: CallArguments<'_>,
+        arguments: CallArguments<'_>,
         digest: u128,
         build: impl FnOnce(u64, Overlaps) -> Result<Table, BadPiece>,
     ) -> Result<(CallSummary, Arc<Table>), SheafError> {
-        let intent = request.check().map_err(|failure| self.blame(failure))?;
+        let intent = arguments.check().map_err(|error| self.name_rank_in(error))?;
         let (size, overlaps) = match intent {
             Intent::Save { size, .. } => (size, Overlaps::Refuse),
             Intent::Load { .. } => (MAX_FILE_SIZE, Overlaps::Allow),
         };
         // The old table is dropped before a new one is built.
         let repeated = self
-            .layout
+            .last_pieces
             .take()
             .filter(|last| last.digest == digest && last.table.suits(size, overlaps));
-        let layout = match repeated {
-            Some(layout) => layout,
+        let last = match repeated {
+            Some(last) => last,
             None => {
                 let table = build(size, overlaps).map_err(|bad| {
                     Status::Invalid.because(format!("rank {}'s {bad}", self.rank))
                 })?;
-                // If this fails the link is closed, which entering the call will find.
+                // If this fails, the link has closed, and entering the call notices that.
                 self.send_list(&table).await.ok();
-                let demand = CallSummary::new(
+                let summary = CallSummary::new(
                     self.rank,
                     intent.clone(),
                     &table,
                     self.context.cluster.stripe,
                 );
-                Layout { digest, table: Arc::new(table), demand }
+                LastPieces { digest, table: Arc::new(table), summary }
             }
         };
-        let Layout { table, demand, .. } = self.layout.insert(layout);
-        Ok((CallSummary { intent, ..demand.clone() }, table.clone()))
+        let LastPieces { table, summary, .. } = self.last_pieces.insert(last);
+        Ok((CallSummary { intent, ..summary.clone() }, table.clone()))
     }
 
     async fn send_list(&self, table: &Table) -> Result<(), LinkError> {
@@ -213,11 +213,11 @@ impl Member {
     /// Leaves the job. If other ranks go on to make a call, it fails with [`Status::PeerLost`].
     pub async fn leave(mut self) {
         let leader = self.leader.take();
-        let farewell = async {
+        let leaving = async {
             self.link.call(&Leave).await.ok();
             OptionFuture::from(leader).await;
         };
-        self.context.host.timeout(timeouts::LEAVE, farewell).await;
+        self.context.host.timeout(timeouts::LEAVE, leaving).await;
     }
 }
 
@@ -237,23 +237,23 @@ async fn greet_leader(
     let (host, mut leader) = (&context.host, None);
     let mut backoff = Backoff::up_to(Duration::from_millis(100));
     let mut deadline = host.now() + settings.silence;
-    let (failure, linger) = loop {
+    let (error, linger) = loop {
         if let Ok(listener) = host.listen(address) {
             leader = Some(Leader::start(context, settings, listener)?);
         }
         let greeting = async {
             let link = Link::dial(host, address, service.clone(), settings.link_silence()).await?;
             let asked = host.now();
-            let run = link.call(&Greet(settings.rank)).await;
+            let welcome = link.call(&Greet(settings.rank)).await;
             // A leader answers only once it has found rank zero, which may be late.
             deadline += host.now() - asked;
-            Ok((run?, link))
+            Ok((welcome?, link))
         };
         match greeting.await {
-            Ok((Ok(run), link)) => return Ok((link, run, leader)),
-            Ok((Err(failure), link)) => {
+            Ok((Ok(welcome), link)) => return Ok((link, welcome, leader)),
+            Ok((Err(error), link)) => {
                 link.close();
-                break (failure, timeouts::LEAVE);
+                break (error, timeouts::LEAVE);
             }
             // A leader that went away before it answered belonged to an earlier run, or to none.
             Err(LinkError::Broken(_)) if host.now() <= deadline => backoff.wait(host).await,
@@ -262,7 +262,7 @@ async fn greet_leader(
     };
     // A leader in this process may have taken in other ranks, and have yet to tell them.
     host.timeout(linger, OptionFuture::from(leader)).await;
-    Err(failure)
+    Err(error)
 }
 
 fn unanswered(settings: &Settings, error: &LinkError) -> SheafError {

@@ -29,7 +29,7 @@ pub(crate) struct Region {
 }
 
 impl Region {
-    /// There is nothing at a null pointer.
+    /// A null pointer gives an empty region.
     pub fn new(start: *const u8, length: usize) -> Self {
         Self { start: start.expose_provenance(), length: if start.is_null() { 0 } else { length } }
     }
@@ -43,8 +43,9 @@ impl Region {
     }
 }
 
-/// The caller's memory, with position zero at the address `start`. Whoever makes one vouches for
-/// the positions in a call's table. [`crate::Member::call`] uses no others, and none after it ends.
+/// The caller's memory, with position zero at the address `start`. Whoever creates one must
+/// ensure that the positions in the call's table are valid. [`crate::Member::call`] uses no other
+/// positions, and none after it ends.
 pub(crate) struct Borrowed {
     pub start: usize,
 }
@@ -64,12 +65,24 @@ impl RankMemory for Borrowed {
     }
 
     fn read(&self, position: u64, into: &mut [u8]) {
-        // SAFETY: the position is vouched for; and `into` is the library's own memory.
+        // SAFETY: the creator ensures that the position is valid, and `into` is the library's own memory.
         unsafe { self.at(position).copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) }
     }
 
     fn write(&self, position: u64, from: &[u8]) {
-        // SAFETY: the position is vouched for; and `from` is the library's own memory.
+        // SAFETY: the creator ensures that the position is valid, and `from` is the library's own memory.
         unsafe { self.at(position).copy_from_nonoverlapping(from.as_ptr(), from.len()) }
+    }
+}
+
+/// Memory for the tests, which is a vector.
+#[cfg(test)]
+impl RankMemory for parking_lot::Mutex<Vec<u8>> {
+    fn read(&self, position: u64, into: &mut [u8]) {
+        into.copy_from_slice(&self.lock()[position as usize..][..into.len()]);
+    }
+
+    fn write(&self, position: u64, from: &[u8]) {
+        self.lock()[position as usize..][..from.len()].copy_from_slice(from);
     }
 }

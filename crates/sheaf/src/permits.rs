@@ -1,13 +1,13 @@
 //! Bounds how many calls move bulk data on a node at once.
 //!
-//! Each call has a leader on the node, with its buffers. So one of its ranks there first takes a
-//! place, by listening under one of a few local names. A place is held only within a call that all
-//! its ranks have entered, and is free as soon as its holder dies. If no holder answers, as when all
-//! are paused, whoever waits allows itself one more place. Only memory depends on any of this, and
-//! never an answer.
+//! Each call has a leader on the node, with its buffers. So one of the call's ranks there first takes
+//! a permit, by listening under one of a few local names. A permit is held only within a call that
+//! all its ranks have entered, and is free as soon as its holder dies. If no holder answers, as when
+//! all are paused, a process that is waiting allows itself one more permit. These permits limit only
+//! memory: no outcome depends on them.
 //!
-//! Even a small call may have much to fold or rebuild. So the aggregators inside such jobs have a
-//! second set of places, which they take for large tasks.
+//! Even a small call may have much to compact or rebuild. So the aggregators inside such jobs have a
+//! second set of permits, which they take for large tasks.
 
 use std::io::ErrorKind;
 use std::sync::{Arc, Weak};
@@ -16,35 +16,35 @@ use std::time::Duration;
 use futures::future::select_ok;
 use sheaf_net::{Address, Backoff, Host, JoinHandle, Listener, Watched};
 
-/// How many places a node has. That many leaders fit in its 128 MB, and that many small
+/// How many permits a node has. That many leaders fit in its 128 MB, and that many small
 /// aggregators in the 256 MB of one.
-const PLACES: usize = 4;
+const PERMITS: usize = 4;
 
-/// A node's places.
+/// A node's permits.
 pub struct TransferPermits {
-    pub host: Host,
+    host: Host,
     /// The same for all the processes that share them.
     pub name: u128,
     /// How long a holder may take to answer.
-    pub patience: Duration,
+    timeout: Duration,
     /// How many saves and loads this process is in.
     pub calls: Arc<Watched<usize>>,
 }
 
-/// Whose call a place is for.
+/// Whose call a permit is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum PermitHolder {
-    /// This process's alone.
+    /// A call of this process alone.
     Alone,
-    /// That of several ranks. If another of them is paused, this one may wait for it without end.
-    /// So the place expires when this process has been in no save or load for a while.
+    /// A call of several ranks. If another of them is paused, this one may wait without end.
+    /// So the permit expires when this process has been in no save or load for a while.
     Team,
 }
 
 /// Permission to move bulk data, until this is dropped.
-#[must_use = "a place is given up when it is dropped"]
+#[must_use = "a permit is given up when it is dropped"]
 pub struct TransferPermit {
-    /// The task that answers for the place, and what tells whether it still does.
+    /// The task that listens for the permit, and a reference that lives until the permit expires.
     answering: Option<(JoinHandle<()>, Weak<()>)>,
 }
 
@@ -57,32 +57,32 @@ impl TransferPermit {
 
 impl TransferPermits {
     /// The permits that all processes with this `name` share.
-    pub fn new(host: Host, name: u128, patience: Duration) -> Self {
-        Self { host, name, patience, calls: Arc::default() }
+    pub fn new(host: Host, name: u128, timeout: Duration) -> Self {
+        Self { host, name, timeout, calls: Arc::default() }
     }
 
-    /// Waits for a place.
+    /// Waits for a permit.
     pub async fn take(&self, holder: PermitHolder) -> TransferPermit {
-        let mut count = PLACES;
+        let mut count = PERMITS;
         loop {
             tokio::select! {
                 biased;
-                place = self.first_free(count, holder) => return place,
+                permit = self.first_free(count, holder) => return permit,
                 () = self.all_silent(count) => count += 1,
             }
         }
     }
 
-    /// Takes a place if one is free now.
+    /// Takes a permit if one is free now.
     pub fn try_take(&self, holder: PermitHolder) -> Option<TransferPermit> {
-        (0..PLACES).find_map(|index| self.occupy(index, holder))
+        (0..PERMITS).find_map(|index| self.occupy(index, holder))
     }
 
     async fn first_free(&self, count: usize, holder: PermitHolder) -> TransferPermit {
         let mut backoff = Backoff::up_to(Duration::from_millis(50));
         loop {
-            if let Some(place) = (0..count).find_map(|index| self.occupy(index, holder)) {
-                return place;
+            if let Some(permit) = (0..count).find_map(|index| self.occupy(index, holder)) {
+                return permit;
             }
             backoff.wait(&self.host).await;
         }
@@ -91,10 +91,10 @@ impl TransferPermits {
     fn occupy(&self, index: usize, holder: PermitHolder) -> Option<TransferPermit> {
         match self.host.listen(&self.address(index)) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => None,
-            // Any other trouble, such as a lack of descriptors, is the call's to report.
-            taken => {
-                Some(TransferPermit { answering: taken.ok().map(|place| self.hold(place, holder)) })
-            }
+            // Any other error, such as a lack of descriptors, will also hit the call, which reports it.
+            taken => Some(TransferPermit {
+                answering: taken.ok().map(|permit| self.hold(permit, holder)),
+            }),
         }
     }
 
@@ -103,33 +103,33 @@ impl TransferPermits {
         listener: Box<dyn Listener>,
         holder: PermitHolder,
     ) -> (JoinHandle<()>, Weak<()>) {
-        let (held, stall) = (Arc::new(()), self.stall());
+        let (held, idle) = (Arc::new(()), self.idle());
         let witness = Arc::downgrade(&held);
         let task = self.host.task(async move {
             tokio::select! {
                 () = answer(listener) => {}
-                () = stall, if holder == PermitHolder::Team => drop(held),
+                () = idle, if holder == PermitHolder::Team => drop(held),
             }
         });
         (task, witness)
     }
 
     /// Completes once this process has been in no save or load for a while.
-    fn stall(&self) -> impl Future<Output = ()> + use<> {
-        let (host, calls, patience) = (self.host.clone(), self.calls.clone(), self.patience);
+    fn idle(&self) -> impl Future<Output = ()> + use<> {
+        let (host, calls, timeout) = (self.host.clone(), self.calls.clone(), self.timeout);
         async move {
-            while host.timeout(patience, calls.wait_until(|calls| *calls > 0)).await.is_some() {
+            while host.timeout(timeout, calls.wait_until(|calls| *calls > 0)).await.is_some() {
                 calls.wait_until(|calls| *calls == 0).await;
             }
         }
     }
 
-    /// Completes once none of the first `count` places answers.
+    /// Completes once none of the first `count` permits answers.
     async fn all_silent(&self, count: usize) {
         loop {
-            self.host.sleep(self.patience).await;
+            self.host.sleep(self.timeout).await;
             let dials = (0..count).map(|index| self.host.dial(&self.address(index)));
-            let Some(Ok(_)) = self.host.timeout(self.patience, select_ok(dials)).await else {
+            let Some(Ok(_)) = self.host.timeout(self.timeout, select_ok(dials)).await else {
                 return;
             };
         }
@@ -140,7 +140,7 @@ impl TransferPermits {
     }
 }
 
-/// The handshake is answer enough.
+/// Accepts connections, whose handshake shows a waiting process that this holder is not paused.
 async fn answer(mut listener: Box<dyn Listener>) {
     loop {
         listener.accept().await;

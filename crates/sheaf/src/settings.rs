@@ -9,7 +9,7 @@ use sheaf_core::{Rank, SheafError, Status, timeouts};
 use sheaf_net::Interface;
 use sheaf_net::os::{Location, environment, parse_variable as parse};
 
-use crate::launcher::Launcher;
+use crate::launcher::JobLauncher;
 
 /// The most ranks that a job may have.
 const MAX_SIZE: u32 = 1 << 24;
@@ -82,7 +82,7 @@ impl Settings {
             "SHEAF_JOB" => Some("alone".into()),
             "SHEAF_RANK" => Some("0".into()),
             "SHEAF_SIZE" => Some("1".into()),
-            // MPI-IO would have to make its slots anew in every call.
+            // MPI-IO frees its slots of shared memory after each call, and making them is slow.
             "SHEAF_SHARED_WINDOWS" => environment(name).or(Some("false".into())),
             _ => environment(name),
         })
@@ -106,13 +106,13 @@ impl Settings {
         if name.is_empty() {
             return Err(invalid("a part of a job needs a name".into()));
         }
-        let run = (!name.starts_with('/')).then(|| Launcher::detect(variable).run()).flatten();
+        let run = (!name.starts_with('/')).then(|| JobLauncher::detect(variable).run()).flatten();
         let job = run.map_or_else(|| name.to_owned(), |run| format!("{run}/{name}"));
         Self::with_variables(variable, &job, rank, size)
     }
 
     fn from_variables(variable: &dyn Fn(&str) -> Option<String>) -> Result<Self, SheafError> {
-        let launcher = Launcher::detect(variable);
+        let launcher = JobLauncher::detect(variable);
         let (rank, size) = (launcher.rank()?, launcher.size()?);
         let job = launcher.run().ok_or_else(|| launcher.missing("SHEAF_JOB"))?;
         Self::with_variables(variable, &job, rank, size)
@@ -201,8 +201,8 @@ mod tests {
             assert_eq!((&*found.job, found.rank.0, found.size), (job, rank, size), "{inner}");
         }
         // The size of the allocation is not that of the launch.
-        let failure = settings(&format!("{torque} ALPS_APP_ID=81 ALPS_APP_PE=0")).unwrap_err();
-        assert!(failure.message.contains("SHEAF_SIZE") && failure.message.contains("aprun"));
+        let error = settings(&format!("{torque} ALPS_APP_ID=81 ALPS_APP_PE=0")).unwrap_err();
+        assert!(error.message.contains("SHEAF_SIZE") && error.message.contains("aprun"));
     }
 
     #[test]
@@ -221,11 +221,38 @@ mod tests {
         assert_eq!(job(Some("77"), ""), None);
     }
 
+    const ONE_RANK: &str = "SHEAF_CLUSTER=c SHEAF_JOB=j SHEAF_RANK=0 SHEAF_SIZE=1";
+
+    #[test]
+    fn times_are_in_seconds_and_have_the_documented_defaults() {
+        let millis = |variables: &str| {
+            let found = settings(&format!("{ONE_RANK} {variables}")).unwrap();
+            (found.silence.as_millis(), found.lateness.as_millis())
+        };
+        assert_eq!(millis(""), (20_000, 600_000));
+        assert_eq!(millis("SHEAF_SILENCE=0.5 SHEAF_LATENESS=7"), (500, 7000));
+    }
+
+    #[test]
+    fn a_value_that_makes_no_sense_is_named() {
+        for bad in [
+            "SHEAF_SILENCE=-1",
+            "SHEAF_LATENESS=inf",
+            "SHEAF_DOMAINS=any",
+            "SHEAF_SHARED_WINDOWS=2",
+            "SHEAF_STORE=as-well",
+        ] {
+            let error = settings(&format!("{ONE_RANK} {bad}")).unwrap_err();
+            let (name, _) = bad.split_once('=').unwrap();
+            assert!(error.status == Status::Invalid && error.message.contains(name), "{error}");
+        }
+    }
+
     #[test]
     fn bad_settings_are_invalid() {
         for bad in ["", "SHEAF_RANK=2", "SHEAF_RANK=-1", "SHEAF_RANK=0 SHEAF_SILENCE=0"] {
-            let failure = settings(&format!("SHEAF_CLUSTER=c SHEAF_JOB=j SHEAF_SIZE=2 {bad}"));
-            assert_eq!(failure.unwrap_err().status, Status::Invalid, "{bad}");
+            let error = settings(&format!("SHEAF_CLUSTER=c SHEAF_JOB=j SHEAF_SIZE=2 {bad}"));
+            assert_eq!(error.unwrap_err().status, Status::Invalid, "{bad}");
         }
     }
 }

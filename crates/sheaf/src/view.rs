@@ -12,7 +12,7 @@ use crate::memory::Region;
 
 /// A type of which arrays can be made. A complex number is a pair, with its real part first.
 pub trait ArrayElement: bytemuck::Pod {
-    /// What a checkpoint calls it.
+    /// The type's name in a checkpoint.
     const ELEMENT: Element;
 }
 

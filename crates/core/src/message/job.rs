@@ -18,7 +18,7 @@ use crate::{
     AttemptId, ByteRange, Call, Cluster, NodeId, Outcome, Rank, RunId, SheafError, requests,
 };
 
-/// The most leaders that one leader has as children. Seats are filled level by level.
+/// The most leaders that one leader has as children. The tree is filled level by level.
 pub const FAN_IN: u32 = 32;
 /// The most ranks that one node may have.
 pub const MAX_NODE_RANKS: usize = 1 << 14;
@@ -32,14 +32,14 @@ pub struct Greet(pub Rank);
 pub struct Welcome {
     /// The run.
     pub run: RunId,
-    /// Why the catalog has no record of the run, if it has none. The run can then only read.
+    /// Why the catalog could not record the run, if it could not. The run can then only read.
     pub catalog_error: Option<SheafError>,
 }
 
 /// A node's leader asks the root for a place in the tree.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct JoinTree {
-    /// The run that it read of in the catalog.
+    /// The run that the leader has found in the catalog or the folder.
     pub run: RunId,
     /// The node.
     pub node: Node,
@@ -74,7 +74,7 @@ pub struct EdgeId(pub u64);
 pub struct Attach {
     /// The run.
     pub run: RunId,
-    /// What both will know each other by.
+    /// The name by which the two leaders will know each other.
     pub edge: EdgeId,
     /// The node's name.
     pub name: String,
@@ -86,7 +86,7 @@ pub struct Attach {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Reattach(pub EdgeId);
 
-/// Asks a leader only to answer.
+/// Asks a neighbouring leader for an empty reply, to learn whether this node can reach anyone.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PingLeader;
 
@@ -97,16 +97,16 @@ pub struct Arrive {
     pub rank: Rank,
     /// A random number, which tells a repeat of this request from a second process of that rank.
     pub ticket: u64,
-    /// How many it believes there to be.
+    /// How many ranks it believes the job to have.
     pub size: u32,
-    /// The most ranks that any leader on its way has on its node.
+    /// The most ranks on the node of any leader that has passed this request on.
     pub node_ranks: usize,
 }
 
 /// A rank gives its leader the next batch of its piece list.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Describe {
-    /// Whether this starts a new list. Without a new list, the last one stands.
+    /// Whether this starts a new list. If a rank sends no list for a call, its last one is used.
     pub first: bool,
     /// The batch.
     pub extents: Extents,
@@ -121,7 +121,8 @@ pub struct Enter {
     pub summary: Option<SummaryResult>,
 }
 
-/// Some rank has entered a call, so from now on silence anywhere matters. Spreads to all leaders.
+/// Some rank has entered a call, so from now on every leader must watch its neighbours for silence.
+/// Each leader passes this on to its neighbours.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct CallStarted(pub Call);
 
@@ -129,7 +130,7 @@ pub struct CallStarted(pub Call);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct TakeCensus(pub Vec<ByteRange>);
 
-/// The run is lost, and this is what the catalog says of it. Spreads to all leaders.
+/// The run is lost, and this is the catalog's record of it. Each leader passes this on.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RunLost(pub RunOutcomes);
 
@@ -146,24 +147,24 @@ pub struct List {
     pub range: ByteRange,
     /// About how many pieces it has room for.
     pub limit: u32,
-    /// The edition of which it has the answer already, if any.
+    /// The version of the node's lists for which the aggregator has the answer already, if any.
     pub known: Option<ListVersion>,
 }
 
-/// How often the piece lists of one node have changed in one run. They do not during a call.
+/// How often the piece lists of one node have changed in one run. They never change during a call.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListVersion(pub u64);
 
 /// A node's answer to [`List`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Listed {
-    /// Its lists are still of the known edition.
+    /// Its lists are still of the known version.
     Unchanged,
-    /// They are of this edition, and start like this.
+    /// They are of this version, and start like this.
     Changed(ListVersion, Listing),
 }
 
-/// All that a node's ranks hold, from where they were asked up to some offset.
+/// All that a node's ranks hold, from the start of the range in [`List`] up to some offset.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Listing {
@@ -180,7 +181,7 @@ checked! {
 }
 
 impl Listing {
-    /// Whether it gets anywhere in `range`, and has at most one piece a rank beyond `limit`.
+    /// Whether it reaches past the start of `range`, and has at most one piece a rank beyond `limit`.
     pub fn answers(&self, range: ByteRange, limit: usize) -> bool {
         let pieces: usize = self.ranks.iter().map(|(_, extents)| extents.count()).sum();
         self.until > range.start && pieces <= limit + self.ranks.len()
@@ -194,17 +195,17 @@ pub struct RankRanges {
     pub rank: Rank,
     /// The range.
     pub range: ByteRange,
-    /// How many bytes that must come to.
+    /// How many bytes the rank must have in that range.
     pub bytes: u32,
 }
 
-/// Asks a node, and then each of its ranks, for bytes. They come as bulk, share after share.
+/// Asks a node, and then each of its ranks, for bytes. They come as bulk, rank after rank.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Pull {
     /// The call that they are for.
     pub attempt: AttemptId,
-    /// Which bytes: one share for each rank that has any, in the order of the ranks.
+    /// Which bytes: one entry for each rank that has any, in the order of the ranks.
     #[serde(deserialize_with = "at_most::<MAX_NODE_RANKS, _, _>")]
     pub ranks: Vec<RankRanges>,
 }
@@ -298,7 +299,7 @@ pub struct SharedName {
     pub pid: u32,
     /// That process's descriptor for it.
     pub descriptor: i32,
-    /// A random number that tells it from whatever else those two may lead to.
+    /// A random number that identifies the memory, in case the process id or descriptor is reused.
     pub token: u64,
     /// How many bytes it has.
     pub length: u32,
@@ -313,8 +314,8 @@ pub enum CopyResult {
     Unavailable,
 }
 
-/// Asks a leader, and then each of its ranks, only to answer. If it comes down the tree, it goes on
-/// to the leaders below as well.
+/// Asks a leader to reply once each of its ranks has replied to the same. If this comes down the
+/// tree, it goes on to the leaders below as well.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PingRanks;
 

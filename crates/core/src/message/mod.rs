@@ -13,11 +13,11 @@ pub mod watch;
 /// Raised whenever a message changes. Processes that differ in it refuse each other.
 pub const PROTOCOL_VERSION: u32 = 13;
 
-/// A question, and the type of its answer.
+/// A request, and the type of its reply.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
-    /// Tells it from other requests on the wire.
+    /// Distinguishes it from other requests on the wire.
     const KIND: u8;
-    /// The answer.
+    /// The reply.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 

@@ -36,7 +36,7 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Those that keep an aggregator of `cluster` within its memory.
+    /// The limits that keep an aggregator of `cluster` within its memory.
     pub fn of(cluster: &Cluster) -> Self {
         let extents = (cluster.stripe as usize / 16).max(8);
         Self { bytes: cluster.group_bytes(), extents, pieces: 4 * extents, lookahead: extents / 2 }
@@ -50,7 +50,7 @@ pub struct Window {
     pub extents: Extents,
     /// Those of them that no rank holds, and that must be inherited.
     pub gaps: Extents,
-    /// Those that have any, in order, and the positions in the window of what they have.
+    /// Each rank that has bytes in the window, in order, with the positions of those bytes.
     holdings: Vec<(Holder, Arc<Extents>)>,
 }
 
@@ -62,7 +62,7 @@ impl Window {
     }
 }
 
-/// A rank, and the source that lists it.
+/// A rank that holds pieces, and the source that lists them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Holder {
     source: usize,

@@ -14,7 +14,7 @@ const NODES: usize = 3;
 type Offsets = BTreeSet<u64>;
 
 #[derive(Debug, Clone)]
-struct Scene {
+struct Case {
     /// Rank `r` is on node `r % NODES`.
     ranks: Vec<Offsets>,
     layer: Offsets,
@@ -48,14 +48,14 @@ fn some_offsets() -> impl Strategy<Value = Offsets> {
     })
 }
 
-fn scenes() -> impl Strategy<Value = Scene> {
+fn cases() -> impl Strategy<Value = Case> {
     let limits = (1..2000u64, 1..300usize, 1..900usize, 1..900usize).prop_map(
         |(bytes, extents, pieces, lookahead)| Limits { bytes, extents, pieces, lookahead },
     );
     let cell = (0..500u64, prop_oneof![2500..3000u64, Just(MAX_FILE_SIZE)])
         .prop_map(|(start, end)| ByteRange::new(start, end));
     (prop::collection::vec(some_offsets(), 0..8), some_offsets(), cell, limits, 1..700usize)
-        .prop_map(|(ranks, layer, cell, limits, parcel)| Scene {
+        .prop_map(|(ranks, layer, cell, limits, parcel)| Case {
             ranks,
             layer,
             cell,
@@ -64,7 +64,7 @@ fn scenes() -> impl Strategy<Value = Scene> {
         })
 }
 
-impl Scene {
+impl Case {
     fn without_overlaps(mut self) -> Self {
         let mut taken = Offsets::new();
         self.ranks.iter_mut().for_each(|rank| rank.retain(|offset| taken.insert(*offset)));
@@ -115,10 +115,13 @@ impl Scene {
         let mut buffer = vec![0; window.extents.bytes() as usize];
         for parcel in window.parcels(self.parcel, window.extents.bytes()) {
             let mut packed = Vec::new();
-            for share in &parcel.ranks {
-                let rank = share.rank.0 as usize;
-                let held = self.ranks[rank].range(share.range.start..share.range.end);
-                assert_eq!((rank % NODES, held.clone().count()), (parcel.source, share.bytes as _));
+            for ranges in &parcel.ranks {
+                let rank = ranges.rank.0 as usize;
+                let held = self.ranks[rank].range(ranges.range.start..ranges.range.end);
+                assert_eq!(
+                    (rank % NODES, held.clone().count()),
+                    (parcel.source, ranges.bytes as _)
+                );
                 moved[rank].extend(held.clone());
                 packed.extend(held.copied().map(content));
             }
@@ -155,26 +158,26 @@ impl Scene {
 
 proptest! {
     #[test]
-    fn a_save_pulls_every_declared_byte_once_and_inherits_the_rest(scene in scenes()) {
-        let scene = scene.without_overlaps();
-        scene.check(&scene.walk(Overlaps::Refuse).unwrap());
+    fn a_save_pulls_every_declared_byte_once_and_inherits_the_rest(case in cases()) {
+        let case = case.without_overlaps();
+        case.check(&case.walk(Overlaps::Refuse).unwrap());
     }
 
     #[test]
-    fn a_load_gives_every_rank_its_bytes_however_they_overlap(scene in scenes()) {
-        scene.check(&scene.walk(Overlaps::Allow).unwrap());
+    fn a_load_gives_every_rank_its_bytes_however_they_overlap(case in cases()) {
+        case.check(&case.walk(Overlaps::Allow).unwrap());
     }
 
     #[test]
-    fn one_shared_byte_fails_a_save(scene in scenes(), choice: prop::sample::Index) {
-        let mut scene = scene.without_overlaps();
-        let declared: Vec<_> = scene.ranks.iter().flat_map(|rank| scene.in_cell(rank)).collect();
+    fn one_shared_byte_fails_a_save(case in cases(), choice: prop::sample::Index) {
+        let mut case = case.without_overlaps();
+        let declared: Vec<_> = case.ranks.iter().flat_map(|rank| case.in_cell(rank)).collect();
         prop_assume!(!declared.is_empty());
         let shared = *choice.get(&declared);
-        let owner = scene.ranks.iter().position(|rank| rank.contains(&shared)).unwrap();
-        scene.ranks.push([shared].into());
-        let message = scene.walk(Overlaps::Refuse).unwrap_err().message;
-        for rank in [owner, scene.ranks.len() - 1] {
+        let owner = case.ranks.iter().position(|rank| rank.contains(&shared)).unwrap();
+        case.ranks.push([shared].into());
+        let message = case.walk(Overlaps::Refuse).unwrap_err().message;
+        for rank in [owner, case.ranks.len() - 1] {
             prop_assert!(message.contains(&format!("rank {rank}'s")), "{message}");
         }
     }

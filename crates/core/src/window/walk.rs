@@ -1,6 +1,6 @@
 //! Merging the lists of many sources.
 //!
-//! A *source* is a node, or an old layer that is being folded. Each has listed its pieces up to
+//! A *source* is a node, or an old layer that is being compacted. Each has listed its pieces up to
 //! some offset. The lowest of those offsets is the *horizon*: below it, everything is known.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,7 +20,7 @@ pub enum Next {
     List {
         /// Each source's number and range.
         sources: Vec<(usize, ByteRange)>,
-        /// For each.
+        /// The limit for each source.
         limit: usize,
     },
     /// Move this window.
@@ -31,19 +31,19 @@ pub enum Next {
 
 /// One answer of one source.
 #[derive(Debug)]
-struct Page {
-    /// What it speaks for.
+struct ListingPage {
+    /// The range of the file that it lists completely.
     range: ByteRange,
     listing: Arc<Listing>,
-    /// For each of the listing's ranks.
+    /// The holder's number for each of the listing's ranks.
     holders: Vec<Option<u32>>,
 }
 
 #[derive(Debug)]
 struct Source {
     listed_until: u64,
-    /// Those that reach past the horizon: two at most.
-    pages: Vec<Page>,
+    /// The answers that reach past the horizon: two at most.
+    pages: Vec<ListingPage>,
 }
 
 /// The state of a walk.
@@ -96,7 +96,7 @@ impl Walk {
         let source = &mut self.sources[source];
         let range = ByteRange::new(source.listed_until, listing.until.min(self.unmerged.end));
         source.listed_until = source.listed_until.max(range.end);
-        source.pages.push(Page { range, listing, holders });
+        source.pages.push(ListingPage { range, listing, holders });
     }
 
     /// The next step. Fails if two ranks write the same byte.
@@ -127,7 +127,7 @@ impl Walk {
         let known = ByteRange::new(self.unmerged.start, listed.min().unwrap_or(self.unmerged.end));
         let mut fragments = Vec::from(std::mem::take(&mut self.merged));
         for Source { pages, .. } in &mut self.sources {
-            pages.iter().for_each(|page| page.unfold(known, &mut fragments));
+            pages.iter().for_each(|page| page.append_fragments(known, &mut fragments));
             pages.retain(|page| page.range.end > known.end);
         }
         let fragments = sorted(&fragments);
@@ -159,9 +159,9 @@ impl Walk {
     }
 }
 
-impl Page {
+impl ListingPage {
     /// Appends its pieces, cut to `within`.
-    fn unfold(&self, within: ByteRange, fragments: &mut Vec<Fragment>) {
+    fn append_fragments(&self, within: ByteRange, fragments: &mut Vec<Fragment>) {
         let Some(within) = self.range.intersect(within) else { return };
         for ((_, extents), &holder) in self.listing.ranks.iter().zip(&self.holders) {
             extents.within(within).for_each(|range| fragments.push(Fragment { range, holder }));

@@ -3,22 +3,22 @@
 use sheaf_net::Budget;
 use sheaf_net::os::parse_variable;
 
-/// What comes out of the rank's own 4 MB.
+/// The part that comes out of the 4 MB that promise 6 of docs/guarantees.md allows a rank.
 const OWN: usize = 1 << 20;
-/// What comes out of the node's 128 MB, in equal parts, and the most that one rank takes of it.
+/// The part of the node's 128 MB that its ranks divide equally, and the most that one rank takes.
 const OF_NODE: usize = 24 << 20;
 const MOST_OF_NODE: usize = 7 << 20;
 /// Launchers' names for the number of ranks on this node.
 const LOCAL_SIZES: [&str; 4] =
     ["OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS", "PMI_LOCAL_SIZE", "PALS_LOCAL_SIZE"];
 
-/// It is for all of a process's files, and for either writing or reading at any one time.
+/// One allowance serves all of a process's files. At any time it is used either to write or to read.
 pub struct Allowance {
-    /// How many bytes it is.
+    /// Its size.
     pub bytes: usize,
     /// The size of the largest window.
     pub window: usize,
-    /// Windows that are being stored.
+    /// Limits the windows that are being stored.
     pub windows: Budget,
 }
 

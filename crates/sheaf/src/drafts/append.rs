@@ -1,4 +1,4 @@
-//! A rank's own segments, which are stored behind the caller while other ranks store theirs.
+//! A rank's own segments, which are stored in the background while other ranks store theirs.
 //!
 //! Bytes are copied into a window, and a task stores that. A segment is a series of windows in file
 //! order, so a write that goes backwards begins a new one. Nobody else can see a segment until it is
@@ -9,72 +9,52 @@ use std::sync::{Arc, OnceLock};
 use futures::future::try_join_all;
 use sheaf_coordinator::DraftAccess;
 use sheaf_core::ByteRange;
-use sheaf_core::extents::Extents;
 use sheaf_core::image::{Entry, Part, Segment};
 use sheaf_net::{Buffer, JoinHandle};
 use sheaf_store::SegmentWriter;
 
-use super::{MemorySpan, Session};
+use super::batch::MemorySpan;
+use super::ranges::JoinedRanges;
+use super::session::Session;
 use crate::{RankMemory, SheafError};
 
-/// A segment ends at these sizes of its data and of its index. Its sync then runs behind the writes.
+/// A segment ends at these sizes of its data and of its index. It is then synced while later writes
+/// go on.
 const SEGMENT_BYTES: u64 = 64 << 20;
 const INDEX_BYTES: usize = 16 << 10;
 /// About what an entry takes in an index, without its extents.
 const ENTRY_BYTES: usize = 256;
 const EXTENTS_A_WINDOW: usize = 1 << 15;
 
-type Storing<T> = JoinHandle<Result<T, SheafError>>;
+type StoreTask<T> = JoinHandle<Result<T, SheafError>>;
 
 /// The segments that one rank has written to one draft, and has yet to hand over.
 pub struct Appender {
     session: &'static Session,
     access: DraftAccess,
     open: Option<OpenSegment>,
-    finishing: Vec<Storing<Arc<Segment>>>,
-    /// The first failure to store a window. It stops later writes, which would each wait as long.
-    failure: Arc<OnceLock<SheafError>>,
-    /// From the first byte that they have to the last.
+    finishing: Vec<StoreTask<Arc<Segment>>>,
+    /// The first error in storing a window. Later writes fail at once, instead of each waiting as long.
+    error: Arc<OnceLock<SheafError>>,
+    /// The range from the first byte in those segments to the last.
     hull: Option<ByteRange>,
 }
 
 struct OpenSegment {
     writer: Arc<dyn SegmentWriter>,
-    windows: Vec<Storing<(Entry, Vec<Part>)>>,
+    windows: Vec<StoreTask<(Entry, Vec<Part>)>>,
     end: u64,
     bytes: u64,
     index_bytes: usize,
 }
 
-/// Ranges in file order, of which those that touch are joined.
-#[derive(Default)]
-pub(super) struct Joined {
-    extents: Extents,
-    pub last: ByteRange,
-}
-
-impl Joined {
-    pub fn push(&mut self, range: ByteRange) {
-        if range.start != self.last.end {
-            (!self.last.is_empty()).then(|| self.extents.push(self.last));
-            self.last.start = range.start;
-        }
-        self.last.end = range.end;
-    }
-
-    pub fn finish(mut self) -> Extents {
-        self.extents.push(self.last);
-        self.extents
-    }
-}
-
-struct Window {
-    ranges: Joined,
+struct WriteWindow {
+    ranges: JoinedRanges,
     buffer: Buffer,
     filled: usize,
 }
 
-impl Window {
+impl WriteWindow {
     /// Takes as much from the start of `range` as there is room for, and says how much that was.
     fn take(&mut self, range: ByteRange, memory: &dyn RankMemory, position: u64) -> u64 {
         let length = range.len().min((self.buffer.len() - self.filled) as u64);
@@ -84,18 +64,19 @@ impl Window {
         length
     }
 
-    fn precedes(&self, offset: u64) -> bool {
+    /// Whether bytes at `offset` can be added: the window has room, and ends before them.
+    fn can_take(&self, offset: u64) -> bool {
         self.filled < self.buffer.len()
             && self.ranges.last.end <= offset
-            && self.ranges.extents.count() < EXTENTS_A_WINDOW
+            && self.ranges.complete() < EXTENTS_A_WINDOW
     }
 }
 
 impl Appender {
-    /// One that has no segments.
+    /// An appender that has no segments yet.
     pub fn new(session: &'static Session, access: DraftAccess) -> Self {
-        let (open, finishing, failure, hull) = Default::default();
-        Self { session, access, open, finishing, failure, hull }
+        let (open, finishing, error, hull) = Default::default();
+        Self { session, access, open, finishing, error, hull }
     }
 
     /// From the first byte that it holds to the last, if it holds any.
@@ -115,11 +96,11 @@ impl Appender {
         mut length: u64,
         memory: &dyn RankMemory,
     ) -> Result<(), SheafError> {
-        let mut filling: Option<Window> = None;
+        let mut filling: Option<WriteWindow> = None;
         for (piece, mut position) in spans {
             let mut rest = ByteRange::at(piece.offset, piece.length);
             while !rest.is_empty() {
-                if let Some(full) = filling.take_if(|window| !window.precedes(rest.start)) {
+                if let Some(full) = filling.take_if(|window| !window.can_take(rest.start)) {
                     self.store(full)?;
                 }
                 let window = filling.get_or_insert_with(|| self.window(length));
@@ -131,15 +112,18 @@ impl Appender {
         filling.map_or(Ok(()), |last| self.store(last))
     }
 
-    fn window(&self, wanted: u64) -> Window {
+    fn window(&self, wanted: u64) -> WriteWindow {
         let allowance = &self.session.allowance;
         let length = wanted.min(allowance.window as u64) as usize;
         self.session.make_way_for(length);
         let buffer = self.session.wait(allowance.windows.buffer(length));
-        Window { ranges: Joined::default(), buffer, filled: 0 }
+        WriteWindow { ranges: JoinedRanges::default(), buffer, filled: 0 }
     }
 
-    fn store(&mut self, Window { ranges, buffer, filled }: Window) -> Result<(), SheafError> {
+    fn store(
+        &mut self,
+        WriteWindow { ranges, buffer, filled }: WriteWindow,
+    ) -> Result<(), SheafError> {
         let (extents, bytes) = (ranges.finish(), buffer.freeze().slice(..filled));
         let hull = extents.hull();
         self.hull = Some(self.hull.map_or(hull, |all| all.cover(hull)));
@@ -149,7 +133,7 @@ impl Appender {
         if self.open.as_ref().is_some_and(is_over) {
             self.end_segment();
         }
-        let (access, failure) = (self.access.clone(), self.failure.clone());
+        let (access, error) = (self.access.clone(), self.error.clone());
         let open = self.open.get_or_insert_with(|| {
             let (windows, end, bytes, index_bytes) = Default::default();
             OpenSegment { writer: access.writer(), windows, end, bytes, index_bytes }
@@ -159,9 +143,9 @@ impl Appender {
         let writer = open.writer.clone();
         open.windows.push(self.session.spawn(async move {
             let stored = access.put(&*writer, extents, bytes).await;
-            stored.inspect_err(|why| _ = failure.set(why.clone()))
+            stored.inspect_err(|why| _ = error.set(why.clone()))
         }));
-        self.failure.get().cloned().map_or(Ok(()), Err)
+        self.error.get().cloned().map_or(Ok(()), Err)
     }
 
     /// Has the next write begin a new segment, and starts to make the last one durable.

@@ -1,12 +1,15 @@
 //! The spans that one rank brings to a save or a load.
 //!
-//! The call's table takes 24 of the 32 bytes that promise 6 allows a piece, so there is no room for
-//! a second list. Evenly spaced spans, of which views are mostly made, are kept as one series.
+//! The call's table takes 24 of the 32 bytes that promise 6 of docs/guarantees.md allows a piece, so
+//! there is no room for a second list. MPI-IO's file views are mostly made of evenly spaced spans,
+//! and those are kept as one series.
 
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::MemorySpan;
 use crate::Piece;
+
+/// A piece, and its position in a [`crate::RankMemory`].
+pub type MemorySpan = (Piece, u64);
 
 /// An access with more spans than this, or more series, takes several calls.
 const MAX_SPANS: usize = 1 << 22;
@@ -15,7 +18,7 @@ const MAX_SERIES: usize = 1 << 16;
 /// Spans of one length. The steps are from each to the next, and may wrap around.
 #[repr(C)]
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
-struct Series {
+struct SpanSeries {
     offset: u64,
     length: u64,
     position: u64,
@@ -24,7 +27,7 @@ struct Series {
     count: u64,
 }
 
-impl Series {
+impl SpanSeries {
     fn get(&self, index: u64) -> MemorySpan {
         let offset = self.offset.wrapping_add(index.wrapping_mul(self.offset_step));
         let position = self.position.wrapping_add(index.wrapping_mul(self.position_step));
@@ -43,10 +46,10 @@ impl Series {
     }
 }
 
-/// See the module's description.
+/// As many spans as one call takes, in compact form.
 #[derive(Default)]
 pub struct SpanBatch {
-    series: Vec<Series>,
+    series: Vec<SpanSeries>,
     /// How many spans it has.
     pub count: usize,
     /// How many bytes.
@@ -65,7 +68,7 @@ impl SpanBatch {
         {
             if !batch.series.last_mut().is_some_and(|last| last.extend(span)) {
                 let (offset_step, position_step, count) = (0, 0, 1);
-                batch.series.push(Series {
+                batch.series.push(SpanSeries {
                     offset,
                     length,
                     position,
@@ -85,7 +88,7 @@ impl SpanBatch {
         self.series.iter().flat_map(|series| (0..series.count).map(|index| series.get(index)))
     }
 
-    /// Tells whether a call has the same spans as the last.
+    /// Equal digests show that a call has the same spans as the last one.
     pub(super) fn digest(&self) -> u128 {
         xxh3_128(bytemuck::cast_slice(&self.series))
     }

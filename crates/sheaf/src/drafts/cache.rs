@@ -20,14 +20,14 @@ use crate::SheafError;
 /// The least that is fetched, which is what one checksum covers, and the most that is read ahead.
 const BLOCK: u64 = 64 << 10;
 const MOST_AHEAD: u64 = 1 << 20;
-/// A window of this many bytes is not kept, and needs the cache's memory.
+/// A window of this many bytes is not cached, and the cache is emptied to make room for it.
 pub const LARGE: u64 = 512 << 10;
 const MOST_SPANS: usize = 128;
 
 /// Where an entry's data begins. In a flat image that is the entry's first offset.
-type Key = (ServerId, ObjectId, u64);
+type EntryKey = (ServerId, ObjectId, u64);
 
-fn key_of(entry: &Entry) -> Option<Key> {
+fn key_of(entry: &Entry) -> Option<EntryKey> {
     let (server, object) = entry.data.places().next()?;
     let start = match &entry.data {
         Blob::Groups(groups) => groups.first()?.stripes.first()?.slot.into(),
@@ -38,7 +38,7 @@ fn key_of(entry: &Entry) -> Option<Key> {
 
 /// Consecutive bytes of one entry.
 struct Fetched {
-    key: Key,
+    key: EntryKey,
     span: ByteRange,
     ends_entry: bool,
     chunks: Vec<Bytes>,
@@ -59,7 +59,7 @@ impl Fetched {
 
 pub struct Cache {
     capacity: usize,
-    /// The last used first.
+    /// The most recently used first.
     recent: Mutex<VecDeque<Fetched>>,
 }
 
@@ -72,8 +72,8 @@ impl Cache {
         self.recent.lock().clear();
     }
 
-    /// What it has from the start of `wanted` on, and where that ends.
-    fn get(&self, key: Key, wanted: ByteRange) -> Option<(Vec<Bytes>, u64)> {
+    /// The cached bytes from the start of `wanted` on, and the position at which they end.
+    fn get(&self, key: EntryKey, wanted: ByteRange) -> Option<(Vec<Bytes>, u64)> {
         let mut recent = self.recent.lock();
         let has =
             |it: &Fetched| it.key == key && (it.span.start..it.span.end).contains(&wanted.start);
@@ -84,7 +84,7 @@ impl Cache {
     }
 
     /// How much to fetch from `start`: more each time that a read goes on where a fetch has ended.
-    fn ahead(&self, key: Key, start: u64) -> u64 {
+    fn ahead(&self, key: EntryKey, start: u64) -> u64 {
         let is_before = |it: &&Fetched| match start {
             0 => it.ends_entry,
             _ => it.key == key && it.span.end == start,
@@ -157,5 +157,72 @@ impl SegmentReader for CachingReader {
 
     fn traffic(&self) -> u64 {
         self.inner.traffic()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+
+    use super::*;
+    use crate::drafts::testing::{RecordingReader, SIZE, content, entry};
+
+    fn reader(capacity: u64) -> (CachingReader, Arc<RecordingReader>) {
+        let store = Arc::<RecordingReader>::default();
+        (
+            CachingReader { inner: store.clone(), cache: Arc::new(Cache::new(capacity as usize)) },
+            store,
+        )
+    }
+
+    async fn read(reader: &CachingReader, entry_number: u64, start: u64, length: u64) {
+        let wanted = ByteRange::at(start, length);
+        let chunks = reader.read_entry(&entry(entry_number), wanted, None).await.unwrap();
+        assert!(chunks.concat() == content(wanted), "wrong bytes for {wanted}");
+    }
+
+    #[tokio::test]
+    async fn small_reads_share_a_block_and_fetch_only_what_is_not_cached() {
+        let (reader, store) = reader(SIZE);
+        read(&reader, 0, BLOCK + 10, 100).await;
+        read(&reader, 0, BLOCK + 5, BLOCK - 5).await;
+        assert_eq!(store.fetched(), [ByteRange::at(BLOCK, BLOCK)]);
+        read(&reader, 0, 2 * BLOCK - 1, 2).await;
+        assert_eq!(store.fetched()[0].start, 2 * BLOCK);
+        read(&reader, 1, BLOCK + 10, 100).await;
+        assert_eq!(store.fetched().len(), 1, "another entry has other bytes");
+    }
+
+    #[tokio::test]
+    async fn reading_in_order_fetches_further_ahead_each_time_up_to_the_entrys_end() {
+        let (reader, store) = reader(SIZE);
+        for start in (0..SIZE).step_by(4096) {
+            read(&reader, 0, start, 4096).await;
+        }
+        let blocks: Vec<_> = store.fetched().iter().map(|span| span.len() / BLOCK).collect();
+        assert_eq!(blocks, [1, 4, 16, 16, 16, 11]);
+        read(&reader, 1, 0, 4096).await;
+        assert_eq!(
+            store.fetched(),
+            [ByteRange::at(0, MOST_AHEAD)],
+            "it goes on into the next entry"
+        );
+    }
+
+    #[tokio::test]
+    async fn a_full_cache_drops_the_least_recently_used_block() {
+        let (reader, store) = reader(2 * BLOCK);
+        for block in [10, 20, 10, 30, 10, 20] {
+            read(&reader, 0, block * BLOCK, 1).await;
+        }
+        let blocks: Vec<_> = store.fetched().iter().map(|span| span.start / BLOCK).collect();
+        assert_eq!(blocks, [10, 20, 30, 20]);
+    }
+
+    #[tokio::test]
+    async fn a_large_read_passes_the_cache_by() {
+        let (reader, store) = reader(SIZE);
+        read(&reader, 0, 7, LARGE).await;
+        read(&reader, 0, 7, 1).await;
+        assert_eq!(store.fetched(), [ByteRange::at(7, LARGE), ByteRange::at(0, BLOCK)]);
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use sheaf_coordinator::DraftAccess;
@@ -11,22 +10,22 @@ use sheaf_core::ByteRange;
 use sheaf_core::extents::Extents;
 use sheaf_core::image::{Index, Manifest, Slice, bands};
 use sheaf_core::records::KeptCheckpoint;
-use sheaf_net::{Budget, Buffer};
 use sheaf_store::Image;
 
-use super::append::Joined;
+use super::batch::MemorySpan;
 use super::cache::CachingReader;
-use super::stream::{Pattern, Stream};
-use super::{MemorySpan, Session};
+use super::fetch::{WINDOW, fetch};
+use super::ranges::JoinedRanges;
+use super::session::Session;
+use super::stream::{ReadPattern, ReadStream};
 use crate::{RankMemory, SheafError};
 
 /// The largest manifest that every rank may hold, and the most that the indexes of one read take.
 const MANIFEST_BYTES: u64 = 256 << 10;
 const INDEX_BYTES: u64 = 1 << 20;
-/// A window spans no more of the file than this, which bounds what is fetched for it.
-pub(super) const WINDOW: u64 = 1 << 20;
 const PIECES_A_WINDOW: usize = 1 << 12;
-/// To rebuild a range takes as much of every other stripe of its group.
+/// The window while a server is down. Rebuilding a range reads as much from every other stripe of
+/// its group.
 const DEGRADED_WINDOW: u64 = WINDOW / 8;
 /// Finding bytes among the layers takes longer than copying this many. So a tiny read fetches a
 /// block of the file, and the last few blocks are kept.
@@ -41,20 +40,20 @@ pub struct DirectReader {
     /// For small reads, through the cache.
     image: Image,
     uncached: Arc<Image>,
-    pattern: Mutex<Pattern>,
-    /// By their offsets, the newest first.
+    pattern: Mutex<ReadPattern>,
+    /// The blocks kept for tiny reads, each with its offset, the newest first.
     blocks: Mutex<VecDeque<(u64, Vec<u8>)>>,
     size: u64,
 }
 
 /// Bytes to read at once, and the position in memory and the length of each piece of them.
 #[derive(Default)]
-struct Window {
-    ranges: Joined,
+struct ReadWindow {
+    ranges: JoinedRanges,
     targets: Vec<(u64, usize)>,
 }
 
-/// The most index that a read of one place needs.
+/// The most bytes of indexes that a read at any one offset needs.
 fn index_bytes(manifest: &Manifest) -> u64 {
     let of_slice = |slice: &Slice| match &slice.segment.index {
         Index::Inline(_) => 0,
@@ -65,7 +64,8 @@ fn index_bytes(manifest: &Manifest) -> u64 {
 }
 
 impl DirectReader {
-    /// Gives nothing if the image is too large for a rank to find its way in, and needs a load.
+    /// Gives `None` if the image's manifest or indexes are too large for a rank to hold. It must then
+    /// be read by a collective load.
     pub fn open(
         session: &'static Session,
         access: &DraftAccess,
@@ -146,7 +146,8 @@ impl DirectReader {
         Ok(())
     }
 
-    /// Says whether the read was expected, and has been made. If it fails, it is made again as any other.
+    /// Returns whether the stream expected this read and has served it. If not, the caller makes an
+    /// ordinary read.
     fn read_from_stream(&self, range: ByteRange, position: u64, memory: &dyn RankMemory) -> bool {
         let (session, mut pattern) = (self.session, self.pattern.lock());
         if !pattern.note(range) {
@@ -156,14 +157,20 @@ impl DirectReader {
             session.stream.lock().take().filter(|it| it.continues_with(&self.uncached, range));
         let mut stream = kept.unwrap_or_else(|| {
             session.cache.clear();
-            Stream::new(self.uncached.clone(), self.size, range, *pattern)
+            ReadStream::new(self.uncached.clone(), self.size, range, *pattern)
         });
-        let is_read = session.wait(stream.read(session, memory, position)).is_ok();
+        let depth = session.allowance.bytes / WINDOW as usize;
+        let is_read =
+            session.wait(stream.read(&session.context.host, depth, memory, position)).is_ok();
         *session.stream.lock() = is_read.then_some(stream);
         is_read
     }
 
-    async fn read_window(&self, window: Window, memory: &dyn RankMemory) -> Result<(), SheafError> {
+    async fn read_window(
+        &self,
+        window: ReadWindow,
+        memory: &dyn RankMemory,
+    ) -> Result<(), SheafError> {
         let wanted = window.ranges.finish();
         self.session.make_way_for(wanted.bytes() as usize);
         let chunks = self.access.retrying(|| fetch(&self.image, &wanted)).await?;
@@ -183,25 +190,14 @@ impl DirectReader {
     }
 }
 
-/// The `wanted` bytes, in order.
-pub(super) async fn fetch(image: &Image, wanted: &Extents) -> Result<Vec<Bytes>, SheafError> {
-    let budget = Budget::new(WINDOW as usize);
-    if let Some((chunks, _)) = image.read_runs(wanted, None, &budget).await? {
-        return Ok(chunks);
-    }
-    let mut painted = Buffer::new(wanted.bytes() as usize);
-    image.read(wanted, &mut painted, &budget).await?;
-    Ok(vec![painted.freeze()])
-}
-
 /// Cuts ranges, each with its position in memory, into windows that span `hull` bytes at most.
 fn windows(
     ranges: impl Iterator<Item = (ByteRange, u64)>,
     hull: u64,
-) -> impl Iterator<Item = Window> {
+) -> impl Iterator<Item = ReadWindow> {
     let mut ranges = ranges.peekable();
     std::iter::from_fn(move || {
-        let (mut window, end) = (Window::default(), ranges.peek()?.0.start + hull);
+        let (mut window, end) = (ReadWindow::default(), ranges.peek()?.0.start + hull);
         while window.targets.len() < PIECES_A_WINDOW
             && let Some((range, position)) = ranges.peek_mut()
             && (window.ranges.last.end..end).contains(&range.start)
@@ -214,4 +210,27 @@ fn windows(
         }
         Some(window)
     })
+}
+
+#[cfg(test)]
+mod tests {
+
+    use super::*;
+
+    #[test]
+    fn a_window_ends_at_its_limit_or_where_the_reads_go_backwards() {
+        let ranges = [(0, 10, 500), (10, 5, 0), (90, 30, 100), (50, 1, 7)];
+        let ranges =
+            ranges.map(|(start, length, position)| (ByteRange::at(start, length), position));
+        let describe = |window: ReadWindow| {
+            let extents = window.ranges.finish();
+            (Vec::from_iter(extents.iter().map(|range| (range.start, range.end))), window.targets)
+        };
+        let expected = [
+            (vec![(0, 15), (90, 100)], vec![(500, 10), (0, 5), (100, 10)]),
+            (vec![(100, 120)], vec![(110, 20)]),
+            (vec![(50, 51)], vec![(7, 1)]),
+        ];
+        assert_eq!(Vec::from_iter(windows(ranges.into_iter(), 100).map(describe)), expected);
+    }
 }

@@ -5,241 +5,32 @@
 //! to the draft and load from it, which suits large calls and tiny pieces. Nothing shows in the real
 //! file until the owner commits.
 //!
-//! Any process may come to lead one of those jobs, so none keeps a leader's buffers between calls.
+//! Any process may come to lead one of those jobs, so no process keeps a leader's buffers between
+//! calls.
 
 mod allowance;
 mod append;
 mod batch;
 mod cache;
 mod direct;
+mod fetch;
 mod launch;
+mod ranges;
+mod session;
 mod stream;
+#[cfg(test)]
+mod testing;
 
-use std::collections::VecDeque;
-use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
-
-use parking_lot::Mutex;
 pub use sheaf_coordinator::{CheckedImage, FlatAttempt};
-use sheaf_coordinator::{Context, StoreClient};
 pub use sheaf_coordinator::{Draft, DraftAccess, DraftChange, DraftTicket, OpenFlags};
 pub use sheaf_core::codec::{decode, encode};
 pub use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 pub use sheaf_core::image::Segment;
 pub use sheaf_core::layers::MAX_DEPTH;
-use sheaf_core::summary::Intent;
-use sheaf_core::table::Table;
-use sheaf_core::timeouts;
 pub use sheaf_core::{ByteRange, FileName, MAX_FILE_SIZE, RunId};
-use sheaf_net::os::{Runtime, Site};
-use sheaf_net::{Backoff, JoinHandle};
-use xxhash_rust::xxh3::xxh3_128;
 
-use self::allowance::Allowance;
 pub use self::append::Appender;
-pub use self::batch::SpanBatch;
-use self::cache::Cache;
+pub use self::batch::{MemorySpan, SpanBatch};
 pub use self::direct::DirectReader;
-use self::launch::Launch;
-use self::stream::Stream;
-use crate::exiting::{block_on, on_a_live_thread};
-use crate::permits::TransferPermits;
+pub use self::session::Session;
 pub use crate::permits::{PermitHolder, TransferPermit};
-use crate::{
-    CallArguments, Checkpoint, Member, Outcome, Piece, Rank, RankMemory, Settings, SheafError,
-};
-
-/// A piece, and its position in a [`RankMemory`].
-pub type MemorySpan = (Piece, u64);
-
-/// The most closes that a process clears up after at once.
-const MAX_CLOSING: usize = 2;
-
-/// A process's connection to a cluster, which any number of jobs and drafts share.
-pub struct Session {
-    store: StoreClient,
-    context: Context,
-    places: TransferPermits,
-    allowance: Allowance,
-    cache: Arc<Cache>,
-    stream: Mutex<Option<Stream>>,
-    /// What is still being done for files that have been closed, the oldest first.
-    closing: Mutex<VecDeque<JoinHandle<()>>>,
-    launch: Option<Launch>,
-    site: Site,
-    settings: Settings,
-    // Declared last, so that it is dropped last.
-    runtime: Runtime,
-}
-
-impl Session {
-    /// Connects to the cluster that the environment names, and logs to standard error unless the
-    /// program has a subscriber. The environment's rank and size are not used.
-    pub fn from_env() -> Result<Self, SheafError> {
-        crate::log_to_stderr();
-        let settings = Settings::alone()?;
-        let (site, runtime, context) = crate::job::connect(&settings.location)?;
-        let store = StoreClient::new(&context.host, site.cluster.clone(), context.ledger.clone());
-        // If the launcher names its run, other runs on this node have places of their own.
-        let run = Settings::from_env().ok().map(|launched| launched.job);
-        let name = xxh3_128(&encode(&(site.scope(), run, &settings.node)));
-        let (host, patience) =
-            (context.host.clone(), timeouts::memory_holder_answer(&site.cluster));
-        let places = TransferPermits::new(host, name, patience);
-        let settings = Settings { memory_group: Some(!name), ..settings };
-        let (allowance, launch) = (Allowance::from_env(), Launch::from_env());
-        let cache = Arc::new(Cache::new(allowance.window));
-        Ok(Self {
-            store,
-            context,
-            places,
-            allowance,
-            cache,
-            stream: Mutex::default(),
-            closing: Mutex::default(),
-            launch,
-            site,
-            settings,
-            runtime,
-        })
-    }
-
-    /// Waits for one of the library's own futures, such as [`Draft::commit`]. An exit handler may.
-    pub fn wait<T: Send>(&self, future: impl Future<Output = T> + Send) -> T {
-        on_a_live_thread(|| block_on(&self.runtime, future))
-    }
-
-    fn spawn<T: Send + 'static>(
-        &self,
-        future: impl Future<Output = T> + Send + 'static,
-    ) -> JoinHandle<T> {
-        on_a_live_thread(|| self.context.host.task(future))
-    }
-
-    /// Has what is left of a close done behind the caller. Only space depends on it.
-    pub fn after_close(&self, work: impl Future<Output = ()> + Send + 'static) {
-        self.wait_for_closes(MAX_CLOSING - 1);
-        self.closing.lock().push_back(self.spawn(work));
-    }
-
-    /// Waits until the work of only `most` closes is left.
-    pub fn wait_for_closes(&self, most: usize) {
-        let mut closing = self.closing.lock();
-        let excess = closing.len().saturating_sub(most);
-        closing.drain(..excess).for_each(|work| self.wait(work));
-    }
-
-    /// How an open of `file` finds the job's other opens, unless the launcher gives the job no name.
-    pub fn job_draft(&self, file: &FileName, writes: bool) -> Option<JobDraft> {
-        self.launch.as_ref().map(|launch| launch.draft_of(file, writes))
-    }
-
-    /// Gives back the memory that is kept only to make later calls faster.
-    pub fn release_memory(&self) {
-        self.make_way_for(usize::MAX);
-        sheaf_net::release_buffers();
-    }
-
-    /// Drops what has been read ahead, if a window of `length` bytes needs that memory.
-    fn make_way_for(&self, length: usize) {
-        if length as u64 >= cache::LARGE {
-            self.cache.clear();
-            self.stream.lock().take();
-        }
-    }
-
-    /// The folder that files are saved to, unless they go to a cluster.
-    pub fn folder(&self) -> Option<&Path> {
-        self.site.cluster.folder.map(|_| &*self.site.path)
-    }
-
-    /// What begins drafts, and removes files.
-    pub fn store(&self) -> StoreClient {
-        self.wait(self.store.up_to_date())
-    }
-
-    /// A number for [`Self::join`] that no other job has.
-    pub fn fresh_job(&self) -> u64 {
-        self.context.host.random()
-    }
-
-    /// Joins a job, and waits for all its other ranks.
-    pub fn join(&self, job: u64, rank: Rank, size: u32) -> Result<Member, SheafError> {
-        let settings = Settings { job: format!("{job:016x}"), rank, size, ..self.settings.clone() };
-        // Every rank of a node may lead a job of one, and a leader's threads take a megabyte.
-        let host = if size == 1 { self.runtime.narrow_host() } else { self.runtime.host() };
-        let context = Context { host, ..self.context.clone() };
-        self.wait(Member::join(context, &settings, &self.site.scope()))
-    }
-
-    /// Waits until the node has room for a call that moves bulk data. Whoever holds a place must not
-    /// wait for a rank to enter a call, nor for a place on a [`Self::node`] with a higher number.
-    pub fn take_permit(&self, holder: PermitHolder) -> TransferPermit {
-        self.wait(self.places.take(holder))
-    }
-
-    /// As [`Self::take_permit`], if there is room now.
-    pub fn try_take_permit(&self, holder: PermitHolder) -> Option<TransferPermit> {
-        self.wait(async { self.places.try_take(holder) })
-    }
-
-    /// A number above zero for this node, the same in all the processes that share its places.
-    pub fn node(&self) -> u64 {
-        (self.places.name as u64).max(1)
-    }
-
-    /// Waits until nobody seems to be writing to a draft, which makes a conflict unlikely.
-    pub fn await_turn(&self, draft: RunId) {
-        let mut backoff = Backoff::up_to(Duration::from_millis(250));
-        while self.wait(self.context.ledger.is_draft_busy(draft)) {
-            self.wait(backoff.wait(&self.context.host));
-        }
-    }
-
-    /// A collective call that makes the revision of this `number` and `size`. It conflicts if another job has made that.
-    pub fn write(
-        &self,
-        member: &mut Member,
-        (draft, number, size): (RunId, u64, u64),
-        batch: &SpanBatch,
-        memory: Arc<dyn RankMemory>,
-    ) -> Outcome {
-        let (file, number) = (FileName::of_draft(draft), Checkpoint(number));
-        let arrays = Default::default();
-        self.call(
-            member,
-            &Intent::Save { file, number, size, inherit: true, arrays, replicated: 0 },
-            batch,
-            memory,
-        )
-    }
-
-    /// A collective call that reads from the newest revision.
-    pub fn read(
-        &self,
-        member: &mut Member,
-        draft: RunId,
-        batch: &SpanBatch,
-        memory: Arc<dyn RankMemory>,
-    ) -> Outcome {
-        let intent = Intent::Load { file: FileName::of_draft(draft), number: None, saved_by: None };
-        self.call(member, &intent, batch, memory)
-    }
-
-    fn call(
-        &self,
-        member: &mut Member,
-        intent: &Intent,
-        batch: &SpanBatch,
-        memory: Arc<dyn RankMemory>,
-    ) -> Outcome {
-        let build = |size, overlaps| Table::new(batch.spans(), batch.count, size, overlaps);
-        let call = member.call_with(CallArguments::Draft(intent), batch.digest(), build, memory);
-        self.places.calls.update(|calls| *calls += 1);
-        let outcome = self.wait(call);
-        self.places.calls.update(|calls| *calls -= 1);
-        sheaf_net::release_buffers();
-        outcome
-    }
-}

@@ -1,21 +1,21 @@
 //! Arrays and saves in the background, for C.
 //!
-//! [`Described`] has the layout of the header's `sheaf_array`, and must be changed with it.
+//! [`CArray`] has the layout of the header's `sheaf_array`, and must be changed with it.
 
 use std::ffi::{c_char, c_int, c_void};
 
-use sheaf_core::arrays::{Block, Element, MAX_AXES, Order};
+use sheaf_core::arrays::{Block, MAX_AXES, Order};
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Piece, SheafError, Status};
 
+use super::convert::{element, guarded, list, text, the_job};
 use super::metadata::{CMetadata, copy_metadata};
-use super::{guarded, list, text, the_job};
-use crate::log::log_failure;
+use crate::log::log_error;
 use crate::{Buffers, Job, Saving, View, ViewMut};
 
 /// `sheaf_array`.
 #[repr(C)]
-struct Described {
+struct CArray {
     name: *const c_char,
     data: *mut c_void,
     element: c_int,
@@ -30,12 +30,7 @@ struct Described {
     refusal: *const c_char,
 }
 
-/// The type of cells that has this number in the header.
-pub(super) fn element(number: c_int) -> Option<Element> {
-    (1..).zip(Element::ALL).find_map(|(known, element)| (known == number).then_some(element))
-}
-
-impl Described {
+impl CArray {
     unsafe fn block(&self) -> Result<Block, String> {
         // SAFETY: the header requires a terminated string, if anything.
         let name = unsafe { text(self.name, "array name") }?;
@@ -61,17 +56,17 @@ impl Described {
 }
 
 /// The arguments that every call on arrays has.
-struct Arguments<'a> {
+struct ArrayArguments<'a> {
     file: &'a str,
     blocks: Vec<(Block, *mut c_void)>,
 }
 
-impl Arguments<'_> {
+impl ArrayArguments<'_> {
     /// # Safety
     /// The header's requirements hold for as long as this is used.
     unsafe fn new(
         file: *const c_char,
-        arrays: *const Described,
+        arrays: *const CArray,
         count: usize,
     ) -> Result<Self, String> {
         // SAFETY: the header requires a terminated string and `count` arrays, if anything.
@@ -106,7 +101,7 @@ unsafe extern "C" fn sheaf_save(
     job: *mut Job,
     file: *const c_char,
     checkpoint: u64,
-    arrays: *const Described,
+    arrays: *const CArray,
     count: usize,
 ) -> c_int {
     // SAFETY: the header's requirements are passed on.
@@ -118,14 +113,14 @@ unsafe extern "C" fn sheaf_save_with(
     job: *mut Job,
     file: *const c_char,
     checkpoint: u64,
-    arrays: *const Described,
+    arrays: *const CArray,
     count: usize,
     metadata: *const CMetadata,
 ) -> c_int {
     guarded(|| {
         // SAFETY: the header's requirements are passed on.
         let (job, arguments, metadata) = unsafe {
-            (the_job(job)?, Arguments::new(file, arrays, count), copy_metadata(metadata))
+            (the_job(job)?, ArrayArguments::new(file, arrays, count), copy_metadata(metadata))
         };
         let outcome = match (arguments, metadata) {
             (Ok(arguments), Ok(metadata)) => {
@@ -133,7 +128,7 @@ unsafe extern "C" fn sheaf_save_with(
             }
             (Err(why), _) | (_, Err(why)) => job.refuse(why),
         };
-        log_failure(job.rank(), &outcome);
+        log_error(job.rank(), &outcome);
         outcome.map(drop)
     })
 }
@@ -143,13 +138,14 @@ unsafe extern "C" fn sheaf_load(
     job: *mut Job,
     file: *const c_char,
     checkpoint: *mut u64,
-    arrays: *const Described,
+    arrays: *const CArray,
     count: usize,
 ) -> c_int {
     guarded(|| {
         // SAFETY: the header's requirements are passed on, and it requires a number, if anything.
-        let (job, arguments, checkpoint) =
-            unsafe { (the_job(job)?, Arguments::new(file, arrays, count), checkpoint.as_mut()) };
+        let (job, arguments, checkpoint) = unsafe {
+            (the_job(job)?, ArrayArguments::new(file, arrays, count), checkpoint.as_mut())
+        };
         job.loaded = None;
         let outcome = match (arguments, checkpoint) {
             (Err(why), _) => job.refuse(why),
@@ -162,12 +158,13 @@ unsafe extern "C" fn sheaf_load(
                     .inspect(|report| *number = report.checkpoint.0)
             }
         };
-        log_failure(job.rank(), &outcome);
+        log_error(job.rank(), &outcome);
         outcome.map(drop)
     })
 }
 
-/// Begins a save by `begin`, or else to refuse it. The job remembers either for `sheaf_wait`.
+/// Begins a save by calling `begin`. If that finds a bad argument, begins a call that fails on all
+/// ranks instead. Either way the job keeps the outcome for `sheaf_wait`.
 unsafe fn begin(job: *mut Job, begin: impl FnOnce(&mut Job) -> Result<Saving, String>) -> c_int {
     guarded(|| {
         // SAFETY: the header's requirements are passed on.
@@ -182,7 +179,7 @@ unsafe extern "C" fn sheaf_begin_save(
     job: *mut Job,
     file: *const c_char,
     checkpoint: u64,
-    arrays: *const Described,
+    arrays: *const CArray,
     count: usize,
     mode: c_int,
 ) -> c_int {
@@ -195,7 +192,7 @@ unsafe extern "C" fn sheaf_begin_save_with(
     job: *mut Job,
     file: *const c_char,
     checkpoint: u64,
-    arrays: *const Described,
+    arrays: *const CArray,
     count: usize,
     metadata: *const CMetadata,
     mode: c_int,
@@ -203,7 +200,7 @@ unsafe extern "C" fn sheaf_begin_save_with(
     // SAFETY: the header's requirements are passed on, and it says how long lent memory must last.
     unsafe {
         begin(job, |job| {
-            let arguments = Arguments::new(file, arrays, count)?;
+            let arguments = ArrayArguments::new(file, arrays, count)?;
             let (file, views, metadata) =
                 (arguments.file, arguments.views(), copy_metadata(metadata)?);
             Ok(job.begin_save_from(buffers(mode)?, file, Checkpoint(checkpoint), &views, metadata))
@@ -226,7 +223,8 @@ unsafe extern "C" fn sheaf_begin_write(
     unsafe {
         begin(job, |job| {
             let (file, pieces) = (text(file, "file name")?, list(pieces, count, "pieces")?);
-            // A snapshot would run off the buffer by a length that the save is going to refuse.
+            // A piece that the save is going to refuse may have any length. Counting it would make a
+            // snapshot read past the end of the buffer.
             let fits = |piece: &Piece| {
                 piece.offset.checked_add(piece.length).is_some_and(|end| end <= file_size)
             };

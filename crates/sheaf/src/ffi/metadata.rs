@@ -7,8 +7,7 @@ use std::ffi::{c_char, c_int, c_void};
 use sheaf_core::arrays::{ArrayMetadata, Element, MAX_AXES, Metadata, Value};
 use sheaf_core::{SheafError, Status};
 
-use super::arrays::element;
-use super::{guarded, list, text, the_job};
+use super::convert::{element, guarded, list, text, the_job};
 use crate::Job;
 
 /// `SHEAF_TEXT`.
@@ -44,7 +43,7 @@ impl CAttribute {
     /// # Safety
     /// `value` is null, or has `count` numbers of this type.
     unsafe fn numbers<T: Copy, U: TryFrom<T>>(&self) -> Result<Vec<U>, String> {
-        // SAFETY: this function's contract is that of `list`.
+        // SAFETY: `list` has the same requirements as this function.
         let numbers = unsafe { list(self.value.cast::<T>(), self.count.max(1), "numbers") }?;
         let widen = |number: &T| U::try_from(*number).map_err(|_| "it is 2^63 or more".into());
         numbers.iter().map(widen).collect()

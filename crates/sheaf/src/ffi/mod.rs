@@ -1,23 +1,20 @@
 //! The C interface. `include/sheaf.h` documents it, and states what the caller must see to.
 //!
-//! A bad argument on one rank must fail the call on all, so it is carried into the collective
-//! call rather than returned at once. No panic leaves this module.
+//! A bad argument on one rank must fail the call on all, so the rank still enters the collective
+//! call, and reports the error there. No panic leaves this module.
 
 #![allow(unsafe_code)]
 
 mod arrays;
+mod convert;
 mod metadata;
 
-use std::cell::RefCell;
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
-use std::mem::ManuallyDrop;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::ffi::{CStr, c_char, c_int, c_void};
 
 use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
 
-use crate::exiting::on_a_live_thread;
-use crate::job::internal_error;
-use crate::log::{log_failure, log_to_stderr};
+use self::convert::{guarded, list, text, the_job};
+use crate::log::{log_error, log_to_stderr};
 use crate::{CallArguments, Job, Settings};
 
 const DESCRIPTIONS: [&CStr; 10] = [
@@ -28,82 +25,30 @@ const DESCRIPTIONS: [&CStr; 10] = [
     c"a rank died or did not arrive in time",
     c"too few servers or aggregators, or no catalog",
     c"no space left, or the quota is used up",
-    c"damaged beyond what redundancy can mend",
+    c"damaged beyond what redundancy can rebuild",
     c"the number is not above the newest, or another job committed first",
     c"wrong or missing key, or no permission for the folder",
 ];
 
-thread_local! {
-    /// It has no destructor, so that exit handlers can use it. A thread whose last call failed
-    /// therefore leaks that one message.
-    static LAST_ERROR: RefCell<ManuallyDrop<Option<CString>>> =
-        const { RefCell::new(ManuallyDrop::new(None)) };
-}
-
-/// The body of a call, with the caller's pointers in it.
-struct Body<F>(F);
-
-// SAFETY: the pointers are valid on any thread, and the caller waits while another runs the body.
-unsafe impl<F> Send for Body<F> {}
-
-impl<F: FnOnce() -> Result<(), SheafError>> Body<F> {
-    fn run(self) -> Result<(), SheafError> {
-        self.0()
-    }
-}
-
-/// Runs `body`, keeps its message for `sheaf_last_error`, and gives its status.
-fn guarded(body: impl FnOnce() -> Result<(), SheafError>) -> c_int {
-    let body = Body(body);
-    let result = catch_unwind(AssertUnwindSafe(|| on_a_live_thread(move || body.run())))
-        .unwrap_or_else(|_| Err(internal_error()));
-    let message = result.as_ref().err().map(|failure| failure.message.replace('\0', ""));
-    LAST_ERROR.with_borrow_mut(|last| **last = message.and_then(|text| CString::new(text).ok()));
-    result.map_or_else(|failure| failure.status as c_int, |()| 0)
-}
-
-unsafe fn the_job<'a>(job: *mut Job) -> Result<&'a mut Job, SheafError> {
-    // SAFETY: the header requires a job from `sheaf_join`, used by one thread at a time.
-    unsafe { job.as_mut() }.ok_or_else(|| Status::Invalid.because("the job is null"))
-}
-
-unsafe fn text<'a>(text: *const c_char, what: &str) -> Result<&'a str, String> {
-    if text.is_null() {
-        return Err(format!("its {what} is null"));
-    }
-    // SAFETY: the header requires a terminated string.
-    unsafe { CStr::from_ptr(text) }.to_str().map_err(|_| format!("its {what} is not UTF-8"))
-}
-
-unsafe fn list<'a, T>(items: *const T, count: usize, what: &str) -> Result<&'a [T], String> {
-    match count {
-        0 => Ok(&[]),
-        _ if items.is_null() => Err(format!("its list of {what} is null")),
-        _ if count > isize::MAX as usize / size_of::<T>() => Err(format!("it has too many {what}")),
-        // SAFETY: the header requires `count` items there.
-        _ => Ok(unsafe { std::slice::from_raw_parts(items, count) }),
-    }
-}
-
-/// Makes a collective call with arguments from C. `request` is given the file's name.
+/// Makes a collective call with arguments from C. `arguments` is given the file's name.
 unsafe fn collective<'a>(
     job: *mut Job,
     file: *const c_char,
     (pieces, count): (*const Piece, usize),
     buffer: *mut c_void,
-    request: impl FnOnce(&'a str) -> Result<CallArguments<'a>, &'static str>,
+    arguments: impl FnOnce(&'a str) -> Result<CallArguments<'a>, &'static str>,
 ) -> Outcome {
     // SAFETY: the header's requirements are passed on.
     let (job, file, pieces) =
         unsafe { (the_job(job)?, text(file, "file name"), list(pieces, count, "pieces")) };
-    let arguments = || Ok::<_, String>((request(file?)?, pieces?));
+    let convert = || Ok::<_, String>((arguments(file?)?, pieces?));
     let length = if buffer.is_null() { 0 } else { usize::MAX };
-    let outcome = match arguments() {
+    let outcome = match convert() {
         // SAFETY: the header requires a buffer as long as the pieces, until the call returns.
-        Ok((request, pieces)) => unsafe { job.call(request, pieces, buffer.cast(), length) },
+        Ok((arguments, pieces)) => unsafe { job.call(arguments, pieces, buffer.cast(), length) },
         Err(why) => job.refuse(why),
     };
-    log_failure(job.rank(), &outcome);
+    log_error(job.rank(), &outcome);
     outcome
 }
 
@@ -119,7 +64,7 @@ unsafe fn join(
             .ok_or_else(|| Status::Invalid.because("no place for the job"))?;
         *place = std::ptr::null_mut();
         let job = settings().and_then(|settings| Job::join_with(&settings));
-        let job = job.inspect_err(|failure| tracing::error!("cannot join: {failure}"))?;
+        let job = job.inspect_err(|error| tracing::error!("cannot join: {error}"))?;
         *place = Box::into_raw(Box::new(job));
         Ok(())
     })
@@ -161,7 +106,7 @@ unsafe extern "C" fn sheaf_write_all(
     count: usize,
     buffer: *const c_void,
 ) -> c_int {
-    let request = |file| {
+    let arguments = |file| {
         Ok(CallArguments::Save {
             file,
             number: Checkpoint(checkpoint),
@@ -171,7 +116,7 @@ unsafe extern "C" fn sheaf_write_all(
     };
     guarded(|| {
         // SAFETY: the header's requirements are passed on, and a save never writes to the buffer.
-        unsafe { collective(job, file, (pieces, count), buffer.cast_mut(), request) }.map(drop)
+        unsafe { collective(job, file, (pieces, count), buffer.cast_mut(), arguments) }.map(drop)
     })
 }
 
@@ -188,14 +133,14 @@ unsafe extern "C" fn sheaf_read_all(
         // SAFETY: the header requires a number there, if anything.
         let checkpoint = unsafe { checkpoint.as_mut() };
         let wanted = checkpoint.as_deref().copied().ok_or("its checkpoint pointer is null");
-        let request = |file| {
+        let arguments = |file| {
             wanted.map(|number| CallArguments::Load {
                 file,
                 number: (number > 0).then_some(Checkpoint(number)),
             })
         };
         // SAFETY: the header's requirements are passed on.
-        let report = unsafe { collective(job, file, (pieces, count), buffer, request) }?;
+        let report = unsafe { collective(job, file, (pieces, count), buffer, arguments) }?;
         checkpoint.into_iter().for_each(|number| *number = report.checkpoint.0);
         Ok(())
     })
@@ -228,9 +173,4 @@ unsafe extern "C" fn sheaf_size(job: *const Job) -> c_int {
 extern "C" fn sheaf_strerror(status: c_int) -> *const c_char {
     let known = usize::try_from(status).ok().and_then(|status| DESCRIPTIONS.get(status));
     known.unwrap_or(&c"unknown status").as_ptr()
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn sheaf_last_error() -> *const c_char {
-    LAST_ERROR.with_borrow(|last| Option::as_deref(last).unwrap_or(c"").as_ptr())
 }

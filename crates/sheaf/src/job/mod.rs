@@ -1,31 +1,34 @@
-//! The blocking interface: a rank on the real machine, lending real memory.
+//! The blocking interface, by which an application makes calls on its own memory.
 //!
 //! A job makes one call at a time. Each first waits for any save in the background to end.
 
 #![allow(unsafe_code)]
 
+mod arrays;
+mod background;
+
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sheaf_catalog::Ledger;
-use sheaf_coordinator::Context;
 use sheaf_core::arrays::Contents;
 use sheaf_core::table::MAX_BUFFER;
 use sheaf_core::{Checkpoint, Outcome, Piece, Rank, SheafError, Status};
-use sheaf_net::os::{Location, Runtime, Site};
+use sheaf_net::os::Runtime;
 
 use crate::background::Background;
+use crate::connect::connect;
 use crate::exiting::block_on;
 use crate::memory::{Borrowed, Region};
 use crate::{CallArguments, Member, Settings};
 
-/// This process's place in a job. Dropping it without [`Job::leave`] is like dying.
+/// This process's place in a job. If it is dropped without [`Job::leave`], the other ranks treat
+/// this one as dead.
 pub struct Job {
     // These are dropped in this order, and each needs those after it.
     pub(crate) background: Background,
-    pub(crate) member: Arc<Mutex<Member>>,
-    pub(crate) runtime: Arc<Runtime>,
-    /// What the checkpoint holds that was loaded last, if that load succeeded.
+    member: Arc<Mutex<Member>>,
+    runtime: Arc<Runtime>,
+    /// The arrays and metadata of the checkpoint that was loaded last, if that load succeeded.
     pub(crate) loaded: Option<Contents>,
     settings: Settings,
     _buffers: ReleaseBuffers,
@@ -75,9 +78,9 @@ impl Job {
         pieces: &[Piece],
         buffer: &[u8],
     ) -> Outcome {
-        let request =
+        let arguments =
             CallArguments::Save { file, number: checkpoint, size: file_size, inherit: true };
-        self.write(request, pieces, buffer)
+        self.write(arguments, pieces, buffer)
     }
 
     /// As [`Self::write_all`], except that bytes that no rank declares are zero.
@@ -89,14 +92,14 @@ impl Job {
         pieces: &[Piece],
         buffer: &[u8],
     ) -> Outcome {
-        let request =
+        let arguments =
             CallArguments::Save { file, number: checkpoint, size: file_size, inherit: false };
-        self.write(request, pieces, buffer)
+        self.write(arguments, pieces, buffer)
     }
 
-    fn write(&mut self, request: CallArguments<'_>, pieces: &[Piece], buffer: &[u8]) -> Outcome {
+    fn write(&mut self, arguments: CallArguments<'_>, pieces: &[Piece], buffer: &[u8]) -> Outcome {
         // SAFETY: the buffer is borrowed for the whole call, and a save never writes to it.
-        unsafe { self.call(request, pieces, buffer.as_ptr().cast_mut(), buffer.len()) }
+        unsafe { self.call(arguments, pieces, buffer.as_ptr().cast_mut(), buffer.len()) }
     }
 
     /// Reads `pieces` of a checkpoint, or of the newest, into `buffer`. They may overlap. After a
@@ -108,9 +111,9 @@ impl Job {
         pieces: &[Piece],
         buffer: &mut [u8],
     ) -> Outcome {
-        let request = CallArguments::Load { file, number: checkpoint };
+        let arguments = CallArguments::Load { file, number: checkpoint };
         // SAFETY: the buffer is borrowed exclusively for the whole call.
-        unsafe { self.call(request, pieces, buffer.as_mut_ptr(), buffer.len()) }
+        unsafe { self.call(arguments, pieces, buffer.as_mut_ptr(), buffer.len()) }
     }
 
     /// # Safety
@@ -118,23 +121,26 @@ impl Job {
     /// the pieces' lengths, whichever is less: for reading in a save, and for writing in a load.
     pub(crate) unsafe fn call(
         &mut self,
-        request: CallArguments<'_>,
+        arguments: CallArguments<'_>,
         pieces: &[Piece],
         start: *mut u8,
         length: usize,
     ) -> Outcome {
         let buffer = Region::new(start, length);
-        // SAFETY: this function's contract is that of `call_with_buffer`.
-        self.run(async |member| unsafe { call_with_buffer(member, request, pieces, buffer).await })
+        // SAFETY: `call_with_buffer` has the same requirements as this function.
+        self.run(async |member| unsafe {
+            call_with_buffer(member, arguments, pieces, buffer).await
+        })
     }
 
     /// Has this rank do `work`, once any save in the background has ended.
-    pub(crate) fn run<T>(&mut self, work: impl AsyncFnOnce(&mut Member) -> T) -> T {
+    fn run<T>(&mut self, work: impl AsyncFnOnce(&mut Member) -> T) -> T {
         self.background.finish();
         block_on(&self.runtime, work(&mut self.member.lock()))
     }
 
-    /// Takes this rank's part in a collective call by making it fail, on all ranks, as invalid.
+    /// Takes part in a collective call and makes it fail on all ranks, as invalid. This is for a rank
+    /// that cannot make the call properly, and must not leave the others waiting.
     pub fn refuse(&mut self, why: impl Into<String>) -> Outcome {
         self.run(async |member| member.refuse(Status::Invalid.because(why)).await)
     }
@@ -151,9 +157,9 @@ impl Job {
 
 /// # Safety
 /// As for [`Job::call`].
-pub(crate) async unsafe fn call_with_buffer(
+async unsafe fn call_with_buffer(
     member: &mut Member,
-    request: CallArguments<'_>,
+    arguments: CallArguments<'_>,
     pieces: &[Piece],
     Region { start, length }: Region,
 ) -> Outcome {
@@ -163,22 +169,5 @@ pub(crate) async unsafe fn call_with_buffer(
         let why = format!("its pieces have {needed} bytes, but its buffer has {length}");
         return member.refuse(Status::Invalid.because(why)).await;
     }
-    member.call(request, pieces, Arc::new(Borrowed { start })).await
-}
-
-/// Opens a cluster file or a folder, and starts a thread from which to reach it.
-pub(crate) fn connect(location: &Location) -> Result<(Site, Runtime, Context), SheafError> {
-    let site = Site::for_rank(location)?;
-    let runtime = Runtime::new(&site, 1).map_err(|error| {
-        Status::Unavailable.because(format!("cannot start a thread: {error}; see ulimit -u and -n"))
-    })?;
-    let host = runtime.host();
-    let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));
-    let context = Context::new(&host, site.cluster.clone(), ledger);
-    Ok((site, runtime, context))
-}
-
-/// What a panic becomes.
-pub(crate) fn internal_error() -> SheafError {
-    Status::PeerLost.because("an internal error in Sheaf; see standard error")
+    member.call(arguments, pieces, Arc::new(Borrowed { start })).await
 }

@@ -17,13 +17,13 @@ use sheaf_net::{Answer, Budget, Host, Incoming, Router, Service, SharedMemory, S
 
 use crate::RankMemory;
 
-/// Tiny, unsorted pieces each miss the processor's cache, so each is fetched this many pieces
-/// early.
+/// Tiny, unsorted pieces each miss the processor's cache, so each is prefetched this many pieces
+/// before it is copied.
 const AHEAD: usize = 16;
 
 /// What may be done to the buffer: a save reads it, and a load writes to it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Access {
+pub enum LoanAccess {
     Read,
     Write,
 }
@@ -32,7 +32,7 @@ struct Loan {
     attempt: AttemptId,
     table: Arc<Table>,
     memory: Arc<dyn RankMemory>,
-    access: Access,
+    access: LoanAccess,
 }
 
 /// Answers the node leader's requests for this rank's bytes.
@@ -76,7 +76,7 @@ impl Lender {
         attempt: AttemptId,
         table: Arc<Table>,
         memory: Arc<dyn RankMemory>,
-        access: Access,
+        access: LoanAccess,
     ) -> LoanGuard<'_> {
         *self.loan.lock() = Some(Loan { attempt, table, memory, access });
         LoanGuard(self)
@@ -89,10 +89,14 @@ impl Lender {
         let Ok(length) = request.length() else { return Err(Stale).into() };
         let mut bytes = self.budget.buffer(length).await;
         self.host.step(Step::RankCopying).await;
-        let copied =
-            self.copy(request.attempt, &request.ranks, Access::Read, |memory, position, range| {
+        let copied = self.copy(
+            request.attempt,
+            &request.ranks,
+            LoanAccess::Read,
+            |memory, position, range| {
                 memory.read(position, &mut bytes[range]);
-            });
+            },
+        );
         match copied {
             Ok(()) => Answer::with_bulk(Ok(()), bytes.freeze()),
             Err(stale) => Err(stale).into(),
@@ -107,9 +111,12 @@ impl Lender {
             return Err(Stale);
         }
         self.host.step(Step::RankCopying).await;
-        self.copy(request.0.attempt, &request.0.ranks, Access::Write, |memory, position, range| {
-            memory.write(position, &bulk[range])
-        })
+        self.copy(
+            request.0.attempt,
+            &request.0.ranks,
+            LoanAccess::Write,
+            |memory, position, range| memory.write(position, &bulk[range]),
+        )
     }
 
     async fn copy_shared(
@@ -117,25 +124,26 @@ impl Lender {
         Incoming { request, .. }: Incoming<CopyShared>,
     ) -> Result<CopyResult, Stale> {
         let CopyShared { attempt, direction, memory, rank_places } = request;
-        let RankPlaces { ranges: share, places } = rank_places;
-        if places.bytes() != u64::from(share.bytes) || places.hull().end > memory.length.into() {
+        let RankPlaces { ranges, places } = rank_places;
+        if places.bytes() != u64::from(ranges.bytes) || places.hull().end > memory.length.into() {
             return Err(Stale);
         }
         let Some(mut window) = self.map(memory) else { return Ok(CopyResult::Unavailable) };
         self.host.step(Step::RankCopying).await;
-        let access = if direction == Direction::ToWindow { Access::Read } else { Access::Write };
+        let access =
+            if direction == Direction::ToWindow { LoanAccess::Read } else { LoanAccess::Write };
         let (mut places, mut place) = (places.iter(), ByteRange::default());
-        self.copy(attempt, &[share], access, |memory, position, packed| {
-            // Neither list need be cut where the other is.
+        self.copy(attempt, &[ranges], access, |memory, position, packed| {
+            // A piece may span several places, and a place several pieces.
             let mut rest = ByteRange::at(position, packed.len() as u64);
             while !rest.is_empty() {
                 if place.is_empty() {
-                    place = places.next().expect("the places have as many bytes as the share");
+                    place = places.next().expect("the places have as many bytes as the ranges");
                 }
                 let now = ByteRange::at(place.start, place.len().min(rest.len()));
                 match access {
-                    Access::Read => memory.read(rest.start, window.bytes_mut(now.indices())),
-                    Access::Write => memory.write(rest.start, window.bytes(now.indices())),
+                    LoanAccess::Read => memory.read(rest.start, window.bytes_mut(now.indices())),
+                    LoanAccess::Write => memory.write(rest.start, window.bytes(now.indices())),
                 }
                 (place.start, rest.start) = (now.end, rest.start + now.len());
             }
@@ -157,15 +165,15 @@ impl Lender {
     fn copy(
         &self,
         attempt: AttemptId,
-        shares: &[RankRanges],
-        access: Access,
+        wanted: &[RankRanges],
+        access: LoanAccess,
         mut copy: impl FnMut(&dyn RankMemory, u64, Range<usize>),
     ) -> Result<(), Stale> {
         let loan = self.loan.lock();
         let is_for = |loan: &&Loan| loan.attempt == attempt && loan.access == access;
         let Loan { table, memory, .. } = loan.as_ref().filter(is_for).ok_or(Stale)?;
         let mut next = 0;
-        for RankRanges { range, bytes, .. } in shares {
+        for RankRanges { range, bytes, .. } in wanted {
             let end = next + *bytes as usize;
             let mut ahead = table.within(*range).skip(AHEAD);
             for placed in table.within(*range) {
@@ -185,8 +193,8 @@ impl Lender {
     }
 }
 
-/// Completes a read in which the rank asked for some bytes more than once.
-pub fn echo(table: &Table, memory: &dyn RankMemory) {
+/// Completes a read in which pieces overlap, by copying each such byte to its other places.
+pub fn copy_overlaps(table: &Table, memory: &dyn RankMemory) {
     const STEP: usize = 16 << 10;
     let mut scratch = [0; STEP];
     for (from, to, length) in table.overlap_copies() {
@@ -197,3 +205,6 @@ pub fn echo(table: &Table, memory: &dyn RankMemory) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

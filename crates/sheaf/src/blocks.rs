@@ -1,0 +1,143 @@
+//! Turning a rank's blocks of arrays into the pieces of a call.
+//!
+//! If a rank finds something wrong with its blocks, it still enters the call and reports the error
+//! there, so that all ranks get the same error.
+
+#![allow(unsafe_code)]
+
+use std::collections::BTreeSet;
+use std::hash::Hash;
+use std::sync::Arc;
+
+use sheaf_core::arrays::{Block, Contents, Metadata, Rows};
+use sheaf_core::codec::encode;
+use sheaf_core::table::Table;
+use sheaf_core::{Checkpoint, Outcome, Rank, Status};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use crate::memory::{Borrowed, Region};
+use crate::{CallArguments, Member, View};
+
+/// A table of more rows than this would take more memory than is likely to be there.
+const MAX_ROWS: u64 = 1 << 28;
+
+/// One rank's blocks and where they are, or what is wrong with them.
+#[derive(Default)]
+pub(crate) struct RankBlocks {
+    blocks: Vec<Block>,
+    pub regions: Vec<Region>,
+    error: Option<String>,
+}
+
+impl RankBlocks {
+    pub fn new<'a>(views: impl Iterator<Item = View<'a>> + Clone) -> Self {
+        if let Err(why) = views.clone().try_for_each(|view| view.check()) {
+            return Self { error: Some(why), ..Self::default() };
+        }
+        let (blocks, regions) = views.map(|view| (view.block.clone(), view.region)).unzip();
+        Self { blocks, regions, error: None }
+    }
+
+    /// A digest of the names of the replicated arrays, in whatever order they were listed.
+    fn replicated(&self) -> u64 {
+        let blocks = self.blocks.iter().filter(|block| block.is_replicated());
+        let names: BTreeSet<_> = blocks.map(|block| &block.array().name).collect();
+        xxh3_64(&encode(&names))
+    }
+
+    /// The rows of the blocks that are `wanted`, in a file of these `arrays`.
+    pub fn rows(
+        &self,
+        arrays: &Contents,
+        wanted: impl Fn(&Block) -> bool,
+    ) -> Result<Vec<Rows>, String> {
+        self.error.clone().map_or(Ok(()), Err)?;
+        let offsets = arrays.locate(self.blocks.iter().map(Block::array))?;
+        let placed = self.blocks.iter().zip(&self.regions).zip(offsets);
+        let placed = placed.filter(|((block, _), _)| wanted(block));
+        Ok(placed
+            .map(|((block, region), offset)| block.rows(offset, region.start as u64))
+            .collect())
+    }
+}
+
+/// # Safety
+/// The regions of the `blocks` must be valid for reading until this ends.
+pub(crate) async unsafe fn save(
+    member: &mut Member,
+    rank: Rank,
+    file: &str,
+    number: Checkpoint,
+    blocks: &RankBlocks,
+    metadata: &Metadata,
+) -> Outcome {
+    let arrays = blocks.blocks.iter().map(|block| block.array().clone());
+    let arrays = blocks.error.clone().map_or_else(|| Contents::new(arrays), Err);
+    let arrays = match arrays.and_then(|arrays| arrays.with_metadata(metadata.clone())) {
+        Ok(arrays) => arrays,
+        Err(why) => return member.refuse(Status::Invalid.because(why)).await,
+    };
+    let rows = blocks.rows(&arrays, |block| rank == Rank(0) || !block.is_replicated());
+    let arguments = CallArguments::SaveArrays {
+        file,
+        number,
+        arrays: &arrays,
+        replicated: blocks.replicated(),
+    };
+    // SAFETY: the rows lie within the regions, and a save never writes to them.
+    unsafe { call_with_rows(member, arguments, rows).await }
+}
+
+/// # Safety
+/// The rows' positions must be addresses that stay valid for the save or the load until this ends.
+pub(crate) async unsafe fn call_with_rows(
+    member: &mut Member,
+    arguments: CallArguments<'_>,
+    blocks: Result<Vec<Rows>, String>,
+) -> Outcome {
+    let counted = blocks.and_then(|blocks| {
+        match blocks.iter().map(Rows::remaining).fold(0, u64::saturating_add) {
+            count @ ..=MAX_ROWS => Ok((blocks, count as usize)),
+            count => Err(format!("its blocks have {count} rows, and the limit is {MAX_ROWS}")),
+        }
+    });
+    let (blocks, count) = match counted {
+        Ok(counted) => counted,
+        Err(why) => return member.refuse(Status::Invalid.because(why)).await,
+    };
+    let mut digest = Xxh3Default::new();
+    ("rows", &blocks).hash(&mut digest);
+    let build = |size, overlaps| Table::new(blocks.into_iter().flatten(), count, size, overlaps);
+    member.call_with(arguments, digest.digest128(), build, Arc::new(Borrowed { start: 0 })).await
+}
+
+#[cfg(test)]
+mod tests {
+
+    use sheaf_core::arrays::{Element, Order};
+
+    use super::*;
+
+    fn whole(name: &str) -> Block {
+        Block::whole(name, Element::Int32, Order::C, &[2, 3])
+    }
+
+    #[test]
+    fn memory_of_the_wrong_type_or_size_is_kept_as_the_calls_error() {
+        let block = whole("sea").halo(&[0, 1], &[0, 1]);
+        let error = |view| RankBlocks::new([view].into_iter()).error.unwrap_or_default();
+        assert_eq!(error(View::new(&block, &[0i32; 10])), "");
+        assert!(error(View::new(&block, &[0i32; 6])).contains("takes 40 bytes with its halo"));
+        assert!(error(View::new(&block, &[0f32; 10])).contains("holds float32"));
+    }
+
+    #[test]
+    fn ranks_agree_on_the_replicated_arrays_in_whatever_order_they_list_them() {
+        let (sea, ice, split) = (whole("sea"), whole("ice"), whole("ice").part(&[0, 0], &[2, 3]));
+        let digest = |blocks: [&Block; 2]| {
+            RankBlocks::new(blocks.map(|it| View::new(it, &[0i32; 6])).into_iter()).replicated()
+        };
+        assert_eq!(digest([&sea, &ice]), digest([&ice, &sea]));
+        assert_ne!(digest([&sea, &ice]), digest([&sea, &split]));
+    }
+}

@@ -1,0 +1,18 @@
+//! Connecting this process to a cluster or a folder.
+
+use sheaf_catalog::Ledger;
+use sheaf_coordinator::Context;
+use sheaf_core::{SheafError, Status};
+use sheaf_net::os::{Location, Runtime, Site};
+
+/// Opens a cluster file or a folder, and starts a thread from which to reach it.
+pub fn connect(location: &Location) -> Result<(Site, Runtime, Context), SheafError> {
+    let site = Site::for_rank(location)?;
+    let runtime = Runtime::new(&site, 1).map_err(|error| {
+        Status::Unavailable.because(format!("cannot start a thread: {error}; see ulimit -u and -n"))
+    })?;
+    let host = runtime.host();
+    let ledger = Ledger::new(&host, sheaf_catalog::connect(&host, &site));
+    let context = Context::new(&host, site.cluster.clone(), ledger);
+    Ok((site, runtime, context))
+}

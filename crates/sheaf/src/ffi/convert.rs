@@ -1,0 +1,73 @@
+//! Converting arguments from C, and errors to C.
+
+use std::cell::RefCell;
+use std::ffi::{CStr, CString, c_char, c_int};
+use std::mem::ManuallyDrop;
+
+use sheaf_core::arrays::Element;
+use sheaf_core::{SheafError, Status};
+
+use crate::Job;
+use crate::exiting::on_a_live_thread;
+use crate::unwind::catch_panic;
+
+thread_local! {
+    /// It has no destructor, so that exit handlers can use it. A thread whose last call failed
+    /// therefore leaks that one message.
+    static LAST_ERROR: RefCell<ManuallyDrop<Option<CString>>> =
+        const { RefCell::new(ManuallyDrop::new(None)) };
+}
+
+/// The body of a call, with the caller's pointers in it.
+struct Body<F>(F);
+
+// SAFETY: the pointers are valid on any thread, and the caller waits while another runs the body.
+unsafe impl<F> Send for Body<F> {}
+
+impl<F: FnOnce() -> Result<(), SheafError>> Body<F> {
+    fn run(self) -> Result<(), SheafError> {
+        self.0()
+    }
+}
+
+/// Runs `body`, keeps its message for `sheaf_last_error`, and gives its status.
+pub fn guarded(body: impl FnOnce() -> Result<(), SheafError>) -> c_int {
+    let body = Body(body);
+    let result = catch_panic(|| on_a_live_thread(move || body.run()));
+    let message = result.as_ref().err().map(|error| error.message.replace('\0', ""));
+    LAST_ERROR.with_borrow_mut(|last| **last = message.and_then(|text| CString::new(text).ok()));
+    result.map_or_else(|error| error.status as c_int, |()| 0)
+}
+
+pub unsafe fn the_job<'a>(job: *mut Job) -> Result<&'a mut Job, SheafError> {
+    // SAFETY: the header requires a job from `sheaf_join`, used by one thread at a time.
+    unsafe { job.as_mut() }.ok_or_else(|| Status::Invalid.because("the job is null"))
+}
+
+pub unsafe fn text<'a>(text: *const c_char, what: &str) -> Result<&'a str, String> {
+    if text.is_null() {
+        return Err(format!("its {what} is null"));
+    }
+    // SAFETY: the header requires a terminated string.
+    unsafe { CStr::from_ptr(text) }.to_str().map_err(|_| format!("its {what} is not UTF-8"))
+}
+
+pub unsafe fn list<'a, T>(items: *const T, count: usize, what: &str) -> Result<&'a [T], String> {
+    match count {
+        0 => Ok(&[]),
+        _ if items.is_null() => Err(format!("its list of {what} is null")),
+        _ if count > isize::MAX as usize / size_of::<T>() => Err(format!("it has too many {what}")),
+        // SAFETY: the header requires `count` items there.
+        _ => Ok(unsafe { std::slice::from_raw_parts(items, count) }),
+    }
+}
+
+/// The type of cells that has this number in the header.
+pub fn element(number: c_int) -> Option<Element> {
+    (1..).zip(Element::ALL).find_map(|(known, element)| (known == number).then_some(element))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn sheaf_last_error() -> *const c_char {
+    LAST_ERROR.with_borrow(|last| Option::as_deref(last).unwrap_or(c"").as_ptr())
+}

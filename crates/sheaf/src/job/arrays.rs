@@ -1,0 +1,91 @@
+//! Saving and loading named arrays, straight from and to the memory that holds them.
+//!
+//! A load is two collective calls. The first learns which checkpoint is meant and what it holds,
+//! and the second reads that very checkpoint or fails.
+
+use sheaf_core::arrays::{Contents, Metadata};
+use sheaf_core::{Checkpoint, Outcome, Piece, SheafError, Status};
+
+use super::Job;
+use crate::blocks::{RankBlocks, call_with_rows, save};
+use crate::{CallArguments, Pinned, View, ViewMut};
+
+impl Job {
+    /// Saves a checkpoint of arrays. Every rank lists every array, if only with an empty part, and
+    /// may list several blocks of one. Cells that no rank holds keep their values if the previous
+    /// checkpoint had the same arrays, and are otherwise zero.
+    pub fn save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Outcome {
+        self.save_with(file, checkpoint, views, &Metadata::default())
+    }
+
+    /// As [`Self::save`], with dimension names and attributes. Every rank gives the same.
+    pub fn save_with(
+        &mut self,
+        file: &str,
+        checkpoint: Checkpoint,
+        views: &[View<'_>],
+        metadata: &Metadata,
+    ) -> Outcome {
+        let (rank, blocks) = (self.rank(), RankBlocks::new(views.iter().copied()));
+        // SAFETY: the views are borrowed for the whole call.
+        self.run(async |member| unsafe {
+            save(member, rank, file, checkpoint, &blocks, metadata).await
+        })
+    }
+
+    /// Loads blocks of the arrays of a checkpoint, or of the newest. Ranks may ask for different
+    /// arrays, and for the same cells. If a name, type, order or shape is not that of the
+    /// checkpoint, no rank's memory is touched.
+    pub fn load(
+        &mut self,
+        file: &str,
+        checkpoint: Option<Checkpoint>,
+        views: &mut [ViewMut<'_>],
+    ) -> Outcome {
+        self.loaded = None;
+        loop {
+            let pinned = self.pin(file, checkpoint)?;
+            match self.load_pinned(&pinned, views) {
+                // The newest has been replaced and reclaimed since it was found, so look again.
+                Err(error) if error.status == Status::Expired && checkpoint.is_none() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Finds a checkpoint, or the newest, and what it holds. This too is collective.
+    pub fn pin(
+        &mut self,
+        file: &str,
+        checkpoint: Option<Checkpoint>,
+    ) -> Result<Pinned, SheafError> {
+        let report = self.read_all(file, checkpoint, &[], &mut [])?;
+        let (number, size, saved_by) = (report.checkpoint, report.file_size, report.saved_by);
+        Ok(Pinned { file: file.to_owned(), number, size, arrays: report.arrays, saved_by })
+    }
+
+    /// As [`Self::load`], from a checkpoint that has been found already.
+    pub fn load_pinned(&mut self, pinned: &Pinned, views: &mut [ViewMut<'_>]) -> Outcome {
+        let blocks = RankBlocks::new(views.iter().map(|view| view.0));
+        let rows = blocks.rows(&pinned.arrays, |_| true);
+        // SAFETY: the views are borrowed exclusively for the whole call.
+        let outcome = self.run(async |member| unsafe {
+            call_with_rows(member, CallArguments::LoadPinned(pinned), rows).await
+        });
+        self.loaded = outcome.is_ok().then(|| pinned.arrays.clone());
+        outcome
+    }
+
+    /// The metadata of the checkpoint from which arrays were last loaded, if that load succeeded.
+    pub fn loaded_metadata(&self) -> Option<&Metadata> {
+        self.loaded.as_ref().map(Contents::metadata)
+    }
+
+    /// As [`Self::read_all`], from a checkpoint that has been found already.
+    pub fn read_pinned(&mut self, pinned: &Pinned, pieces: &[Piece], buffer: &mut [u8]) -> Outcome {
+        // SAFETY: the buffer is borrowed exclusively for the whole call.
+        unsafe {
+            self.call(CallArguments::LoadPinned(pinned), pieces, buffer.as_mut_ptr(), buffer.len())
+        }
+    }
+}

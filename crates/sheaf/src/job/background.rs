@@ -1,0 +1,104 @@
+//! Beginning a save in the [background](crate::background).
+
+use sheaf_core::{Checkpoint, Outcome, Piece, Status};
+
+use super::{Job, call_with_buffer};
+use crate::background::{Buffers, Saving};
+use crate::blocks::{self, RankBlocks};
+use crate::exiting::block_on;
+use crate::memory::Region;
+use crate::{CallArguments, Member, Metadata, View};
+
+impl Job {
+    /// Takes a snapshot of `views`, and begins to [`save`](Self::save) that.
+    pub fn begin_save(&mut self, file: &str, checkpoint: Checkpoint, views: &[View<'_>]) -> Saving {
+        self.begin_save_with(file, checkpoint, views, &Metadata::default())
+    }
+
+    /// Takes a snapshot of `views`, and begins to [`save_with`](Self::save_with) that.
+    pub fn begin_save_with(
+        &mut self,
+        file: &str,
+        checkpoint: Checkpoint,
+        views: &[View<'_>],
+        metadata: &Metadata,
+    ) -> Saving {
+        // SAFETY: a snapshot needs the views only until this returns.
+        unsafe {
+            self.begin_save_from(Buffers::Snapshot, file, checkpoint, views, metadata.clone())
+        }
+    }
+
+    /// Begins to [`save_with`](Self::save_with).
+    ///
+    /// # Safety
+    /// Memory that is lent must stay valid and unchanged until the save has ended.
+    pub unsafe fn begin_save_from(
+        &mut self,
+        buffers: Buffers,
+        file: &str,
+        checkpoint: Checkpoint,
+        views: &[View<'_>],
+        metadata: Metadata,
+    ) -> Saving {
+        let (rank, file, mut blocks) =
+            (self.rank(), file.to_owned(), RankBlocks::new(views.iter().copied()));
+        // SAFETY: the views are borrowed.
+        if let Err(why) = unsafe { self.background.prepare(&mut blocks.regions, buffers) } {
+            return self.begin_refusal(why);
+        }
+        // SAFETY: the job keeps its snapshot until the save has ended, and the caller keeps what it
+        // has lent.
+        self.begin(async move |member| unsafe {
+            blocks::save(member, rank, &file, checkpoint, &blocks, &metadata).await
+        })
+    }
+
+    /// Begins to [`write_all`](Self::write_all).
+    ///
+    /// # Safety
+    /// If they are lent, `pieces` and `buffer` must stay valid and unchanged until the save has
+    /// ended. With a snapshot there is no such requirement.
+    pub unsafe fn begin_write_from(
+        &mut self,
+        buffers: Buffers,
+        file: &str,
+        checkpoint: Checkpoint,
+        file_size: u64,
+        pieces: &[Piece],
+        buffer: &[u8],
+    ) -> Saving {
+        let (file, mut regions) = (file.to_owned(), [Region::of(pieces), Region::of(buffer)]);
+        // SAFETY: both are borrowed.
+        if let Err(why) = unsafe { self.background.prepare(&mut regions, buffers) } {
+            return self.begin_refusal(why);
+        }
+        let ([pieces, buffer], count) = (regions, pieces.len());
+        self.begin(async move |member| {
+            let arguments = CallArguments::Save {
+                file: &file,
+                number: checkpoint,
+                size: file_size,
+                inherit: true,
+            };
+            // SAFETY: as in `begin_save_from`; and a copy is aligned as well as the original.
+            unsafe {
+                let pieces = std::slice::from_raw_parts(pieces.pointer().cast(), count);
+                call_with_buffer(member, arguments, pieces, buffer).await
+            }
+        })
+    }
+
+    /// Begins to [`refuse`](Self::refuse), for a rank that cannot begin its part of a save.
+    pub fn begin_refusal(&mut self, why: String) -> Saving {
+        self.begin(async move |member| member.refuse(Status::Invalid.because(&why)).await)
+    }
+
+    fn begin(
+        &mut self,
+        call: impl AsyncFn(&mut Member) -> Outcome + Send + Sync + 'static,
+    ) -> Saving {
+        let (rank, member, runtime) = (self.rank(), self.member.clone(), self.runtime.clone());
+        self.background.begin(rank, move || block_on(&runtime, call(&mut member.lock())))
+    }
+}

@@ -1,0 +1,107 @@
+use std::time::Duration;
+
+use bytes::Bytes;
+use sheaf_core::table::Overlaps;
+use sheaf_core::{Call, Piece, Rank, RunId};
+use sheaf_net::testing::TestMachine;
+use sheaf_net::{Address, Link};
+
+use super::*;
+
+const ATTEMPT: AttemptId = AttemptId { run: RunId(7), call: Call(1) };
+
+/// A rank whose buffer holds the file's bytes 10 to 13 and then 0 to 1, and its leader's link to it.
+struct Rig {
+    machine: Arc<TestMachine>,
+    lender: Arc<Lender>,
+    memory: Arc<Mutex<Vec<u8>>>,
+    link: Link,
+}
+
+fn table(pieces: &[(u64, u64)]) -> Table {
+    let pieces: Vec<_> = pieces.iter().map(|&(offset, length)| Piece { offset, length }).collect();
+    Table::of_buffer(&pieces, 100, Overlaps::Allow).unwrap()
+}
+
+fn wanted(attempt: AttemptId, range: Range<u64>, bytes: u32) -> Pull {
+    let range = ByteRange::new(range.start, range.end);
+    Pull { attempt, ranks: vec![RankRanges { rank: Rank(0), range, bytes }] }
+}
+
+impl Rig {
+    async fn new() -> Self {
+        let (machine, silence) = (TestMachine::new(0), Duration::from_secs(60));
+        let (host, address) = (Host::new(machine.clone()), Address::Local("rank".into()));
+        let (lender, mut listener) = (Lender::new(&host, 1 << 20), host.listen(&address).unwrap());
+        let link = Link::dial(&host, &address, Service::default(), silence).await.unwrap();
+        let served = Link::open(&host, listener.accept().await, lender.service(), silence);
+        host.task(served.hold()).detach();
+        Self { machine, lender, memory: Arc::new(Mutex::new(b"klmnab".into())), link }
+    }
+
+    fn lend(&self, access: LoanAccess) -> LoanGuard<'_> {
+        self.lender.lend(ATTEMPT, Arc::new(table(&[(10, 4), (0, 2)])), self.memory.clone(), access)
+    }
+
+    async fn pull(&self, request: Pull) -> Result<Bytes, Stale> {
+        let (reply, bytes) = self.link.exchange(&request, Vec::new()).await.unwrap();
+        reply.map(|()| bytes)
+    }
+
+    async fn deliver(&self, request: Pull, bytes: &'static str) -> Result<(), Stale> {
+        self.link.exchange(&Deliver(request), vec![Bytes::from(bytes)]).await.unwrap().0
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_save_gives_its_bytes_in_file_order_and_cannot_be_written_to() {
+    let rig = Rig::new().await;
+    let _loan = rig.lend(LoanAccess::Read);
+    assert_eq!(rig.pull(wanted(ATTEMPT, 1..12, 3)).await.unwrap(), "bkl");
+    assert_eq!(rig.deliver(wanted(ATTEMPT, 1..12, 3), "XYZ").await, Err(Stale));
+    assert_eq!(*rig.memory.lock(), b"klmnab");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_puts_each_byte_in_its_place_and_cannot_be_read() {
+    let rig = Rig::new().await;
+    let _loan = rig.lend(LoanAccess::Write);
+    assert_eq!(rig.deliver(wanted(ATTEMPT, 1..12, 3), "XYZ").await, Ok(()));
+    assert_eq!(*rig.memory.lock(), b"YZmnaX");
+    assert_eq!(rig.pull(wanted(ATTEMPT, 1..12, 3)).await, Err(Stale));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_for_another_attempt_or_with_the_wrong_length_is_stale() {
+    let rig = Rig::new().await;
+    let _loan = rig.lend(LoanAccess::Read);
+    let earlier = AttemptId { call: Call(0), ..ATTEMPT };
+    for request in [wanted(earlier, 0..2, 2), wanted(ATTEMPT, 0..2, 1), wanted(ATTEMPT, 0..2, 3)] {
+        assert_eq!(rig.pull(request).await, Err(Stale));
+    }
+}
+
+// A release build has no steps to pause at.
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_was_paused_until_its_call_had_returned_touches_nothing() {
+    let rig = Rig::new().await;
+    let loan = rig.lend(LoanAccess::Write);
+    rig.machine.held.update(|held| *held = Some(Step::RankCopying));
+    let return_from_the_call = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        drop(loan);
+        rig.machine.held.update(|held| *held = None);
+    };
+    let (delivered, ()) =
+        tokio::join!(rig.deliver(wanted(ATTEMPT, 0..2, 2), "XY"), return_from_the_call);
+    assert_eq!(delivered, Err(Stale));
+    assert_eq!(*rig.memory.lock(), b"klmnab");
+}
+
+#[test]
+fn bytes_that_a_read_asks_for_twice_are_copied_to_their_second_place() {
+    let memory = Mutex::new(b"abcd..ef".to_vec());
+    copy_overlaps(&table(&[(0, 4), (2, 4)]), &memory);
+    assert_eq!(*memory.lock(), b"abcdcdef");
+}
