@@ -18,8 +18,8 @@ fn main() -> Result<(), SheafError> {
 
     let step = match job.load("lake", None, &mut [ViewMut::new(&block, &mut height)]) {
         Ok(report) => report.checkpoint.0 + 1,
-        Err(failure) if failure.status == Status::NotCommitted => 1,
-        Err(failure) => return Err(failure),
+        Err(error) if error.status == Status::NotCommitted => 1,
+        Err(error) => return Err(error),
     };
     height.iter_mut().for_each(|cell| *cell += 0.5);
     let saving = job.begin_save("lake", Checkpoint(step), &[View::new(&block, &height)]);

@@ -15,8 +15,8 @@ fn main() -> Result<(), SheafError> {
 
     let newest = match job.read_all(&file, None, &pieces, &mut count) {
         Ok(report) => report.checkpoint.0,
-        Err(failure) if failure.status == Status::NotCommitted => 0,
-        Err(failure) => return Err(failure),
+        Err(error) if error.status == Status::NotCommitted => 0,
+        Err(error) => return Err(error),
     };
     let count = u64::from_le_bytes(count) + 1;
     job.write_all(&file, Checkpoint(newest + 1), 8 * ranks, &pieces, &count.to_le_bytes())?;

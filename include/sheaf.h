@@ -25,13 +25,13 @@ extern "C" {
 #define SHEAF_PEER_LOST 4     /* a rank died, or did not arrive in time; final for the job */
 #define SHEAF_UNAVAILABLE 5   /* too few servers or aggregators; from sheaf_join, no catalog */
 #define SHEAF_NO_SPACE 6      /* the servers' disks or the folder are full, or over quota */
-#define SHEAF_CORRUPT 7       /* damaged beyond what redundancy can mend */
+#define SHEAF_CORRUPT 7       /* damaged beyond what redundancy can rebuild */
 #define SHEAF_CONFLICT 8      /* the number is not above the newest, or another job was first */
 #define SHEAF_DENIED 9        /* wrong or missing key; no permission for the folder */
 
 typedef struct sheaf_job sheaf_job;
 
-/* Bytes of the file. A length may be zero, or many gigabytes. */
+/* A range of bytes of the file. Its length may be zero, or many gigabytes. */
 typedef struct {
     uint64_t offset, length;
 } sheaf_piece;
@@ -60,14 +60,15 @@ int sheaf_join_as(const char *name, int rank, int size, sheaf_job **job);
  *
  * Checkpoints are numbered from 1, each higher than the file's newest. `file_size` is at most 2^60.
  * When any rank sees SHEAF_OK the checkpoint is committed and durable. After any other status it
- * is not, never will be, and its number may be tried again. */
+ * is not committed, never will be, and its number may be tried again. */
 int sheaf_write_all(sheaf_job *job, const char *file, uint64_t checkpoint, uint64_t file_size,
                     const sheaf_piece *pieces, size_t count, const void *buffer);
 
 /* Reads pieces, which may overlap, of one checkpoint into `buffer`, back to back.
  *
  * If *checkpoint is 0, reads the newest, the same on all ranks, and stores its number there. After
- * a failure the buffer may hold some of the checkpoint's bytes. It is never touched after that. */
+ * a failure the buffer may hold some of the checkpoint's bytes. It is never touched once the call has
+ * returned. */
 int sheaf_read_all(sheaf_job *job, const char *file, uint64_t *checkpoint,
                    const sheaf_piece *pieces, size_t count, void *buffer);
 
@@ -91,12 +92,12 @@ typedef struct {
     const char *name; /* 1 to 255 bytes of UTF-8 */
     void *data;
     int type, order;
-    int axes;       /* none for a scalar, which is always replicated */
+    int axes;       /* 0 for a scalar, which is always replicated */
     int replicated; /* if not 0, every rank holds the whole array, and rank 0 saves it */
     uint64_t shape[SHEAF_MAX_AXES];                        /* of the whole array */
     uint64_t start[SHEAF_MAX_AXES], count[SHEAF_MAX_AXES]; /* from 0; unused if replicated */
     uint64_t halo_before[SHEAF_MAX_AXES], halo_after[SHEAF_MAX_AXES];
-    const char *refusal; /* for bindings: unless NULL, why the call must fail on all ranks */
+    const char *refusal; /* for bindings: if not NULL, the call fails on all ranks with this text */
 } sheaf_array;
 
 /* Saves a checkpoint of arrays, with their names, types and shapes, as sheaf_write_all does pieces.
@@ -116,8 +117,8 @@ int sheaf_load(sheaf_job *job, const char *file, uint64_t *checkpoint, const she
 
 /* What a save in the background reads from. */
 enum {
-    SHEAF_LEND,    /* the data, or the pieces and the buffer; leave them alone until it ends */
-    SHEAF_SNAPSHOT /* a copy of them, in memory that the job keeps for the next time */
+    SHEAF_LEND,    /* the caller's own memory, which must not change until the save has ended */
+    SHEAF_SNAPSHOT /* a copy of it, in memory that the job keeps for the next time */
 };
 
 /* Begin sheaf_save or sheaf_write_all in the background. They fail only if `job` is NULL: every
@@ -141,14 +142,14 @@ enum { SHEAF_TEXT = 100 };
 /* An attribute, such as an array's units or the model's time. Integers are stored as int64_t, and
  * floats as double. */
 typedef struct {
-    const char *array; /* whose it is, or NULL for the checkpoint's */
+    const char *array; /* the array that it belongs to, or NULL for the checkpoint */
     const char *name;  /* 1 to 255 bytes of UTF-8; of two with one name, the later counts */
     int type;          /* SHEAF_TEXT, or a type of cells that is not complex */
     const void *value;
     size_t count; /* how many numbers there are; 0 means 1 */
 } sheaf_attribute;
 
-/* Declare this once, as a layout is. Each save copies the values that it points at then. */
+/* Declare this once, like a layout. Each save copies the current values that it points at. */
 typedef struct {
     const sheaf_dimensions *dimensions;
     size_t dimension_count;
@@ -157,7 +158,8 @@ typedef struct {
 } sheaf_metadata;
 
 /* As sheaf_save and sheaf_begin_save, with dimension names and attributes, or none if `metadata` is
- * NULL. Every rank gives the same, in any order, or all get SHEAF_INVALID. None is inherited. */
+ * NULL. Every rank gives the same ones, in any order, or all get SHEAF_INVALID. Metadata is not
+ * inherited from the previous checkpoint. */
 int sheaf_save_with(sheaf_job *job, const char *file, uint64_t checkpoint,
                     const sheaf_array *arrays, size_t count, const sheaf_metadata *metadata);
 int sheaf_begin_save_with(sheaf_job *job, const char *file, uint64_t checkpoint,

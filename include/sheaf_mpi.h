@@ -17,7 +17,8 @@ static inline int sheaf_join_comm(MPI_Comm comm, sheaf_job **job) {
     MPI_Comm_rank(comm, &rank);
     MPI_Comm_size(comm, &size);
     MPI_Get_processor_name(host, &length);
-    /* Rank 0's name is used. No other call that is in progress has this process and this `job`. */
+    /* All ranks take rank 0's name. It is unique, because no other join that is in progress has the
+     * same host, process and `job` pointer. */
     snprintf(name, sizeof name, "/%s.%ld.%p.%lld.%.9g", host, (long)getpid(), (void *)job,
              (long long)time(NULL), MPI_Wtime());
     MPI_Bcast(name, (int)sizeof name, MPI_CHAR, 0, comm);

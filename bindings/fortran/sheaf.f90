@@ -1,7 +1,7 @@
 ! Sheaf for Fortran: a thin layer on sheaf.h, which says what each call promises.
 !
 ! A layout remembers where its variables are, so they must have the TARGET attribute, and stay where
-! they are while it is used. What is wrong with one is kept until the next collective call, which
+! they are while it is used. A mistake in a layout is kept until the next collective call, which
 ! then fails on all ranks alike.
 module sheaf
   use, intrinsic :: iso_c_binding
@@ -80,7 +80,7 @@ module sheaf
 
   ! The variables of a checkpoint, and this rank's block of each.
   type, public :: sheaf_layout
-    ! While this is set, what is added is stored as the C array that has its axes in reverse.
+    ! A variable that is added while this is set is stored in C order, with its axes reversed.
     logical :: c_order = .false.
     type(variable), allocatable, private :: variables(:)
     type(attribute), allocatable, private :: attributes(:)
@@ -286,7 +286,7 @@ contains
     call describe(layout, lists, metadata)
     mode = 1
     if (present(snapshot)) mode = merge(1, 0, snapshot)
-    ! This fails only without a job, and then so does sheaf_wait.
+    ! Beginning fails only if there is no job, and sheaf_wait then reports that.
     ignored = c_begin_save(job%handle, c_text(file), checkpoint, arrays(layout), length(layout), &
       metadata, mode)
   end subroutine
@@ -308,7 +308,7 @@ contains
     type(sheaf_job), intent(in) :: job
     character(len=*), intent(in) :: file
     integer(c_int64_t), intent(inout) :: checkpoint
-    ! Not intent(in), from which a compiler may conclude that what it points at stays the same.
+    ! With intent(in), a compiler might assume that the layout's variables do not change.
     type(sheaf_layout), target :: layout
     integer, intent(out) :: status
     status = c_load(job%handle, c_text(file), checkpoint, arrays(layout), length(layout))
@@ -420,7 +420,7 @@ contains
     if (allocated(layout%variables)) length = size(layout%variables)
   end function
 
-  ! The texts are pointed at only now, since a layout may have been copied, or have grown.
+  ! Takes the addresses of the texts only now, because copying or growing a layout moves them.
   function arrays(layout)
     type(sheaf_layout), intent(in), target :: layout
     type(sheaf_array) :: arrays(length(layout))
@@ -612,7 +612,7 @@ contains
     end subroutine
   end subroutine
 
-  ! In these, intent(inout) has the compiler refuse an expression, which would not outlive the call.
+  ! In these procedures, intent(inout) makes the compiler refuse an expression, which would not outlive the call.
 
   subroutine add_int32(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout

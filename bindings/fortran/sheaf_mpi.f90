@@ -29,7 +29,8 @@ contains
     call MPI_Comm_size(comm, size, error)
     call MPI_Get_processor_name(host, length, error)
     call system_clock(clock)
-    ! Rank 0's name is used. No other call that is in progress has this process and this `comm`.
+    ! All ranks take rank 0's name. It is unique, because no other join that is in progress has the
+    ! same host, process and `comm`.
     write (name, '("/", a, 3(".", i0))') host(:length), process_id(), comm, clock
     call MPI_Bcast(name, len(name), MPI_CHARACTER, 0, comm, error)
     call sheaf_join_as(job, name, rank, size, status)

@@ -1,4 +1,4 @@
-! What the module says of itself, on three ranks. Prints what does not hold.
+! Checks what the Fortran module promises, on three ranks. Prints each check that fails.
 program interface_test
   use, intrinsic :: iso_fortran_env
   use sheaf

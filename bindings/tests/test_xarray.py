@@ -21,15 +21,15 @@ def field(number):
     return np.random.default_rng(number).random((30, 20, 10))
 
 
-def any_indices(dice, length):
+def any_indices(rng, length):
     """An index for one axis, of any kind."""
-    start, stop = (int(end) for end in dice.integers(-length, length + 1, 2))
+    start, stop = (int(end) for end in rng.integers(-length, length + 1, 2))
     return [
         slice(None),
-        slice(start, stop, int(dice.choice([1, 1, 2, 7, -1, -3]))),
-        int(dice.integers(-length, length)),
-        dice.integers(-length, length, dice.integers(1, 6)),
-    ][dice.integers(4)]
+        slice(start, stop, int(rng.choice([1, 1, 2, 7, -1, -3]))),
+        int(rng.integers(-length, length)),
+        rng.integers(-length, length, rng.integers(1, 6)),
+    ][rng.integers(4)]
 
 
 class Xarray(ClusterTest):
@@ -80,10 +80,10 @@ class Xarray(ClusterTest):
     def test_any_selection_is_that_of_numpy(self):
         arrays = {"c": field(1), "f": np.asfortranarray(field(1))}
         sheaf.save("f", 1, {name: sheaf.Whole(cells, DIMS) for name, cells in arrays.items()})
-        dataset, dice = self.open(cache=False), np.random.default_rng(1)
+        dataset, rng = self.open(cache=False), np.random.default_rng(1)
         expected = xr.Dataset({name: (DIMS, cells) for name, cells in arrays.items()})
-        points = {dim: xr.Variable("point", dice.integers(0, 10, 5)) for dim in DIMS}
-        boxes = [{dim: any_indices(dice, dataset.sizes[dim]) for dim in DIMS} for _ in range(25)]
+        points = {dim: xr.Variable("point", rng.integers(0, 10, 5)) for dim in DIMS}
+        boxes = [{dim: any_indices(rng, dataset.sizes[dim]) for dim in DIMS} for _ in range(25)]
         for selection in {}, {"x": [0, 0, 2]}, points, *boxes:
             xr.testing.assert_identical(dataset.isel(selection), expected.isel(selection))
         for outside in 30, [0, 30]:
@@ -144,7 +144,7 @@ class Xarray(ClusterTest):
 
 class Selections(unittest.TestCase):
     def test_every_plan_gives_the_right_cells_within_its_limits(self):
-        dice = np.random.default_rng(2)
+        rng = np.random.default_rng(2)
         self.enterContext(mock.patch.multiple(_selection, MOST_PIECES=7, MOST_BUFFERED=100))
 
         def read(pieces, buffer):
@@ -152,14 +152,14 @@ class Selections(unittest.TestCase):
             buffer[:] = b"".join(image[start : start + length] for start, length in pieces)
 
         def any_wanted(length):
-            spaced = range(length)[dice.integers(length) : dice.integers(9) : dice.integers(1, 3)]
-            listed = np.sort(dice.integers(0, length, dice.integers(1, 5)))
-            return [range(length), spaced, listed][dice.integers(3)]
+            spaced = range(length)[rng.integers(length) : rng.integers(9) : rng.integers(1, 3)]
+            listed = np.sort(rng.integers(0, length, rng.integers(1, 5)))
+            return [range(length), spaced, listed][rng.integers(3)]
 
         for _ in range(2000):
-            shape, order = tuple(dice.integers(1, 7, dice.integers(5))), "CF"[dice.integers(2)]
-            whole, wanted = dice.random(shape), [any_wanted(length) for length in shape]
+            shape, order = tuple(rng.integers(1, 7, rng.integers(5))), "CF"[rng.integers(2)]
+            whole, wanted = rng.random(shape), [any_wanted(length) for length in shape]
             image = b"odd" + whole.tobytes(order)
-            with mock.patch.object(_selection, "PIECE_COST", dice.choice([0, 20, 512])):
+            with mock.patch.object(_selection, "PIECE_COST", rng.choice([0, 20, 512])):
                 cells = _selection.read_cells(sheaf.Stored(whole.dtype, shape, order, 3), wanted, read)
             assert_array_equal(cells, whole[np.ix_(*wanted)], strict=True)

@@ -55,7 +55,7 @@ class Stored:
     attrs: Attrs = field(default_factory=dict, hash=False)
 
 
-class Described(NamedTuple):
+class NativeBlock(NamedTuple):
     name: str
     element: str
     is_fortran: bool
@@ -65,7 +65,7 @@ class Described(NamedTuple):
     memory: memoryview
 
 
-def describe(arrays: Arrays, stored: Mapping[str, Stored] | None = None) -> list[Described]:
+def describe(arrays: Arrays, stored: Mapping[str, Stored] | None = None) -> list[NativeBlock]:
     """The blocks for a save, or for a load from `stored` arrays."""
     return [
         _part(name, value) if isinstance(value, Block) else _whole(name, value, stored or {})
@@ -85,17 +85,17 @@ def describe_metadata(arrays: Arrays, attrs: Attrs | None) -> PlainMetadata:
 
 def _whole(
     name: str, value: Whole | NDArray[Any] | np.generic, stored: Mapping[str, Stored]
-) -> Described:
+) -> NativeBlock:
     data = value.data if isinstance(value, Whole) else value
     element = _element(name, data)
     # An array such as one of shape (5, 1) is in both orders, and so suits whichever is stored.
     wants_fortran = name in stored and stored[name].order == "F"
     is_fortran = data.flags.f_contiguous and (wants_fortran or not data.flags.c_contiguous)
     zeros, memory = [0] * data.ndim, _memory(name, data, "F" if is_fortran else "C")
-    return Described(name, element, is_fortran, list(data.shape), None, (zeros, zeros), memory)
+    return NativeBlock(name, element, is_fortran, list(data.shape), None, (zeros, zeros), memory)
 
 
-def _part(name: str, block: Block) -> Described:
+def _part(name: str, block: Block) -> NativeBlock:
     data, element = block.data, _element(name, block.data)
     halo = [(block.halo, block.halo)] * data.ndim if isinstance(block.halo, int) else block.halo
     if {len(block.shape), len(block.start), len(halo)} != {data.ndim}:
@@ -106,7 +106,7 @@ def _part(name: str, block: Block) -> Described:
         raise ValueError(f"its array {name} has a negative extent, or is smaller than its halo")
     part, memory = (list(block.start), count), _memory(name, data, block.order)
     is_fortran = block.order == "F"
-    return Described(name, element, is_fortran, list(block.shape), part, (before, after), memory)
+    return NativeBlock(name, element, is_fortran, list(block.shape), part, (before, after), memory)
 
 
 def _element(name: str, data: object) -> str:

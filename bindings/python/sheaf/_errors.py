@@ -44,7 +44,7 @@ class NoSpace(Error):
 
 
 class Corrupt(Error):
-    """The checkpoint is damaged beyond what redundancy can mend."""
+    """The checkpoint is damaged beyond what redundancy can rebuild."""
 
     status = 7
 

@@ -81,7 +81,7 @@ class _Raw(io.RawIOBase):
         try:
             self._joined().read(self.checkpoint, [(offset, len(into))], into)
         except PeerLost:
-            # The job was given up while this process was idle or paused. Any other will do.
+            # The job was declared lost while this process was paused. A new job can read as well.
             self._leave()
             self._joined().read(self.checkpoint, [(offset, len(into))], into)
 

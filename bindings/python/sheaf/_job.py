@@ -1,7 +1,7 @@
 """Collective calls.
 
-Whatever one rank raises while it prepares a call, it carries into that call, so that all ranks
-raise the same `Invalid` and none is left waiting.
+If one rank raises an exception while it prepares a call, it still enters the call and reports the
+error there. All ranks then raise the same `Invalid`, and none is left waiting.
 """
 
 import os

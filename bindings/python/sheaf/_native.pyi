@@ -1,6 +1,6 @@
 from collections.abc import Sequence
 
-from ._arrays import Described
+from ._arrays import NativeBlock
 from ._metadata import PlainMetadata
 
 class Pinned:
@@ -27,18 +27,18 @@ class Job:
     @staticmethod
     def join_as(name: str, rank: int, size: int) -> Job: ...
     def save(
-        self, file: str, checkpoint: int, arrays: list[Described], metadata: PlainMetadata
+        self, file: str, checkpoint: int, arrays: list[NativeBlock], metadata: PlainMetadata
     ) -> int: ...
     def begin_save(
         self,
         file: str,
         checkpoint: int,
-        arrays: list[Described],
+        arrays: list[NativeBlock],
         metadata: PlainMetadata,
         snapshot: bool,
     ) -> Saving: ...
     def pin(self, file: str, checkpoint: int | None) -> Pinned: ...
-    def load(self, pinned: Pinned, arrays: list[Described]) -> int: ...
+    def load(self, pinned: Pinned, arrays: list[NativeBlock]) -> int: ...
     def write(
         self,
         file: str,

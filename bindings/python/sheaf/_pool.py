@@ -1,7 +1,8 @@
 """Jobs of one rank that a process's threads share, for reads that are tied to no open file.
 
-A job makes one call at a time, so each thread borrows its own. One that has been idle for a moment
-is left, because a worker process is often killed without warning, and its jobs would stay on record.
+A job makes one call at a time, so each thread borrows its own. The pool leaves a job that has been
+idle for a moment, because worker processes are often killed without warning, and the catalog would
+then keep the records of their jobs.
 """
 
 import atexit
@@ -62,7 +63,8 @@ class _Pool:
             return result
 
 
-# The last is this process's. A child must neither use nor drop its parent's, whose threads it lacks.
+# The last pool is this process's own. A forked child lacks the threads of its parent's pool, so it
+# must neither use that pool nor drop it.
 _pools = [_Pool()]
 os.register_at_fork(after_in_child=lambda: _pools.append(_Pool()))
 atexit.register(lambda: _pools[-1].leave_idle())
@@ -73,6 +75,6 @@ def with_job(location: str | None, call: Callable[[Job], T]) -> T:
     try:
         return _pools[-1].lend(location, call)
     except PeerLost:
-        # The job was given up while this process was paused, and so were any others.
+        # The job was declared lost while this process was paused, and so were any idle ones.
         _pools[-1].leave_idle()
         return _pools[-1].lend(location, call)

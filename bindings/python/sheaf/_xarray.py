@@ -79,7 +79,7 @@ class _Store(AbstractDataStore):
         cells = indexing.LazilyIndexedArray(_LazyArray(self._location, self._checkpoint, name))
         attrs = dict(stored.attrs)
         if stored.dtype.kind == "f":
-            # Attributes have 64 bits, and a fill value of 1e20 would then match no cell of 32.
+            # Attributes are float64, and a fill value such as 1e20 would match no float32 cell.
             for key in attrs.keys() & {"_FillValue", "missing_value"}:
                 attrs[key] = np.asarray(attrs[key], stored.dtype)[()]
         return xr.Variable(dims, cells, attrs, {"dtype": stored.dtype})

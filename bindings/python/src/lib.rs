@@ -20,7 +20,7 @@ use sheaf::{
 
 use crate::metadata::PlainMetadata;
 
-/// The exception that stands for a failure.
+/// The exception that stands for an error.
 fn raise(SheafError { status, message }: SheafError) -> PyErr {
     Python::attach(|py| {
         let errors = py.import("sheaf._errors");
@@ -42,9 +42,9 @@ fn extent(buffer: &PyBuffer<u8>, is_written: bool) -> PyResult<(*mut u8, usize)>
     }
 }
 
-/// A block and its memory, as `sheaf._arrays.Described` has them.
+/// A block and its memory, as `sheaf._arrays.NativeBlock` has them.
 #[derive(FromPyObject)]
-struct Described {
+struct NativeBlock {
     name: String,
     element: String,
     is_fortran: bool,
@@ -54,7 +54,7 @@ struct Described {
     memory: PyBuffer<u8>,
 }
 
-impl Described {
+impl NativeBlock {
     fn block(&self) -> PyResult<Block> {
         let Self { name, element, shape, part, halo, .. } = self;
         let known = Element::ALL.into_iter().find(|known| known.to_string() == *element);
@@ -68,11 +68,11 @@ impl Described {
 
 /// Gives `call` views of `arrays`.
 fn with_views<T>(
-    arrays: &[Described],
+    arrays: &[NativeBlock],
     is_written: bool,
     call: impl FnOnce(Vec<View<'_>>) -> PyResult<T>,
 ) -> PyResult<T> {
-    let blocks: Vec<_> = arrays.iter().map(Described::block).collect::<PyResult<_>>()?;
+    let blocks: Vec<_> = arrays.iter().map(NativeBlock::block).collect::<PyResult<_>>()?;
     let views = blocks.iter().zip(arrays).map(|(block, array)| {
         let (start, bytes) = extent(&array.memory, is_written)?;
         // SAFETY: the buffer is held for longer than the view.
@@ -110,7 +110,7 @@ impl Pinned {
         self.0.arrays.metadata().into()
     }
 
-    /// For another process.
+    /// Bytes from which another process can restore it.
     fn to_bytes(&self) -> Vec<u8> {
         self.0.to_bytes()
     }
@@ -135,10 +135,10 @@ impl Saving {
     }
 }
 
-struct Joined {
+struct JoinedJob {
     // Declared first, since dropping it waits for a save that may be reading what was lent.
     job: sheaf::Job,
-    lent: Vec<Described>,
+    lent: Vec<NativeBlock>,
 }
 
 #[pyclass(frozen)]
@@ -147,7 +147,7 @@ struct Job {
     rank: u32,
     #[pyo3(get)]
     size: u32,
-    joined: Mutex<Option<Joined>>,
+    joined: Mutex<Option<JoinedJob>>,
 }
 
 impl Job {
@@ -158,13 +158,13 @@ impl Job {
         sheaf::log_to_stderr();
         let job = py.detach(|| sheaf::Job::join_with(&settings()?)).map_err(raise)?;
         let (rank, size) = (job.rank().0, job.size());
-        Ok(Self { rank, size, joined: Mutex::new(Some(Joined { job, lent: Vec::new() })) })
+        Ok(Self { rank, size, joined: Mutex::new(Some(JoinedJob { job, lent: Vec::new() })) })
     }
 
     fn call<T: Send>(
         &self,
         py: Python<'_>,
-        call: impl FnOnce(&mut Joined) -> Result<T, SheafError> + Send,
+        call: impl FnOnce(&mut JoinedJob) -> Result<T, SheafError> + Send,
     ) -> PyResult<T> {
         let left = || Status::Invalid.because("the job has been left");
         py.detach(|| call(self.joined.lock().as_mut().ok_or_else(left)?)).map_err(raise)
@@ -199,7 +199,7 @@ impl Job {
         py: Python<'_>,
         file: &str,
         checkpoint: u64,
-        arrays: Vec<Described>,
+        arrays: Vec<NativeBlock>,
         metadata: PlainMetadata,
     ) -> PyResult<u64> {
         let (checkpoint, metadata) = (Checkpoint(checkpoint), metadata.into());
@@ -215,14 +215,14 @@ impl Job {
         py: Python<'_>,
         file: &str,
         checkpoint: u64,
-        arrays: Vec<Described>,
+        arrays: Vec<NativeBlock>,
         metadata: PlainMetadata,
         snapshot: bool,
     ) -> PyResult<Saving> {
         let (checkpoint, metadata) = (Checkpoint(checkpoint), metadata.into());
         let buffers = if snapshot { Buffers::Snapshot } else { Buffers::Lent };
         // One lock covers beginning and keeping, so that no thread can come between the two.
-        let (saving, _released) = self.call(py, |Joined { job, lent }| {
+        let (saving, _released) = self.call(py, |JoinedJob { job, lent }| {
             let saving = with_views(&arrays, false, |views| {
                 // SAFETY: what is lent is kept until a later save has begun, or the job is gone.
                 Ok(unsafe { job.begin_save_from(buffers, file, checkpoint, &views, metadata) })
@@ -238,7 +238,7 @@ impl Job {
         self.call(py, |joined| joined.job.pin(file, wanted)).map(Pinned)
     }
 
-    fn load(&self, py: Python<'_>, pinned: &Pinned, arrays: Vec<Described>) -> PyResult<u64> {
+    fn load(&self, py: Python<'_>, pinned: &Pinned, arrays: Vec<NativeBlock>) -> PyResult<u64> {
         with_views(&arrays, true, |views| {
             // SAFETY: the memory can be written, and the caller is told to leave it alone.
             let writable = |view| unsafe { ViewMut::from_view(view) };
@@ -289,7 +289,7 @@ impl Job {
     }
 
     fn leave(&self, py: Python<'_>) {
-        let leave = |Joined { job, lent }| {
+        let leave = |JoinedJob { job, lent }| {
             job.leave();
             lent
         };
