@@ -7,6 +7,8 @@
 //! records and its swaps, the [`Schedule`](sheaf_core::plan::Schedule) and the
 //! [`Reclaimer`](sheaf_core::reclaim::Reclaimer). The servers and the steps of the coordinator are
 //! abstractions, and have to be kept true to the code by hand.
+//!
+//! [`tree`] is a separate model, of how ranks and node leaders agree on the outcome of a call.
 
 mod catalog;
 mod job;

@@ -19,6 +19,8 @@ pub struct Arrivals {
     size: u32,
     /// By number, each with the address at which its children attach.
     nodes: Vec<(Node, String)>,
+    /// The numbers of those nodes, by that address.
+    numbers: BTreeMap<String, usize>,
     /// Each with the ticket of the first process to arrive as that rank.
     ranks: BTreeMap<Rank, u64>,
     /// The first thing found wrong with a rank's settings.
@@ -28,7 +30,14 @@ pub struct Arrivals {
 impl Arrivals {
     /// The record for a job of `size` ranks, whose `root` takes children at `tree_address`.
     pub fn new(size: u32, root: Node, tree_address: String) -> Self {
-        Self { size, nodes: vec![(root, tree_address)], ranks: BTreeMap::new(), error: None }
+        let numbers = BTreeMap::from([(tree_address.clone(), 0)]);
+        Self {
+            size,
+            nodes: vec![(root, tree_address)],
+            numbers,
+            ranks: BTreeMap::new(),
+            error: None,
+        }
     }
 
     /// Gives a node its position in the tree, unless the job is complete without it.
@@ -36,8 +45,7 @@ impl Arrivals {
         if self.is_complete() {
             return None;
         }
-        let known = self.nodes.iter().position(|(_, known)| *known == tree_address);
-        let number = known.unwrap_or_else(|| {
+        let number = *self.numbers.entry(tree_address.clone()).or_insert_with(|| {
             self.nodes.push((node, tree_address));
             self.nodes.len() - 1
         });

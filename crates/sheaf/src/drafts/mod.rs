@@ -24,7 +24,7 @@ mod testing;
 pub use sheaf_coordinator::{CheckedImage, FlatAttempt};
 pub use sheaf_coordinator::{Draft, DraftAccess, DraftChange, DraftTicket, OpenFlags};
 pub use sheaf_core::codec::{decode, encode};
-pub use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
+pub use sheaf_core::draft::{FIRST_REVISION, Revision};
 pub use sheaf_core::image::Segment;
 pub use sheaf_core::layers::MAX_DEPTH;
 pub use sheaf_core::{ByteRange, FileName, MAX_FILE_SIZE, RunId};

@@ -143,9 +143,8 @@ impl LeaderState {
 impl Leader {
     /// Gives the protocol an event.
     pub(super) fn report(&self, event: LeaderEvent) {
-        if let Err(error) = self.state.update(|state| state.protocol.handle(event)) {
-            tracing::error!("node {}: {error}", self.node.name);
-        }
+        // A broken invariant has been logged, and the protocol itself makes the call fail.
+        self.state.update(|state| state.protocol.handle(event)).ok();
     }
 
     /// Gives the protocol an event about the child at `link`. Does nothing if that is no child's.

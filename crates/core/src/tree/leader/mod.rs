@@ -100,7 +100,7 @@ impl<S: Merge> LeaderProtocol<S> {
     ///
     /// # Errors
     /// If the event breaks an invariant. The event is then ignored, and the leader gives up with the
-    /// error as its reason, so that all ranks still get one outcome. The caller need only log it.
+    /// error as its reason, so that all ranks still get one outcome.
     pub fn handle(&mut self, event: LeaderEvent<S>) -> Result<(), SheafError> {
         self.apply(event).inspect_err(|error| self.note_obstacle(Some(error.message.clone())))
     }
