@@ -612,7 +612,8 @@ contains
     end subroutine
   end subroutine
 
-  ! In these procedures, intent(inout) makes the compiler refuse an expression, which would not outlive the call.
+  ! In these procedures, intent(inout) makes the compiler refuse an expression, which would not
+  ! outlive the call.
 
   subroutine add_int32(layout, name, data, shape, start, halo, halo_after, dimensions)
     class(sheaf_layout), intent(inout) :: layout

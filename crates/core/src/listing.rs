@@ -40,8 +40,8 @@ pub struct NodeLists {
 }
 
 impl NodeLists {
-    /// Takes a batch of a rank's list, which may be the `first` of a new one. Returns whether it lies
-    /// past those before it, as it must.
+    /// Takes a batch of a rank's list, which may be the `first` of a new one. Returns whether it
+    /// lies past those before it, as it must.
     #[must_use]
     pub fn describe(&mut self, rank: Rank, first: bool, batch: Extents) -> bool {
         self.version.0 += 1;

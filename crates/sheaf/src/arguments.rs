@@ -1,6 +1,7 @@
 //! What a rank is asked to do, and the checks that it can make alone.
 //!
-//! [`CallArguments`] that pass those checks become an [`Intent`], on which all ranks must then agree.
+//! [`CallArguments`] that pass those checks become an [`Intent`], on which all ranks must then
+//! agree.
 
 use sheaf_core::arrays::Contents;
 use sheaf_core::summary::Intent;

@@ -15,7 +15,8 @@ use crate::log::log_error;
 use crate::memory::Region;
 use crate::unwind::catch_panic;
 
-/// The copies in a snapshot begin at multiples of this, which suits every type and the processor's cache.
+/// The copies in a snapshot begin at multiples of this, which suits every type and the processor's
+/// cache.
 const ALIGNMENT: usize = 64;
 
 /// What a save in the background reads from.
@@ -79,7 +80,8 @@ impl Background {
             sheaf_net::os::block_signals();
             shared();
         });
-        // The other ranks are waiting for this one, so if no thread can be started it saves at once.
+        // The other ranks are waiting for this one, so if no thread can be started it saves at
+        // once.
         self.thread = spawned.inspect_err(|_| work()).ok();
         self.last.insert(saving).clone()
     }

@@ -91,7 +91,8 @@ impl<'a> JobLauncher<'a> {
         (self.variable)("SHEAF_JOB").or_else(|| self.launch())
     }
 
-    /// The launcher's own name for the launch, which unlike `SHEAF_JOB` differs from launch to launch.
+    /// The launcher's own name for the launch, which unlike `SHEAF_JOB` differs from launch to
+    /// launch.
     pub fn launch(&self) -> Option<String> {
         let variable = self.variable;
         let proxy = variable("PMI_RANK").and_then(|_| hydra_control_port());

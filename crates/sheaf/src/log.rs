@@ -19,8 +19,8 @@ pub fn log_to_stderr() {
     subscriber.with_max_level(level.unwrap_or(LevelFilter::WARN)).try_init().ok();
 }
 
-/// Logs a call's error once for the whole job. [`Status::NotCommitted`] is not logged, because every
-/// first run begins by finding no checkpoint.
+/// Logs a call's error once for the whole job. [`Status::NotCommitted`] is not logged, because
+/// every first run begins by finding no checkpoint.
 pub(crate) fn log_error(rank: Rank, outcome: &Outcome) {
     let is_news = |error: &&SheafError| rank == Rank(0) && error.status != Status::NotCommitted;
     outcome.as_ref().err().filter(is_news).inspect(|error| tracing::error!("{error}"));

@@ -65,12 +65,14 @@ impl RankMemory for Borrowed {
     }
 
     fn read(&self, position: u64, into: &mut [u8]) {
-        // SAFETY: the creator ensures that the position is valid, and `into` is the library's own memory.
+        // SAFETY: the creator ensures that the position is valid, and `into` is the library's own
+        // memory.
         unsafe { self.at(position).copy_to_nonoverlapping(into.as_mut_ptr(), into.len()) }
     }
 
     fn write(&self, position: u64, from: &[u8]) {
-        // SAFETY: the creator ensures that the position is valid, and `from` is the library's own memory.
+        // SAFETY: the creator ensures that the position is valid, and `from` is the library's own
+        // memory.
         unsafe { self.at(position).copy_from_nonoverlapping(from.as_ptr(), from.len()) }
     }
 }

@@ -1,13 +1,13 @@
 //! Bounds how many calls move bulk data on a node at once.
 //!
-//! Each call has a leader on the node, with its buffers. So one of the call's ranks there first takes
-//! a permit, by listening under one of a few local names. A permit is held only within a call that
-//! all its ranks have entered, and is free as soon as its holder dies. If no holder answers, as when
-//! all are paused, a process that is waiting allows itself one more permit. These permits limit only
-//! memory: no outcome depends on them.
+//! Each call has a leader on the node, with its buffers. So one of the call's ranks there first
+//! takes a permit, by listening under one of a few local names. A permit is held only within a call
+//! that all its ranks have entered, and is free as soon as its holder dies. If no holder answers,
+//! as when all are paused, a process that is waiting allows itself one more permit. These permits
+//! limit only memory: no outcome depends on them.
 //!
-//! Even a small call may have much to compact or rebuild. So the aggregators inside such jobs have a
-//! second set of permits, which they take for large tasks.
+//! Even a small call may have much to compact or rebuild. So the aggregators inside such jobs have
+//! a second set of permits, which they take for large tasks.
 
 use std::io::ErrorKind;
 use std::sync::{Arc, Weak};
@@ -91,7 +91,8 @@ impl TransferPermits {
     fn occupy(&self, index: usize, holder: PermitHolder) -> Option<TransferPermit> {
         match self.host.listen(&self.address(index)) {
             Err(error) if error.kind() == ErrorKind::AddrInUse => None,
-            // Any other error, such as a lack of descriptors, will also hit the call, which reports it.
+            // Any other error, such as a lack of descriptors, will also hit the call, which reports
+            // it.
             taken => Some(TransferPermit {
                 answering: taken.ok().map(|permit| self.hold(permit, holder)),
             }),

@@ -88,8 +88,8 @@ impl Settings {
         })
     }
 
-    /// The settings of one of the `size` ranks that join as a job of their own, such as one component
-    /// of a coupled model. All else comes from the environment.
+    /// The settings of one of the `size` ranks that join as a job of their own, such as one
+    /// component of a coupled model. All else comes from the environment.
     ///
     /// `name` need only differ from the other parts of the same launch, because the name of the
     /// launcher's run is put before it. A name that starts with a slash is used as it is.

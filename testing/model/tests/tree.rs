@@ -1,5 +1,5 @@
-//! The ranks and leaders of a job keep their promises in every state, and each deliberate bug breaks
-//! one.
+//! The ranks and leaders of a job keep their promises in every state, and each deliberate bug
+//! breaks one.
 
 use sheaf_model::tree::{
     FROM_THE_CATALOG, PROGRESS, RECORD_KEPT, SAME_OUTCOME, TreeBug, TreeScenario,

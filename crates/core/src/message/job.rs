@@ -181,7 +181,8 @@ checked! {
 }
 
 impl Listing {
-    /// Whether it reaches past the start of `range`, and has at most one piece a rank beyond `limit`.
+    /// Whether it reaches past the start of `range`, and has at most one piece a rank beyond
+    /// `limit`.
     pub fn answers(&self, range: ByteRange, limit: usize) -> bool {
         let pieces: usize = self.ranks.iter().map(|(_, extents)| extents.count()).sum();
         self.until > range.start && pieces <= limit + self.ranks.len()

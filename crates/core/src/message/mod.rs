@@ -47,8 +47,8 @@ pub struct Identity {
     pub processor: std::time::Duration,
 }
 
-/// A coordinator that cannot reach the catalog asks a leader or a server to renew its attempt, once.
-/// The reply is whether the catalog answered.
+/// A coordinator that cannot reach the catalog asks a leader or a server to renew its attempt,
+/// once. The reply is whether the catalog answered.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Renew(pub crate::AttemptId);
 

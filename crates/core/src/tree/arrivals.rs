@@ -93,8 +93,8 @@ impl Arrivals {
     /// The run's nodes by number. Call this once the record [is settled](Self::is_settled).
     ///
     /// # Errors
-    /// If a rank has bad settings, or if an aggregator could not be told of the nodes in one message,
-    /// which has room for `max_bytes` of names and addresses.
+    /// If a rank has bad settings, or if an aggregator could not be told of the nodes in one
+    /// message, which has room for `max_bytes` of names and addresses.
     pub fn nodes(&self, max_bytes: usize) -> Result<Vec<Node>, SheafError> {
         let nodes: Vec<_> = self.nodes.iter().map(|(node, _)| node.clone()).collect();
         if nodes.len() > MAX_NODES || encode(&nodes).len() > max_bytes {

@@ -2,14 +2,15 @@
 //!
 //! A link that carries nothing does not say which end is to blame. If one node is cut off and then
 //! the other is, the link carries nothing for longer than either outage lasts. So while a neighbour
-//! is quiet, a leader *probes*: it checks that the catalog or some other neighbour still answers. If
-//! none does, this node is the one that is cut off, and the count starts again.
+//! is quiet, a leader *probes*: it checks that the catalog or some other neighbour still answers.
+//! If none does, this node is the one that is cut off, and the count starts again.
 //!
 //! # Invariants
 //!
 //! 1. Time is counted in ticks that this process was awake to see, so its own pause loses nobody.
 //! 2. A neighbour is never lost before it has been silent for [`timeouts::job_link_silence`].
-//! 3. Whoever is to blame, a silent neighbour is not waited for longer than that or a rank's lateness.
+//! 3. Whoever is to blame, a silent neighbour is not waited for longer than that or a rank's
+//!    lateness.
 //!
 //! They hold by construction, and the tests check them for arbitrary series of ticks.
 

@@ -21,7 +21,8 @@ pub struct Parcel {
     pub ranks: Vec<RankRanges>,
     /// How many bytes that is.
     pub bytes: usize,
-    /// For each of the `ranks`: the rank's places in the window, and the range of the window that it covers.
+    /// For each of the `ranks`: the rank's places in the window, and the range of the window that
+    /// it covers.
     places: Vec<(Arc<Extents>, ByteRange)>,
 }
 

@@ -12,7 +12,8 @@ const MOST_OF_NODE: usize = 7 << 20;
 const LOCAL_SIZES: [&str; 4] =
     ["OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS", "PMI_LOCAL_SIZE", "PALS_LOCAL_SIZE"];
 
-/// One allowance serves all of a process's files. At any time it is used either to write or to read.
+/// One allowance serves all of a process's files. At any time it is used either to write or to
+/// read.
 pub struct Allowance {
     /// Its size.
     pub bytes: usize,

@@ -1,8 +1,8 @@
 //! A rank's own segments, which are stored in the background while other ranks store theirs.
 //!
 //! Bytes are copied into a window, and a task stores that. A segment is a series of windows in file
-//! order, so a write that goes backwards begins a new one. Nobody else can see a segment until it is
-//! added to the draft.
+//! order, so a write that goes backwards begins a new one. Nobody else can see a segment until it
+//! is added to the draft.
 
 use std::sync::{Arc, OnceLock};
 
@@ -34,7 +34,8 @@ pub struct Appender {
     access: DraftAccess,
     open: Option<OpenSegment>,
     finishing: Vec<StoreTask<Arc<Segment>>>,
-    /// The first error in storing a window. Later writes fail at once, instead of each waiting as long.
+    /// The first error in storing a window. Later writes fail at once, instead of each waiting as
+    /// long.
     error: Arc<OnceLock<SheafError>>,
     /// The range from the first byte in those segments to the last.
     hull: Option<ByteRange>,

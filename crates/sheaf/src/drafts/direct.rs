@@ -64,8 +64,8 @@ fn index_bytes(manifest: &Manifest) -> u64 {
 }
 
 impl DirectReader {
-    /// Gives `None` if the image's manifest or indexes are too large for a rank to hold. It must then
-    /// be read by a collective load.
+    /// Gives `None` if the image's manifest or indexes are too large for a rank to hold. It must
+    /// then be read by a collective load.
     pub fn open(
         session: &'static Session,
         access: &DraftAccess,

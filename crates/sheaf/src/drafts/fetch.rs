@@ -21,8 +21,8 @@ pub async fn fetch(image: &Image, wanted: &Extents) -> Result<Vec<Bytes>, SheafE
     Ok(vec![assembled.freeze()])
 }
 
-/// Fetches `wanted` at once if it is stored back to back. Otherwise each range is fetched by itself,
-/// since what lies between them would be fetched too.
+/// Fetches `wanted` at once if it is stored back to back. Otherwise each range is fetched by
+/// itself, since what lies between them would be fetched too.
 pub async fn fetch_apart(image: &Image, wanted: Extents) -> Result<Vec<Bytes>, SheafError> {
     if let Some((chunks, _)) = image.read_runs(&wanted, None, &Budget::new(WINDOW as usize)).await?
     {

@@ -19,7 +19,8 @@ const TICKS_A_SECOND: u64 = 100;
 /// One launch of a job.
 pub struct JobLaunch {
     name: String,
-    /// A launcher may use a name again, so a draft that is older than this process is not the job's.
+    /// A launcher may use a name again, so a draft that is older than this process is not the
+    /// job's.
     since: u64,
 }
 

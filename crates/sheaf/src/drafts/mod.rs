@@ -2,8 +2,8 @@
 //!
 //! One process owns a [`Draft`], and gives the others its [`DraftTicket`]. A rank can then store
 //! segments with an [`Appender`] and read with a [`DirectReader`], by itself. Any job can also save
-//! to the draft and load from it, which suits large calls and tiny pieces. Nothing shows in the real
-//! file until the owner commits.
+//! to the draft and load from it, which suits large calls and tiny pieces. Nothing shows in the
+//! real file until the owner commits.
 //!
 //! Any process may come to lead one of those jobs, so no process keeps a leader's buffers between
 //! calls.

@@ -89,8 +89,8 @@ impl Session {
         on_a_live_thread(|| self.context.host.task(future))
     }
 
-    /// Runs the rest of a close in the background. That work only frees space, so nothing is lost if
-    /// the process ends first.
+    /// Runs the rest of a close in the background. That work only frees space, so nothing is lost
+    /// if the process ends first.
     pub fn after_close(&self, work: impl Future<Output = ()> + Send + 'static) {
         self.wait_for_closes(MAX_CLOSING - 1);
         self.closing.lock().push_back(self.spawn(work));
@@ -146,8 +146,9 @@ impl Session {
         self.wait(Member::join(context, &settings, &self.site.scope()))
     }
 
-    /// Waits until the node has room for a call that moves bulk data. Whoever holds a permit must not
-    /// wait for a rank to enter a call, nor for a permit on a [`Self::node`] with a higher number.
+    /// Waits until the node has room for a call that moves bulk data. Whoever holds a permit must
+    /// not wait for a rank to enter a call, nor for a permit on a [`Self::node`] with a higher
+    /// number.
     pub fn take_permit(&self, holder: PermitHolder) -> TransferPermit {
         self.wait(self.permits.take(holder))
     }
@@ -170,8 +171,8 @@ impl Session {
         }
     }
 
-    /// A collective call that saves the revision of this `number` and `size`. It fails with a conflict
-    /// if another job has saved that revision.
+    /// A collective call that saves the revision of this `number` and `size`. It fails with a
+    /// conflict if another job has saved that revision.
     pub fn write(
         &self,
         member: &mut Member,

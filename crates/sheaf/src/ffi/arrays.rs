@@ -223,8 +223,8 @@ unsafe extern "C" fn sheaf_begin_write(
     unsafe {
         begin(job, |job| {
             let (file, pieces) = (text(file, "file name")?, list(pieces, count, "pieces")?);
-            // A piece that the save is going to refuse may have any length. Counting it would make a
-            // snapshot read past the end of the buffer.
+            // A piece that the save is going to refuse may have any length. Counting it would make
+            // a snapshot read past the end of the buffer.
             let fits = |piece: &Piece| {
                 piece.offset.checked_add(piece.length).is_some_and(|end| end <= file_size)
             };

@@ -139,8 +139,8 @@ impl Job {
         block_on(&self.runtime, work(&mut self.member.lock()))
     }
 
-    /// Takes part in a collective call and makes it fail on all ranks, as invalid. This is for a rank
-    /// that cannot make the call properly, and must not leave the others waiting.
+    /// Takes part in a collective call and makes it fail on all ranks, as invalid. This is for a
+    /// rank that cannot make the call properly, and must not leave the others waiting.
     pub fn refuse(&mut self, why: impl Into<String>) -> Outcome {
         self.run(async |member| member.refuse(Status::Invalid.because(why)).await)
     }

@@ -1,5 +1,5 @@
-//! Carrying out the actions of the [`LeaderProtocol`](sheaf_core::tree::LeaderProtocol), and turning
-//! its messages into events. The rules themselves are all in that state machine.
+//! Carrying out the actions of the [`LeaderProtocol`](sheaf_core::tree::LeaderProtocol), and
+//! turning its messages into events. The rules themselves are all in that state machine.
 
 use std::convert::Infallible;
 use std::sync::Arc;

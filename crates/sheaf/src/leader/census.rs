@@ -1,5 +1,5 @@
-//! What the coordinator asks of the whole tree: mainly the census of how much of each cell the nodes
-//! hold, and also pings and the renewal of its lease.
+//! What the coordinator asks of the whole tree: mainly the census of how much of each cell the
+//! nodes hold, and also pings and the renewal of its lease.
 //!
 //! The cells go down the tree and the counts come up, merged at each leader. So no process handles
 //! more than its children's counts, and a node whose lists and cells are unchanged counts nothing.

@@ -142,8 +142,8 @@ impl LocalNode for Leader {
     }
 
     fn shared_buffer(&self, length: usize) -> Option<(Buffer, SlotGuard)> {
-        // In a memory group a small task runs without a permit, so it must not take a slot, which is
-        // much larger than the task needs.
+        // In a memory group a small task runs without a permit, so it must not take a slot, which
+        // is much larger than the task needs.
         let is_small = length as u64 <= self.context.cluster.stripe / 2;
         if is_small && self.settings.memory_group.is_some() {
             return None;

@@ -58,8 +58,8 @@ impl Leader {
         Ok(())
     }
 
-    /// Keeps the root's file in the folder. Ends if it cannot be written, with the error that the other
-    /// nodes will have met too.
+    /// Keeps the root's file in the folder. Ends if it cannot be written, with the error that the
+    /// other nodes will have met too.
     pub(super) async fn stay_published_in(&self, files: &JobFiles) -> SheafError {
         let warn = self.warn_if_waiting_long("rank 0 is still waiting for other ranks".into());
         tokio::select! {

@@ -63,8 +63,8 @@ impl Leader {
 
     /// Records the run, with the root's address.
     async fn publish(&self, run: RunId) -> Result<(), CatalogError> {
-        // This context has its own links to the servers, which close when it is dropped. That leaves
-        // the file descriptors free for the other nodes' connections.
+        // This context has its own links to the servers, which close when it is dropped. That
+        // leaves the file descriptors free for the other nodes' connections.
         let Context { host, cluster, ledger, .. } = &self.context;
         let Context { ledger, .. } = Context::new(host, cluster.clone(), ledger.clone());
         let generation =
@@ -166,7 +166,8 @@ impl Leader {
         Incoming { request, .. }: Incoming<JoinTree>,
     ) -> Option<TreePosition> {
         // The port of an earlier run's root may now belong to a leader that is itself looking for
-        // the root, even to the one that asks. Such a leader must answer without waiting for its run.
+        // the root, even to the one that asks. Such a leader must answer without waiting for its
+        // run.
         self.state.read(|state| state.arrivals.is_some()).then_some(())?;
         self.own_run().await.ok().filter(|run| *run == request.run)?;
         self.state.update(|state| {

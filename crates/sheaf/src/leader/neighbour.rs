@@ -189,8 +189,8 @@ impl Neighbour {
     }
 }
 
-/// The value of a request within the tree. Such a request fails only if a neighbour is lost, and the
-/// protocol then abandons the call. So after a failure this only waits to be dropped.
+/// The value of a request within the tree. Such a request fails only if a neighbour is lost, and
+/// the protocol then abandons the call. So after a failure this only waits to be dropped.
 pub async fn or_wait_forever<T, E>(result: Result<T, E>) -> T {
     match result {
         Ok(value) => value,

@@ -1,7 +1,7 @@
 //! Keeping a link to each [`Neighbour`], and telling a broken connection from a dead process.
 //!
-//! A leader listens for as long as it lives. So a dial that is refused shows, as quickly as a closed
-//! connection would, that the process is gone.
+//! A leader listens for as long as it lives. So a dial that is refused shows, as quickly as a
+//! closed connection would, that the process is gone.
 
 use std::convert::Infallible;
 use std::io::ErrorKind::{ConnectionRefused, PermissionDenied, Unsupported};

@@ -10,7 +10,8 @@ use super::*;
 
 const ATTEMPT: AttemptId = AttemptId { run: RunId(7), call: Call(1) };
 
-/// A rank whose buffer holds the file's bytes 10 to 13 and then 0 to 1, and its leader's link to it.
+/// A rank whose buffer holds the file's bytes 10 to 13 and then 0 to 1, and its leader's link to
+/// it.
 struct Rig {
     machine: Arc<TestMachine>,
     lender: Arc<Lender>,

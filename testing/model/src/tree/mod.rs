@@ -2,8 +2,9 @@
 //!
 //! Each rank is a [`RankProtocol`](sheaf_core::tree::RankProtocol) and each leader a
 //! [`LeaderProtocol`](sheaf_core::tree::LeaderProtocol), and the catalog's record of the run is a
-//! [`RunOutcomes`](sheaf_core::records::RunOutcomes). That is the code that ships. The model supplies
-//! only what carries out their actions: messages that take any time, and faults at any moment.
+//! [`RunOutcomes`](sheaf_core::records::RunOutcomes). That is the code that ships. The model
+//! supplies only what carries out their actions: messages that take any time, and faults at any
+//! moment.
 //!
 //! An answer is delivered in the step that produces it. That loses no order of events, because an
 //! answer never changes once it is known, so one that is slow is the same as one produced later.

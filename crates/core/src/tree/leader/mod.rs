@@ -4,14 +4,16 @@
 //! with the outcome that comes back. The root has no parent, and has the call decided instead.
 //!
 //! Between calls a lost neighbour is only noted. During a call, a lost neighbour or a late child
-//! makes the leader *give up*: it declares the run lost in the catalog, and learns there how the call
-//! ended. The call may well have succeeded. What the leader learns then spreads through the tree.
+//! makes the leader *give up*: it declares the run lost in the catalog, and learns there how the
+//! call ended. The call may well have succeeded. What the leader learns then spreads through the
+//! tree.
 //!
 //! # Invariants
 //!
 //! 1. A leader never makes up an outcome. It answers only with what the catalog has recorded, as
-//!    told by its parent, its coordinator, a neighbour or the catalog itself. Otherwise a leader that
-//!    lost its parent just after the commit would report a failure while other ranks report success.
+//!    told by its parent, its coordinator, a neighbour or the catalog itself. Otherwise a leader
+//!    that lost its parent just after the commit would report a failure while other ranks report
+//!    success.
 //! 2. A call is decided only after every child has entered it, so a decision covers every rank.
 //! 3. A call has one outcome, whoever reports it.
 //! 4. No child is ahead of its leader. So one stored outcome is enough for any child that asks.
@@ -34,8 +36,8 @@ use crate::{Call, Outcome, SheafError, Status, invariant};
 
 /// The state of one leader. `S` is what ranks ask for, which matters here only in that it merges.
 ///
-/// Give it each event with [`Self::handle`], and then carry out [`Self::next_action`] until there is
-/// none. Answer each child that has entered a call as soon as [`Self::outcome`] has the answer.
+/// Give it each event with [`Self::handle`], and then carry out [`Self::next_action`] until there
+/// is none. Answer each child that has entered a call as soon as [`Self::outcome`] has the answer.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct LeaderProtocol<S = SummaryResult> {
     phase: Phase,
@@ -99,8 +101,8 @@ impl<S: Merge> LeaderProtocol<S> {
     /// Takes an event.
     ///
     /// # Errors
-    /// If the event breaks an invariant. The event is then ignored, and the leader gives up with the
-    /// error as its reason, so that all ranks still get one outcome.
+    /// If the event breaks an invariant. The event is then ignored, and the leader gives up with
+    /// the error as its reason, so that all ranks still get one outcome.
     pub fn handle(&mut self, event: LeaderEvent<S>) -> Result<(), SheafError> {
         self.apply(event).inspect_err(|error| self.note_obstacle(Some(error.message.clone())))
     }
@@ -276,7 +278,8 @@ impl<S: Merge> LeaderProtocol<S> {
     }
 
     /// Whether to wait a little longer before [`LeaderEvent::LatenessExpired`]. If no rank of this
-    /// node is late, the leader of the late rank should give up first, because it can name the rank.
+    /// node is late, the leader of the late rank should give up first, because it can name the
+    /// rank.
     pub fn defers_lateness(&self, call: Call) -> bool {
         self.children.yet_to_enter(call).all(|child| child.kind == ChildKind::Leader)
     }
