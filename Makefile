@@ -12,10 +12,9 @@ E2E = $(CARGO) test --workspace --exclude sheaf-python --test e2e
 build:
 	$(CARGO) build --release $(PRODUCTS)
 
-# Everything that must hold before a change is merged. The bindings use what cargo test has compiled.
-test: lint
-	$(CARGO) test --workspace --no-fail-fast
-	$(MAKE) test-mpiio test-bindings PRODUCTS="--workspace --exclude sheaf-python --all-targets"
+# Everything that must hold before a change is merged.
+test: tools
+	scripts/test-all
 
 # Jobs on a distributed file system with a client for each node. These need root and FUSE. Each
 # installs, starts and stops its own file system.

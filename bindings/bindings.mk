@@ -17,7 +17,7 @@ VENV = $(TARGET_DIR)/venv
 fill = mkdir -p $(ROOT)/$(2) && sed 's|@PREFIX@|$(abspath $(PREFIX))|; s|@VERSION@|$(VERSION)|' \
 	bindings/install/$(1) > $(ROOT)/$(2)/$(1)
 
-.PHONY: install install-c install-fortran test-bindings
+.PHONY: install install-c install-fortran python-package test-bindings
 
 # The Fortran module is left out if there is no $(FC).
 install: install-c $(if $(shell command -v $(FC)),install-fortran)
@@ -41,11 +41,17 @@ install-fortran:
 	install -D -t $(ROOT)/include/sheaf -m 644 $(BUILT)/fortran/sheaf.mod
 	$(call fill,sheaf-fortran.pc,lib/pkgconfig)
 
+# Builds the Python package into an environment of its own. It has its own target folder too, since
+# its features differ and it would replace the libsheaf.so that other tests are using.
+python-package: tools
+	scripts/install-python-tools $(VENV)
+	VIRTUAL_ENV=$(VENV) $(VENV)/bin/maturin develop --quiet --target-dir $(TARGET_DIR)/python \
+		--manifest-path bindings/python/Cargo.toml
+	$(VENV)/bin/mypy --strict --cache-dir $(TARGET_DIR)/mypy bindings/python/sheaf examples/arrays.py
+
 # Against what is installed, as a user would have it, but in a build that has the fault hooks.
-test-bindings: tools
+test-bindings: tools python-package
 	$(MAKE) install PROFILE=dev PREFIX=$(TARGET_DIR)/installed DESTDIR= \
 		FFLAGS="-O2 -std=f2018 -Wall -Werror"
 	$(CARGO) build $(PRODUCTS) --example arrays --example checkpoint
-	VIRTUAL_ENV=$(VENV) $(VENV)/bin/maturin develop --quiet --manifest-path bindings/python/Cargo.toml
-	$(VENV)/bin/mypy --strict --cache-dir $(TARGET_DIR)/mypy bindings/python/sheaf examples/arrays.py
 	SHEAF_PREFIX=$(TARGET_DIR)/installed $(VENV)/bin/python -m unittest discover -v -s bindings/tests

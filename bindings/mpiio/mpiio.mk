@@ -1,7 +1,9 @@
 # MPI-IO: one library for each MPI, made of the shim and the crate. See docs/mpiio.md.
 
 MPIS ?= $(foreach mpi,openmpi mpich,$(if $(shell command -v mpicc.$(mpi)),$(mpi)))
-MPIIO_TESTS := $(patsubst bindings/mpiio/tests/test_%.py,%,$(wildcard bindings/mpiio/tests/test_*.py))
+# How many classes of tests run at once. Each has a few ranks that spin while they wait.
+MPIIO_JOBS ?= $(shell jobs=$$(($$(nproc) / 4)); echo $$((jobs > 4 ? jobs : 4)))
+MPIIO_PYTHON = SHEAF_BUILD=$(TARGET_DIR)/debug PYTHONPATH=bindings/mpiio/tests /usr/bin/python3
 MPIIO_SHIM := $(wildcard bindings/mpiio/shim/*.c)
 
 # Links the libraries in the folder $(1), where the crate has been built.
@@ -26,12 +28,14 @@ debug-mpiio: tools
 	$(call link_mpiio,$(TARGET_DIR)/debug)
 
 test-mpiio: debug-mpiio
-	$(MAKE) --jobs=4 --keep-going --output-sync $(MPIIO_TESTS:%=run-mpiio-%)
+	classes=$$($(MPIIO_PYTHON) -m list_classes) && \
+		$(MAKE) --jobs=$(MPIIO_JOBS) --keep-going --output-sync $$(printf 'run-mpiio-%s ' $$classes)
 
-# One file of tests, such as run-mpiio-clients, with what test-mpiio has built.
+# One file or class of tests, such as run-mpiio-clients or run-mpiio-folder.Promises, with what
+# test-mpiio has built. Open MPI's launchers race to make their folder if they share a TMPDIR.
 run-mpiio-%:
-	SHEAF_BUILD=$(TARGET_DIR)/debug /usr/bin/python3 -m unittest discover -v -s bindings/mpiio/tests \
-		-p test_$*.py
+	@scratch=$$(mktemp -d) && trap 'rm -rf "$$scratch"' EXIT && \
+		TMPDIR=$$scratch $(MPIIO_PYTHON) -m unittest -v test_$*
 
 # The tests of SHEAF_PATHS, on a CephFS with a client for each rank. It needs root and FUSE.
 test-paths-ceph: debug-mpiio

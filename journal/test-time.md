@@ -1,0 +1,43 @@
+# Keeping `make test` under a quarter of an hour
+
+`make test` had grown to about 22 minutes on 32 cores. No test, seed count or workload was to be cut.
+
+## Where the time went
+
+Everything ran in one line. These times are from one run, which other work on the machine slowed in its second half.
+
+| part | seconds | what limits it |
+| --- | ---: | --- |
+| lint, and then the build | 27 and 114, with the dependencies built | the chain of crates. Most cores are idle at its end |
+| end-to-end tests | 260 | timeouts that the tests wait out, and syncs |
+| the other crates' tests | 70 | the same |
+| the simulator | about 200 on an idle machine | processors |
+| MPI-IO, four files at a time | 446 for the longest file alone | that file's classes run one after another |
+| the Python package | not timed | it compiles the library again, with other features |
+| the bindings' tests | 159 | one test at a time |
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| everything at once | No. Tests of real processes have real timeouts, and would share one disk and 600 threads of the simulator |
+| cargo-nextest | No. It would have to be compiled first, and it knows nothing of the Python suites |
+| pytest-xdist for the Python suites | No. Splitting by class is enough, and keeps the runner that they were written for |
+| two rounds of real processes, with the simulator beside them at idle priority | Chosen, in `scripts/test-all` |
+
+- The simulator has virtual time, so being starved cannot change its result, and at idle priority it delays nobody.
+- Lint and the Python package have target folders of their own, and are built beside the main build. The package must not share
+  one: `libsheaf.so` has no hash in its name, so a build with other features replaces it under running tests.
+- Debian's packages are still installed first. Installing gfortran can upgrade the C compiler that the build is using.
+- The list of test programs comes from `cargo metadata`, and that of MPI-IO's classes from `unittest`, so a new one cannot be left out.
+
+## What it costs
+
+On a machine that others keep busy, the simulator gets almost no time until they stop. With a load of 120 to 190 on 32 cores, the
+build ended after 285 s, the first round after 644 s and the second after 1,166 s, and the simulator had hardly begun. Of the
+second round, 300 s were the timeout of a test that hung on [a real bug](#a-hang-that-the-load-showed).
+
+## A hang that the load showed
+
+In an ordinary path, a rank copies inherited bytes under a lock, which is a file. If removing that file failed, a rank that was waiting
+for the lock waited for ever. The test that fails each call in turn showed it only when the failing rank took the lock first.
