@@ -13,11 +13,13 @@ use sheaf_core::{Cluster, ServerId, timeouts};
 use sheaf_net::{Host, Incoming, Router, Service};
 use tokio::sync::Mutex;
 
-use crate::memory::{Memory, Size};
+use crate::aggregator::{Aggregator, not_introduced};
+use crate::local::{HomeNode, LocalNode};
+use crate::memory::{MemoryBudgets, Size};
 use crate::meter::Meter;
-use crate::{Aggregator, Home, LocalNode};
+use crate::resources::Resources;
 
-/// The aggregator of `node`, for its leader to serve beside the exchange.
+/// The aggregator of `node`, which its leader serves on its own listener.
 pub fn in_leader(
     host: &Host,
     cluster: Arc<Cluster>,
@@ -25,7 +27,7 @@ pub fn in_leader(
     local: Arc<dyn LocalNode>,
     size: Size,
 ) -> Service {
-    let home = Home { name: node.name.clone(), local: Some((node, local)) };
+    let home = HomeNode { name: node.name.clone(), local: Some((node, local)) };
     Hosted::service(host, cluster, home, size, None)
 }
 
@@ -33,25 +35,25 @@ pub fn in_leader(
 pub fn in_server(host: &Host, cluster: Arc<Cluster>, id: ServerId) -> Service {
     let place = cluster.servers.iter().position(|server| server.id == id).unwrap_or(0);
     let writer = (place, cluster.servers.len());
-    Hosted::service(host, cluster, Home::default(), Size::Small, Some(writer))
+    Hosted::service(host, cluster, HomeNode::default(), Size::Small, Some(writer))
 }
 
 struct Hosted {
     host: Host,
     /// The cluster file as it was when the process read it.
     cluster: Arc<Cluster>,
-    home: Home,
+    home: HomeNode,
     size: Size,
     /// Which writer it is of how many, unless that depends on the run.
     writer: Option<(usize, usize)>,
     meter: Meter,
     /// The aggregator, and when it last looked at the cluster file.
     started: Mutex<Option<(Arc<Aggregator>, Duration)>>,
-    /// What the large tasks of a small aggregator in a job share.
+    /// The node's memory that a small aggregator in a job holds while it has large tasks.
     reservation: Mutex<Weak<Reservation>>,
 }
 
-/// A node's memory for one small aggregator. Its buffers go back to the kernel with it.
+/// A node's memory for one small aggregator. When it is dropped, idle buffers go back to the kernel.
 struct Reservation {
     _held: Box<dyn Send + Sync>,
 }
@@ -76,7 +78,7 @@ impl Hosted {
     fn service(
         host: &Host,
         cluster: Arc<Cluster>,
-        home: Home,
+        home: HomeNode,
         size: Size,
         writer: Option<(usize, usize)>,
     ) -> Service {
@@ -90,7 +92,8 @@ impl Hosted {
             .build()
     }
 
-    /// A coordinator makes new links when its cluster file changes, so this looks at its own.
+    /// A coordinator introduces itself again when its cluster file has changed, so this is the time
+    /// to reread this process's cluster file too.
     async fn introduce(self: Arc<Self>, incoming: Incoming<Introduce>) {
         let mut started = self.started.lock().await;
         let aggregator = match &*started {
@@ -114,16 +117,16 @@ impl Hosted {
                 }
             }
         });
-        let memory = Memory::of(self.size, &self.cluster);
-        let (home, meter) = (self.home.clone(), self.meter.clone());
-        Aggregator::new(&self.host, self.cluster.clone(), home, writer, memory, meter)
+        let memory = MemoryBudgets::of(self.size, &self.cluster);
+        let resources = Resources::new(&self.host, self.cluster.clone(), writer, memory);
+        Aggregator::new(resources, self.home.clone(), self.meter.clone())
     }
 
     async fn on_run_task(
         self: Arc<Self>,
         incoming: Incoming<RunTask>,
     ) -> Result<Done, AggregatorError> {
-        let aggregator = self.current().await.ok_or_else(crate::not_introduced)?;
+        let aggregator = self.current().await.ok_or_else(not_introduced)?;
         let _reservation = self.reserve_for(&incoming.request).await;
         aggregator.on_run_task(incoming).await
     }

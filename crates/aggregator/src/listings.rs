@@ -1,7 +1,7 @@
 //! What one node has listed, kept so that a layout that is repeated is not sent again.
 //!
-//! All that is kept is of one edition of the node's lists. None of it is used in a call until the
-//! node has said, in that very call, that this is still its edition. Forgetting costs only time.
+//! Everything that is kept belongs to one version of the node's lists. A call uses none of it until
+//! the node has said, in that call, that the version is still current. Forgetting costs only time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,15 +11,15 @@ use sheaf_core::{AttemptId, ByteRange};
 use sheaf_net::{Budget, Permit};
 
 /// For how many calls an unused listing stays. Its cell may have gone to another aggregator just
-/// this once. Nothing is pushed out sooner: with a layout too large for the room, each listing
-/// would then push out another just before that one was needed.
-const PATIENCE: u64 = 4;
+/// this once. Nothing is evicted sooner: with a layout too large for the room, each listing
+/// would then evict another just before that one was needed.
+const MAX_UNUSED_CALLS: u64 = 4;
 /// About what keeping a listing takes, without its lists.
 const OVERHEAD: usize = 192;
 
 #[derive(Default)]
 pub struct Listings {
-    /// The latest call in which the node has named its edition, and that edition.
+    /// The latest call in which the node has named its version, and that version.
     confirmed: Option<(AttemptId, ListVersion)>,
     /// By the range that was asked for.
     kept: BTreeMap<ByteRange, Cached>,
@@ -32,29 +32,33 @@ struct Cached {
 }
 
 /// An earlier answer.
-pub struct Known {
+pub struct KnownListing {
     pub listing: Arc<Listing>,
-    pub edition: ListVersion,
+    pub version: ListVersion,
     /// Whether it may be used without asking the node.
     pub is_current: bool,
 }
 
 impl Listings {
     /// What the node has answered for `range` in the run of `attempt`.
-    pub fn recall(&mut self, attempt: AttemptId, range: ByteRange) -> Option<Known> {
-        let (confirmed, edition) = self.confirmed.filter(|(last, _)| last.run == attempt.run)?;
+    pub fn recall(&mut self, attempt: AttemptId, range: ByteRange) -> Option<KnownListing> {
+        let (confirmed, version) = self.confirmed.filter(|(last, _)| last.run == attempt.run)?;
         let kept = self.kept.get_mut(&range)?;
         kept.last_used = attempt;
-        Some(Known { listing: kept.listing.clone(), edition, is_current: confirmed == attempt })
+        Some(KnownListing {
+            listing: kept.listing.clone(),
+            version,
+            is_current: confirmed == attempt,
+        })
     }
 
-    /// Notes that the node's lists are of `edition` in `attempt`.
-    pub fn confirm(&mut self, attempt: AttemptId, edition: ListVersion) {
-        match self.confirmed.replace((attempt, edition)) {
-            Some(last) if last == (attempt, edition) => {}
-            Some((last, known)) if (last.run, known) == (attempt.run, edition) => {
+    /// Notes that the node's lists are of `version` in `attempt`.
+    pub fn confirm(&mut self, attempt: AttemptId, version: ListVersion) {
+        match self.confirmed.replace((attempt, version)) {
+            Some(last) if last == (attempt, version) => {}
+            Some((last, known)) if (last.run, known) == (attempt.run, version) => {
                 let age = |kept: &Cached| attempt.call.0.saturating_sub(kept.last_used.call.0);
-                self.kept.retain(|_, kept| age(kept) <= PATIENCE);
+                self.kept.retain(|_, kept| age(kept) <= MAX_UNUSED_CALLS);
             }
             _ => self.kept.clear(),
         }
@@ -64,12 +68,12 @@ impl Listings {
     pub fn keep(
         &mut self,
         attempt: AttemptId,
-        edition: ListVersion,
+        version: ListVersion,
         range: ByteRange,
         listing: &Arc<Listing>,
         room: &Budget,
     ) {
-        self.confirm(attempt, edition);
+        self.confirm(attempt, version);
         let lists: usize = listing.ranks.iter().map(|(_, extents)| extents.footprint()).sum();
         if let Some(room) = room.try_reserve(OVERHEAD + lists + lists / 4) {
             let kept = Cached { listing: listing.clone(), last_used: attempt, _room: room };
@@ -91,9 +95,9 @@ mod tests {
         AttemptId { run: RunId(1), call: Call(call) }
     }
 
-    fn keep(listings: &mut Listings, number: u64, edition: u64, range: ByteRange, room: &Budget) {
+    fn keep(listings: &mut Listings, number: u64, version: u64, range: ByteRange, room: &Budget) {
         let listing = Arc::new(Listing { until: range.end, ranks: Vec::new() });
-        listings.keep(call(number), ListVersion(edition), range, &listing, room);
+        listings.keep(call(number), ListVersion(version), range, &listing, room);
     }
 
     fn is_current(listings: &mut Listings, attempt: AttemptId, range: ByteRange) -> Option<bool> {
@@ -101,7 +105,7 @@ mod tests {
     }
 
     #[test]
-    fn a_listing_counts_only_once_the_node_has_confirmed_its_edition() {
+    fn a_listing_counts_only_once_the_node_has_confirmed_its_version() {
         let (mut listings, room) = (Listings::default(), Budget::new(1000));
         keep(&mut listings, 1, 7, FIRST, &room);
         assert_eq!(is_current(&mut listings, call(2), FIRST), Some(false));
@@ -118,16 +122,16 @@ mod tests {
         keep(&mut listings, 2, 8, FIRST, &room);
         keep(&mut listings, 1, 7, FIRST, &room);
         let known = listings.recall(call(2), FIRST).unwrap();
-        assert_eq!((known.edition, known.is_current), (ListVersion(7), false));
+        assert_eq!((known.version, known.is_current), (ListVersion(7), false));
     }
 
     #[test]
-    fn only_a_listing_that_is_long_unused_makes_way() {
+    fn only_a_listing_that_is_long_unused_is_evicted() {
         let (mut listings, room) = (Listings::default(), Budget::new(OVERHEAD));
         keep(&mut listings, 1, 7, FIRST, &room);
-        keep(&mut listings, 1 + PATIENCE, 7, SECOND, &room);
-        assert_eq!(is_current(&mut listings, call(1 + PATIENCE), SECOND), None);
-        keep(&mut listings, 2 + PATIENCE, 7, SECOND, &room);
-        assert_eq!(is_current(&mut listings, call(2 + PATIENCE), SECOND), Some(true));
+        keep(&mut listings, 1 + MAX_UNUSED_CALLS, 7, SECOND, &room);
+        assert_eq!(is_current(&mut listings, call(1 + MAX_UNUSED_CALLS), SECOND), None);
+        keep(&mut listings, 2 + MAX_UNUSED_CALLS, 7, SECOND, &room);
+        assert_eq!(is_current(&mut listings, call(2 + MAX_UNUSED_CALLS), SECOND), Some(true));
     }
 }

@@ -19,7 +19,7 @@ use crate::walker::{Sources, Walker};
 pub async fn load(walker: Arc<Walker>) -> Result<Done, AggregatorError> {
     let (mut walk, mut pipeline) = (walker.walk(Overlaps::Allow), Pipeline::new());
     while let Some((window, room)) = walker.next_window(&mut walk).await? {
-        pipeline.push(walker.aggregator.host.task(load_window(walker.clone(), window, room)))?;
+        pipeline.push(walker.resources.host.task(load_window(walker.clone(), window, room)))?;
     }
     pipeline.drain().await?;
     Ok(walker.done())
@@ -30,18 +30,18 @@ async fn load_window(
     window: Window,
     room: Permit,
 ) -> Result<(), AggregatorError> {
-    let transit = &walker.aggregator.memory.transit;
+    let transit = &walker.resources.memory.transit;
     if walker.goes_whole(&window)
         && let Some((chunks, _permit)) =
             walker.image.read_runs(&window.extents, None, transit).await?
     {
-        walker.aggregator.host.step(Step::WindowFilled).await;
+        walker.resources.host.step(Step::WindowFilled).await;
         if walker.deliver_whole(&window, chunks).await? {
             return Ok(());
         }
     }
     let (buffer, local) = read(&walker, &window).await?;
-    walker.aggregator.host.step(Step::WindowFilled).await;
+    walker.resources.host.step(Step::WindowFilled).await;
     let bytes = buffer.holding(room).freeze();
     if walker.deliver_whole(&window, vec![bytes.clone()]).await? {
         return Ok(());
@@ -61,7 +61,7 @@ async fn read<'a>(
     walker: &'a Walker,
     window: &Window,
 ) -> Result<(Buffer, Option<LocalPart<'a>>), AggregatorError> {
-    let (image, transit) = (&walker.image, &walker.aggregator.memory.transit);
+    let (image, transit) = (&walker.image, &walker.resources.memory.transit);
     let (mut buffer, local) = walker.buffer_for(window);
     if local.is_some()
         && let Some((chunks, _permit)) =

@@ -45,13 +45,13 @@ pub trait LocalNode: Send + Sync {
 
 /// The node that an aggregator runs on.
 #[derive(Clone, Default)]
-pub struct Home {
+pub struct HomeNode {
     pub name: String,
     /// The leader in this process, if there is one, as its run lists it.
     pub local: Option<(Node, Arc<dyn LocalNode>)>,
 }
 
-impl Home {
+impl HomeNode {
     /// The leader of `node`, if it is in this process.
     pub fn local_node(&self, node: &Node) -> Option<Arc<dyn LocalNode>> {
         self.local.as_ref().filter(|(own, _)| own == node).map(|(_, local)| local.clone())

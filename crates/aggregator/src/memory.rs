@@ -1,6 +1,6 @@
 //! Where an aggregator's memory goes. The rest of its limit is slack, and the program itself.
 //!
-//! Room is always taken in the order of the fields, so no two tasks can wait for each other.
+//! A task reserves from the budgets in the order of their fields, so tasks cannot deadlock.
 
 use sheaf_core::Cluster;
 use sheaf_core::cluster::AggregatorConfig;
@@ -16,8 +16,8 @@ pub enum Size {
 }
 
 #[derive(Clone)]
-pub struct Memory {
-    /// One unit for each task, which pays for its piece lists and indexes.
+pub struct MemoryBudgets {
+    /// One unit for each task, which covers its piece lists and indexes.
     pub tasks: Budget,
     /// Windows, with their descriptions and parity.
     pub windows: Budget,
@@ -27,7 +27,7 @@ pub struct Memory {
     pub listings: Budget,
 }
 
-impl Memory {
+impl MemoryBudgets {
     pub fn of(size: Size, cluster: &Cluster) -> Self {
         let stripe = cluster.stripe;
         match size {

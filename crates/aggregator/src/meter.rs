@@ -1,4 +1,4 @@
-//! Counting tasks and bytes, for those who watch.
+//! Counting tasks and bytes, for `sheaf top` and the metrics.
 //!
 //! The bytes of a task that fails or is withdrawn stay in the totals, but leave its attempt's
 //! entry, since another task will move them again.
@@ -69,7 +69,8 @@ impl Meter {
 
     pub fn activity(&self) -> Activity {
         let (now, counts) = (self.host.now(), self.counts.lock());
-        let attempts = counts.attempts.values().map(|(entry, since)| aged(*entry, *since, now));
+        let attempts =
+            counts.attempts.values().map(|(entry, since)| with_busy_time(*entry, *since, now));
         Activity { totals: counts.totals, attempts: attempts.collect() }
     }
 
@@ -77,9 +78,9 @@ impl Meter {
     fn update(&self, key: Key, change: impl FnOnce(&mut Totals, &mut AttemptActivity)) {
         let Counts { totals, attempts } = &mut *self.counts.lock();
         let now = self.host.now();
-        let mut spare = (fresh(key), now);
+        let mut spare = (new_entry(key), now);
         let (entry, since) = attempts.get_mut(&key).unwrap_or(&mut spare);
-        (*entry, *since) = (aged(*entry, *since, now), now);
+        (*entry, *since) = (with_busy_time(*entry, *since, now), now);
         change(&mut totals[key.1 as usize], entry);
     }
 }
@@ -92,15 +93,15 @@ impl Counts {
             let Some((&oldest, _)) = idle.min_by_key(|(_, (_, since))| *since) else { return };
             self.attempts.remove(&oldest);
         }
-        self.attempts.entry(key).or_insert((fresh(key), now));
+        self.attempts.entry(key).or_insert((new_entry(key), now));
     }
 }
 
-fn fresh((attempt, kind): Key) -> AttemptActivity {
+fn new_entry((attempt, kind): Key) -> AttemptActivity {
     AttemptActivity { attempt, kind, goal: 0, bytes: 0, running: 0, busy: Duration::ZERO }
 }
 
-fn aged(entry: AttemptActivity, since: Duration, now: Duration) -> AttemptActivity {
+fn with_busy_time(entry: AttemptActivity, since: Duration, now: Duration) -> AttemptActivity {
     let more = if entry.running > 0 { now.saturating_sub(since) } else { Duration::ZERO };
     AttemptActivity { busy: entry.busy + more, ..entry }
 }

@@ -1,6 +1,6 @@
 //! The aggregator's side of the exchange: asking a run's node leaders for lists and bytes.
 //!
-//! Whatever goes wrong here is a [`AggregatorError::Node`] or a [`AggregatorError::Unreachable`].
+//! Whatever goes wrong here is an [`AggregatorError::Node`] or an [`AggregatorError::Unreachable`].
 //! Only the job can say that a node is dead.
 
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use sheaf_core::{AttemptId, ByteRange, Cluster, NodeId, timeouts};
 use sheaf_net::{Budget, Host, Link, Peer};
 
 use crate::listings::Listings;
-use crate::local::{Home, LocalNode, NodeRequest};
+use crate::local::{HomeNode, LocalNode, NodeRequest};
 use crate::pipeline::few_at_a_time;
 use crate::stall::StallDetector;
 
@@ -24,25 +24,31 @@ use crate::stall::StallDetector;
 pub struct Nodes {
     host: Host,
     suspect_after: Duration,
-    leaders: Vec<Leader>,
+    leaders: Vec<LeaderLink>,
     pub stalls: StallDetector,
 }
 
-struct Leader {
+struct LeaderLink {
     name: String,
     peer: Peer,
     /// If the leader is in this process, it is asked directly, and `peer` is never dialled.
     local: Option<Arc<dyn LocalNode>>,
     is_remote: bool,
     listings: Mutex<Listings>,
-    /// False if it is in this process, or has said that it cannot share memory.
+    /// Whether the leader is asked for whole windows. It is not if it is in this process, or has
+    /// said that it cannot share memory.
     takes_windows: AtomicBool,
+}
+
+/// The error for a node that has sent more or fewer bytes than were asked for.
+pub fn wrong_length(node: NodeId) -> AggregatorError {
+    AggregatorError::Node(format!("node {node} sent other bytes than it had listed"))
 }
 
 impl Nodes {
     /// The `nodes`, as seen from `home`.
-    pub fn new(host: &Host, cluster: &Cluster, nodes: &[Node], home: &Home) -> Self {
-        let leader = |node @ Node { name, address }: &Node| Leader {
+    pub fn new(host: &Host, cluster: &Cluster, nodes: &[Node], home: &HomeNode) -> Self {
+        let leader = |node @ Node { name, address }: &Node| LeaderLink {
             name: name.clone(),
             peer: Peer::new(host, address, timeouts::link_silence(cluster)),
             local: home.local_node(node),
@@ -58,10 +64,10 @@ impl Nodes {
         }
     }
 
-    /// The nodes that have pieces in `work`. One more than the run has is enough to fail the task,
-    /// and bounds what is collected.
-    pub fn holders(&self, work: &Task) -> Vec<NodeId> {
-        match work {
+    /// The nodes that have pieces for `task`. A hostile task could name millions, so at most one more
+    /// than the run has is collected, which is enough to fail the task.
+    pub fn holders(&self, task: &Task) -> Vec<NodeId> {
+        match task {
             Task::Save(cell) | Task::Load(cell) | Task::Check(cell) => {
                 cell.nodes.iter().take(self.leaders.len() + 1).collect()
             }
@@ -88,7 +94,7 @@ impl Nodes {
         self.leader(node).inspect(|leader| leader.takes_windows.store(false, Relaxed)).ok();
     }
 
-    fn leader(&self, node: NodeId) -> Result<&Leader, AggregatorError> {
+    fn leader(&self, node: NodeId) -> Result<&LeaderLink, AggregatorError> {
         let unknown = || AggregatorError::Node(format!("the run has no node {node}"));
         self.leaders.get(node.0 as usize).ok_or_else(unknown)
     }
@@ -107,17 +113,17 @@ impl Nodes {
         if let Some(known) = known.as_ref().filter(|known| known.is_current) {
             return Ok((known.listing.clone(), 0));
         }
-        let edition = known.as_ref().map(|known| known.edition);
-        let request = List { attempt, range, limit: limit as u32, known: edition };
+        let version = known.as_ref().map(|known| known.version);
+        let request = List { attempt, range, limit: limit as u32, known: version };
         match (self.ask(node, request, Vec::new()).await?.0, known) {
             (Listed::Unchanged, Some(known)) => {
-                listings.lock().confirm(attempt, known.edition);
+                listings.lock().confirm(attempt, known.version);
                 Ok((known.listing, 0))
             }
-            (Listed::Changed(edition, listing), _) if listing.answers(range, limit) => {
+            (Listed::Changed(version, listing), _) if listing.answers(range, limit) => {
                 let sent = listing.ranks.iter().map(|(_, extents)| extents.encoded_len()).sum();
                 let listing = Arc::new(listing);
-                listings.lock().keep(attempt, edition, range, &listing, room);
+                listings.lock().keep(attempt, version, range, &listing, room);
                 Ok((listing, sent))
             }
             _ => Err(AggregatorError::Node(format!("node {node} listed nothing, or too much"))),
@@ -166,16 +172,16 @@ impl Nodes {
         request: R,
         bulk: Vec<Bytes>,
     ) -> Result<(R::Answer, Bytes), AggregatorError> {
-        let Leader { name, peer, local, .. } = self.leader(node)?;
-        let story = |why: String| format!("node {name} does not serve its pieces: {why}");
-        let trouble = |why| AggregatorError::Node(story(why));
+        let LeaderLink { name, peer, local, .. } = self.leader(node)?;
+        let message = |why: String| format!("node {name} does not serve its pieces: {why}");
+        let to_error = |why| AggregatorError::Node(message(why));
         if let Some(local) = local {
             let answer = request.ask_directly(&**local, bulk).await;
-            return answer.map_err(|stale| trouble(stale.to_string()));
+            return answer.map_err(|stale| to_error(stale.to_string()));
         }
         let answer = peer.exchange(&request, bulk).await.inspect_err(|_| self.stalls.suspect(node));
-        let (reply, bulk) =
-            answer.map_err(|error| AggregatorError::Unreachable(node, story(error.to_string())))?;
-        Ok((reply.map_err(|stale| trouble(stale.to_string()))?, bulk))
+        let (reply, bulk) = answer
+            .map_err(|error| AggregatorError::Unreachable(node, message(error.to_string())))?;
+        Ok((reply.map_err(|stale| to_error(stale.to_string()))?, bulk))
     }
 }

@@ -1,6 +1,6 @@
 //! Keeping several requests, and several windows, on their way at once.
 //!
-//! The first failure ends the whole, and whatever is still on its way is then withdrawn.
+//! After the first error, whatever is still on its way is withdrawn.
 
 use futures::stream::{self, FuturesOrdered};
 use futures::{FutureExt, StreamExt, TryStreamExt};

@@ -1,7 +1,7 @@
 //! Saving a cell: pull each window, and write it while the next ones arrive.
 //!
 //! Every byte of a window's buffer is filled before it is written: the gaps from the layers that
-//! are folded, and the rest from the ranks. Nothing here counts until it is committed.
+//! are compacted, and the rest from the ranks. Nothing here counts until it is committed.
 
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use sheaf_core::window::{Parcel, Walk, Window};
 use sheaf_net::{Buffer, Permit, Step};
 use sheaf_store::SegmentWriter;
 
+use crate::nodes::wrong_length;
 use crate::pipeline::{Pipeline, few_at_a_time};
 use crate::walker::{Sources, Walker};
 
@@ -25,7 +26,7 @@ pub async fn save(walker: Arc<Walker>, request: &RunTask) -> Result<Done, Aggreg
     let mut walk = walker.walk(Overlaps::Refuse);
     let (mut segments, mut written) = (Vec::new(), 0);
     loop {
-        let writer = walker.aggregator.writer(request, segments.len() as u32);
+        let writer = walker.resources.writer(request, segments.len() as u32);
         let entries = fill_segment(&walker, &mut walk, &writer).await?;
         if entries.is_empty() {
             let mut done = Done { segments, ..walker.done() };
@@ -43,7 +44,7 @@ async fn fill_segment(
     walk: &mut Walk,
     writer: &Arc<dyn SegmentWriter>,
 ) -> Result<Vec<Entry>, AggregatorError> {
-    let (host, cluster) = (&walker.aggregator.host, &walker.aggregator.cluster);
+    let (host, cluster) = (&walker.resources.host, &walker.resources.cluster);
     let (mut pipeline, mut index_size) = (Pipeline::new(), 0);
     while index_size < (cluster.stripe as usize / 8).max(3 * ENTRY_SIZE)
         && let Some((window, room)) = walker.next_window(walk).await?
@@ -64,7 +65,7 @@ async fn save_window(
         Some(bytes) => bytes,
         None => assemble(&walker, &window).await?,
     };
-    walker.aggregator.host.step(Step::WindowFilled).await;
+    walker.resources.host.step(Step::WindowFilled).await;
     let data = writer.put_window(&window.extents, room.cover(bytes)).await?;
     Ok(Entry { data, extents: window.extents })
 }
@@ -72,7 +73,7 @@ async fn save_window(
 /// This node's ranks fill their places, if they can, while the other nodes' parcels arrive.
 async fn assemble(walker: &Walker, window: &Window) -> Result<Bytes, AggregatorError> {
     let (mut buffer, local) = walker.buffer_for(window);
-    let transit = &walker.aggregator.memory.transit;
+    let transit = &walker.resources.memory.transit;
     walker.image.read_over(&window.gaps, &window.extents, &mut buffer, transit).await?;
     let others = Sources::AllBut(local.as_ref().map(|part| part.source));
     let copied = walker.copy_local(local, Direction::ToWindow);
@@ -99,9 +100,7 @@ async fn pull(
     let request = Pull { attempt: walker.attempt, ranks: std::mem::take(&mut parcel.ranks) };
     let ((), bytes) = walker.nodes.ask(node, request, Vec::new()).await?;
     if bytes.len() != parcel.bytes {
-        return Err(AggregatorError::Node(format!(
-            "node {node} sent other bytes than it had listed"
-        )));
+        return Err(wrong_length(node));
     }
     walker.count(node, parcel.bytes, 0);
     Ok((parcel, bytes, permit))

@@ -14,7 +14,8 @@ use sheaf_core::message::job::{CopyResult, DeliverWindow, Direction, PullWindow,
 use sheaf_core::window::Window;
 use sheaf_net::{Buffer, SlotGuard};
 
-use crate::LocalNode;
+use crate::local::LocalNode;
+use crate::nodes::wrong_length;
 use crate::walker::Walker;
 
 /// What the ranks of this process's node hold of a window that lies in shared memory.
@@ -28,7 +29,7 @@ pub struct LocalPart<'a> {
 
 impl Walker {
     fn map(&self, window: &Window, source: usize) -> Option<WindowMap> {
-        let ranks = window.places_of(source, &self.aggregator.cluster)?;
+        let ranks = window.places_of(source, &self.resources.cluster)?;
         Some(WindowMap { attempt: self.attempt, length: window.extents.bytes() as u32, ranks })
     }
 
@@ -52,11 +53,11 @@ impl Walker {
     ) -> Result<Option<usize>, AggregatorError> {
         let Some(LocalPart { source, leader, map, slot_guard }) = part else { return Ok(None) };
         let (node, bytes) = (self.holders[source], map.bytes());
-        let trouble =
+        let to_error =
             |stale| AggregatorError::Node(format!("node {node} does not copy its pieces: {stale}"));
-        let copy = async { leader.copy_shared(map, direction, slot_guard).await.map_err(trouble) };
+        let copy = async { leader.copy_shared(map, direction, slot_guard).await.map_err(to_error) };
         let sharing = self.nodes.watch(node, copy).await?;
-        Ok((!self.note(node, sharing, bytes)).then_some(source))
+        Ok((!self.count_if_copied(node, sharing, bytes)).then_some(source))
     }
 
     /// The node in another process that holds all of `window`, if it may be asked for it whole.
@@ -66,21 +67,19 @@ impl Walker {
         Some((node, self.map(window, source)?))
     }
 
-    /// Whether [`Self::deliver_whole`] would try to.
+    /// Whether [`Self::deliver_whole`] would try to send `window` as one message.
     pub fn goes_whole(&self, window: &Window) -> bool {
         self.sole_holder(window).is_some()
     }
 
-    /// The window as its only node has assembled it, if that can be had.
+    /// The window as its only node has assembled it, if that node can share memory.
     pub async fn pull_whole(&self, window: &Window) -> Result<Option<Bytes>, AggregatorError> {
         let Some((node, map)) = self.sole_holder(window) else { return Ok(None) };
         let (sharing, bytes) = self.nodes.ask(node, PullWindow(map), Vec::new()).await?;
         if sharing == CopyResult::Copied && bytes.len() as u64 != window.extents.bytes() {
-            return Err(AggregatorError::Node(format!(
-                "node {node} sent other bytes than it had listed"
-            )));
+            return Err(wrong_length(node));
         }
-        Ok(self.note(node, sharing, bytes.len()).then_some(bytes))
+        Ok(self.count_if_copied(node, sharing, bytes.len()).then_some(bytes))
     }
 
     /// The reverse of [`Self::pull_whole`]. Says whether the window was delivered.
@@ -92,11 +91,11 @@ impl Walker {
         let Some((node, map)) = self.sole_holder(window) else { return Ok(false) };
         let (moved, request) = (map.bytes(), DeliverWindow(map));
         let (sharing, _) = self.nodes.ask(node, request, chunks).await?;
-        Ok(self.note(node, sharing, moved))
+        Ok(self.count_if_copied(node, sharing, moved))
     }
 
     /// Counts `bytes` if they were copied, and says whether they were.
-    fn note(&self, node: NodeId, sharing: CopyResult, bytes: usize) -> bool {
+    fn count_if_copied(&self, node: NodeId, sharing: CopyResult, bytes: usize) -> bool {
         match sharing {
             CopyResult::Copied => self.count(node, bytes, 0),
             CopyResult::Unavailable => self.nodes.use_only_parcels(node),

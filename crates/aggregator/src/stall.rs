@@ -117,7 +117,8 @@ impl StallDetector {
         }
     }
 
-    /// How many requests have ended, if some are out; and for how long that may stay the same.
+    /// How many requests have ended, or `None` if none is unanswered. Also gives for how long that
+    /// count may stay the same before the run has stalled.
     fn progress(&self, cluster: &Cluster) -> (Option<u64>, Duration) {
         let state = self.state.lock();
         let ended = (!state.unanswered.is_empty()).then_some(state.ended);
@@ -130,7 +131,7 @@ impl StallDetector {
         let silent: Vec<_> = state.unanswered.keys().copied().collect();
         state.suspects.extend(&silent);
         state.preemptions += 1;
-        // Lest another task find the same stall before it hears of this.
+        // Otherwise another task could detect the same stall before it is notified.
         state.ended += 1;
         drop(state);
         self.preempted.notify_waiters();

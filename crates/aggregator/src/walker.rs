@@ -15,14 +15,14 @@ use sheaf_core::{AttemptId, ByteRange, NodeId};
 use sheaf_net::{Buffer, Permit};
 use sheaf_store::Image;
 
-use crate::Aggregator;
 use crate::meter::ByteCounter;
 use crate::nodes::Nodes;
 use crate::pipeline::few_at_a_time;
+use crate::resources::Resources;
 
-/// One task's way through one cell.
+/// One task, while it walks through its cell.
 pub struct Walker {
-    pub aggregator: Arc<Aggregator>,
+    pub resources: Arc<Resources>,
     pub attempt: AttemptId,
     pub image: Image,
     pub nodes: Arc<Nodes>,
@@ -49,7 +49,7 @@ enum Page {
 
 impl Walker {
     pub fn new(
-        aggregator: &Arc<Aggregator>,
+        resources: &Arc<Resources>,
         request: &RunTask,
         cell: &Cell,
         nodes: &Arc<Nodes>,
@@ -57,9 +57,9 @@ impl Walker {
         counter: ByteCounter,
     ) -> Arc<Self> {
         Arc::new(Self {
-            aggregator: aggregator.clone(),
+            resources: resources.clone(),
             attempt: request.attempt,
-            image: Image::new(aggregator.reader(request), cell.image.clone()),
+            image: Image::new(resources.reader(request), cell.image.clone()),
             holders,
             nodes: nodes.clone(),
             range: cell.range,
@@ -69,14 +69,14 @@ impl Walker {
         })
     }
 
-    /// A walk over the nodes' pieces and, in a save, over the layers that it folds.
+    /// A walk over the nodes' pieces and, in a save, over the layers that it compacts.
     pub fn walk(&self, overlaps: Overlaps) -> Walk {
-        let limits = Limits::of(&self.aggregator.cluster);
+        let limits = Limits::of(&self.resources.cluster);
         let layers = if overlaps == Overlaps::Refuse { self.image.depth() } else { 0 };
         Walk::new(self.range, self.holders.len() + layers, overlaps, limits)
     }
 
-    /// The next window, and the room for it, once there is some.
+    /// The next window, once memory has been reserved for it.
     pub async fn next_window(
         &self,
         walk: &mut Walk,
@@ -105,13 +105,13 @@ impl Walker {
         }
     }
 
-    /// The room also pays for the window's description, and for its parity.
+    /// Reserves memory for the window, for its description, and for its parity.
     async fn with_room(&self, window: Window) -> (Window, Permit) {
-        let (length, cluster) = (window.extents.bytes() as usize, &self.aggregator.cluster);
+        let (length, cluster) = (window.extents.bytes() as usize, &self.resources.cluster);
         let stripe = Buffer::footprint(length.div_ceil(cluster.width_with(self.parity)));
         let parity = stripe * usize::from(self.parity);
         let room = Buffer::footprint(length) + parity + window.footprint();
-        (window, self.aggregator.memory.windows.reserve(room).await)
+        (window, self.resources.memory.windows.reserve(room).await)
     }
 
     async fn list(
@@ -125,7 +125,7 @@ impl Walker {
                 self.image.list(source - self.holders.len(), range, limit).await?;
             return Ok((source, Page::Layer(until, extents)));
         };
-        let room = &self.aggregator.memory.listings;
+        let room = &self.resources.memory.listings;
         let (listing, sent) = self.nodes.list(node, self.attempt, (range, limit), room).await?;
         self.count(node, 0, sent);
         Ok((source, Page::Node(listing)))
@@ -137,7 +137,7 @@ impl Walker {
         window: &'a Window,
         wanted: Sources,
     ) -> impl Iterator<Item = Parcel> + Send + use<'a> {
-        let Aggregator { cluster, host, .. } = &*self.aggregator;
+        let Resources { cluster, host, .. } = &*self.resources;
         let is_wanted = move |source| match wanted {
             Sources::AllBut(other) => other != Some(source),
             Sources::Only(one) => one == Some(source),
@@ -147,7 +147,7 @@ impl Walker {
 
     /// Waits for room for a parcel.
     pub async fn room_for(&self, parcel: &Parcel) -> Permit {
-        self.aggregator.memory.transit.reserve(Buffer::footprint(parcel.bytes)).await
+        self.resources.memory.transit.reserve(Buffer::footprint(parcel.bytes)).await
     }
 
     /// Counts `bytes` of the file, and `overhead`, as exchanged with `node`.

@@ -15,8 +15,8 @@ use sheaf_core::{ObjectId, SheafError, Status, timeouts};
 use sheaf_net::{InjectedBug, Step};
 use sheaf_store::{Folder, SegmentWriter, Writer};
 
-use crate::Context;
 use crate::attempt::Attempt;
+use crate::context::Context;
 use crate::events;
 use crate::task::PlannedTask;
 

@@ -1,4 +1,4 @@
-//! The log's account of a call. Programs read these fields: `docs/watching.md` lists them.
+//! The events that an attempt logs. Programs read their fields, which `docs/watching.md` lists.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -44,13 +44,13 @@ fn succeeded(event: &str, attempt: AttemptId, file: &FileName, report: &Report) 
     );
 }
 
-/// One line of a call's timeline. The `round` has lasted until now.
+/// One line of a call's timeline. `period` runs from the first grant until now.
 pub fn task_done(
     attempt: AttemptId,
     grant: Grant,
     node: Option<NodeId>,
     bytes: u64,
-    round: Range<Duration>,
+    period: Range<Duration>,
 ) {
     tracing::debug!(
         event = "task",
@@ -58,15 +58,15 @@ pub fn task_done(
         worker = grant.aggregator,
         node = node.map(|node| node.0),
         bytes,
-        from_seconds = (grant.since - round.start).as_secs_f64(),
-        to_seconds = (round.end - round.start).as_secs_f64(),
+        from_seconds = (grant.since - period.start).as_secs_f64(),
+        to_seconds = (period.end - period.start).as_secs_f64(),
         "a task is done"
     );
 }
 
 /// Every rank is about to be told the same, so this is no warning.
-pub fn refused(attempt: AttemptId, failure: &SheafError) {
-    let (status, reason) = (failure.status, display(failure));
+pub fn call_failed(attempt: AttemptId, error: &SheafError) {
+    let (status, reason) = (error.status, display(error));
     tracing::info!(event = "call_error", %attempt, ?status, reason, "the call failed");
 }
 
@@ -74,17 +74,17 @@ pub fn lost(run: RunId, reason: &str) {
     tracing::warn!(event = "loss", run = %format_args!("{:016x}", run.0), reason, "giving up");
 }
 
-/// A grant was taken back: because of `trouble`, or else because a rival finished first.
+/// A grant was revoked: because of `error`, or else because a rival finished first.
 pub fn revoked(
     attempt: AttemptId,
     epoch: Epoch,
     from: AggregatorId,
-    trouble: Option<&AggregatorError>,
+    error: Option<&AggregatorError>,
 ) {
     let (event, epoch, aggregator) = ("revocation", epoch.0, from.0);
-    match trouble.map(display) {
+    match error.map(display) {
         Some(reason) => {
-            tracing::warn!(event, %attempt, epoch, aggregator, reason, "handing work on")
+            tracing::warn!(event, %attempt, epoch, aggregator, reason, "granting the task again")
         }
         None => {
             tracing::info!(event, %attempt, epoch, aggregator, reason = "overtaken", "a race ended")

@@ -1,8 +1,8 @@
 //! Using a checkpoint that repair may change meanwhile.
 //!
-//! A hold keeps a checkpoint's parts from being reclaimed, but only the catalog's copy of it is
-//! repaired. So one that seems to have lost too much may have been made whole between one loss and
-//! the next.
+//! A hold keeps a checkpoint's parts from being reclaimed, but a repair changes only the file's
+//! record, and not the held copy of it. So a held checkpoint may seem to have lost more than parity
+//! covers, although each loss was repaired before the next. The holder then takes the new record.
 
 use futures::future::BoxFuture;
 use sheaf_catalog::Ledger;
@@ -20,33 +20,34 @@ pub struct Hold<'a> {
 }
 
 impl<'a> Hold<'a> {
-    /// The caller vouches that the catalog has `attempt` holding `kept`.
+    /// The catalog must already have `attempt` holding `kept`.
     pub fn new(attempt: &Attempt<'a>, file: &FileName, kept: KeptCheckpoint) -> Self {
         Self { ledger: &attempt.context.ledger, holder: attempt.id, file: file.clone(), kept }
     }
 
-    /// Has `user` do `work` on the checkpoint, and again whenever that fails for want of parts and
-    /// there has been a repair.
+    /// Runs `step` on `user` and the checkpoint. If parts are lacking and the checkpoint has been
+    /// repaired meanwhile, runs it again on the repaired one.
     pub async fn with_checkpoint<U, T>(
         &mut self,
         user: &mut U,
-        work: impl for<'u> Fn(&'u mut U, &'u KeptCheckpoint) -> BoxFuture<'u, Result<T, SheafError>>,
+        step: impl for<'u> Fn(&'u mut U, &'u KeptCheckpoint) -> BoxFuture<'u, Result<T, SheafError>>,
     ) -> Result<T, SheafError> {
         loop {
-            let failure = match work(user, &self.kept).await {
+            let error = match step(user, &self.kept).await {
                 Err(why) if matches!(why.status, Status::Corrupt | Status::Unavailable) => why,
                 result => return result,
             };
-            let now = self.ledger.refresh_hold(self.holder, &self.file, &self.kept).await;
-            if now.is_none() && self.ledger.read_only_reason().is_some() {
+            let latest = self.ledger.refresh_hold(self.holder, &self.file, &self.kept).await;
+            if latest.is_none() && self.ledger.read_only_reason().is_some() {
                 return Err(reclaimed_under_reader(&self.file, &self.kept));
             }
-            self.kept = now.filter(|now| now.root != self.kept.root).ok_or(failure)?;
+            self.kept = latest.filter(|latest| latest.root != self.kept.root).ok_or(error)?;
         }
     }
 }
 
-/// A reader that cannot write to the catalog has only a hold that nobody else knows of.
+/// A reader that may not write to the catalog cannot record its hold, so its checkpoint can be
+/// reclaimed while it reads.
 pub fn reclaimed_under_reader(file: &FileName, kept: &KeptCheckpoint) -> SheafError {
     let number = kept.number;
     Status::Expired

@@ -10,8 +10,8 @@ use sheaf_core::durable::{Event, SealProgress, UnconfirmedParts};
 use sheaf_core::image::{LostParts, Part};
 use sheaf_core::message::aggregator::Task;
 
-use crate::Context;
 use crate::attempt::Attempt;
+use crate::context::Context;
 use crate::events;
 
 impl Attempt<'_> {

@@ -10,7 +10,7 @@ use sheaf_core::{AggregatorId, NodeId, timeouts};
 use sheaf_net::{Budget, Link, LinkError, Peer};
 use tokio::sync::Mutex;
 
-use crate::Context;
+use crate::context::Context;
 
 /// The most bytes of introductions that are being sent at once. Each is a copy of the list of nodes,
 /// and for 6,250 nodes and half as many aggregators all of them together would be 600 MB.

@@ -1,9 +1,9 @@
 //! Keeping an attempt open while its coordinator cannot reach the catalog.
 //!
-//! Whoever cleans up takes an attempt that is not renewed for that of a dead job. But promise 2 has
-//! a coordinator that is cut off from the catalog wait. So it asks others to renew for it: the
-//! leaders below it, and the servers. Each request is good for one renewal, so the lease of a
-//! coordinator that has died still lapses.
+//! An attempt whose lease is not renewed is aborted, as that of a dead job. But a coordinator that is
+//! cut off from the catalog must wait and not fail (promise 2 in `docs/guarantees.md`). So it asks
+//! the leaders below it, and the servers, to renew for it. Each request is good for one renewal, so
+//! the lease of a coordinator that has died still lapses.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt};
 use sheaf_core::message::Renew;
 use sheaf_core::{AttemptId, timeouts};
 
-use crate::Context;
+use crate::context::Context;
 use crate::tree::{JobTree, Proxy};
 
 /// The most leaders, and the most servers, that are asked in one round. If the catalog is down,
@@ -46,7 +46,7 @@ impl Context {
         self.cluster.servers.iter().map(|server| ask(server.id).boxed()).collect()
     }
 
-    /// A few of `proxies`, and others the next time.
+    /// A few of `proxies`, from a random start.
     fn some_of<'a>(
         &self,
         mut proxies: Vec<Proxy<'a>>,
@@ -56,7 +56,7 @@ impl Context {
         proxies.into_iter().take(MAX_ASKED)
     }
 
-    /// Starts one more after each `gap`, until one has succeeded or all have failed.
+    /// Asks one more proxy after each `gap`, until one has succeeded or all have failed.
     async fn ask_in_turn(&self, proxies: Vec<Proxy<'_>>, gap: Duration) {
         let turns = (0..).zip(proxies);
         let turns = turns.map(|(turn, proxy)| self.host.sleep(gap * turn).then(|()| proxy));

@@ -9,7 +9,7 @@ use sheaf_core::retry::{RetryLimit, Tries};
 use sheaf_core::{SheafError, Status, timeouts};
 use sheaf_net::Backoff;
 
-use crate::Context;
+use crate::context::Context;
 
 /// For how long one attempt retries. Its clones share what they learn about overdue answers.
 #[derive(Clone)]
@@ -77,5 +77,35 @@ impl Retries<'_> {
         }
         self.backoff.wait(host).await;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sheaf_core::testing::cluster;
+
+    use super::*;
+    use crate::testing::context;
+
+    /// When a step that always fails is given up, if the catalog takes `delay` to answer meanwhile.
+    async fn given_up_after(delay: Duration) -> Duration {
+        let context = context(cluster(0, 0));
+        let policy = RetryPolicy::new(&context, Duration::from_secs(20));
+        let fail = async {
+            let mut retries = policy.start(1);
+            while retries.wait_or_fail(Status::Unavailable.because("")).await.is_ok() {}
+            context.host.now()
+        };
+        tokio::join!(fail, policy.watch(context.host.sleep(delay))).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_prompt_answer_from_the_catalog_adds_no_time() {
+        assert!((24..27).contains(&given_up_after(Duration::from_secs(3)).await.as_secs()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_counts_from_the_end_of_an_overdue_answer() {
+        assert!((124..127).contains(&given_up_after(Duration::from_secs(100)).await.as_secs()));
     }
 }

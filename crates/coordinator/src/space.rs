@@ -1,6 +1,6 @@
-//! What a save does when a server is full: it frees what is garbage, and tries again.
+//! What a save does when a server is full: it reclaims what nothing needs, and tries again.
 //!
-//! The keeper reclaims within seconds, but a save may come sooner than that. And only the save
+//! Maintenance reclaims within seconds, but a save may come sooner than that. And only the save
 //! itself can free what its revoked grants wrote, since its attempt is still open.
 
 use std::collections::BTreeSet;
@@ -9,9 +9,9 @@ use std::future::pending;
 use sheaf_core::{AttemptId, Epoch};
 use sheaf_net::JoinHandle;
 
-use crate::Context;
+use crate::context::Context;
 
-/// One attempt's efforts to free space.
+/// Reclaims space for one attempt, in the background.
 pub struct Cleanup {
     context: Context,
     attempt: AttemptId,
@@ -47,12 +47,12 @@ impl Cleanup {
         self.running.is_some()
     }
 
-    /// Whether a server that is full now is not just waiting for the keeper.
+    /// Whether space has been reclaimed once. A server that is still full then is really full.
     pub fn has_run(&self) -> bool {
         self.has_run
     }
 
-    /// Waits until space has been freed. Nothing is lost if the wait is given up.
+    /// Waits until space has been freed. Nothing is lost if the future is dropped.
     pub async fn finished(&mut self) {
         let Some(running) = &mut self.running else { return pending().await };
         running.await;

@@ -30,8 +30,8 @@ pub mod retry;
 pub mod snapshot;
 pub mod summary;
 pub mod table;
-#[cfg(test)]
-mod testing;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
 pub mod timeouts;
 pub mod tree;
 pub mod window;

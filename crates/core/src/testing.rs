@@ -1,4 +1,4 @@
-//! Fixtures for this crate's tests.
+//! Fixtures for unit tests.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use crate::{
     RunId, ServerId,
 };
 
+/// A cluster with default settings, whose aggregator `i` is on node `n<i>`.
 pub fn cluster(servers: u16, aggregators: u16) -> Cluster {
     let server = |id| ServerConfig {
         id: ServerId(id),
@@ -33,6 +34,7 @@ pub fn cluster(servers: u16, aggregators: u16) -> Cluster {
     }
 }
 
+/// A segment with no parts and an empty index.
 pub fn segment(serial: u32, hull: ByteRange, bytes: u64) -> Arc<Segment> {
     let attempt = AttemptId { run: RunId(1), call: Call(1) };
     let id = ObjectId { attempt, epoch: Epoch(1), serial };
@@ -50,12 +52,14 @@ pub fn attempt(run: u64) -> AttemptId {
     AttemptId { run: RunId(run), call: Call(1) }
 }
 
+/// An object that the first call of run `run` wrote under `epoch`.
 pub fn object(run: u64, epoch: u32) -> ObjectId {
     ObjectId { attempt: attempt(run), epoch: Epoch(epoch), serial: 0 }
 }
 
+/// The name of the tests' one file.
 pub fn file_name() -> FileName {
-    FileName::new("f").unwrap()
+    FileName::new("f").expect("it is a valid name")
 }
 
 /// A checkpoint that run `number` saved. Its manifest is that run's object of epoch 1.

@@ -28,7 +28,7 @@ impl Attempt<'_> {
             schedule.pin(task, aggregator);
         }
         let now = self.context.host.now();
-        down.into_iter().for_each(|aggregator| schedule.distrust(aggregator, now));
+        down.into_iter().for_each(|aggregator| schedule.back_off(aggregator, now));
         let all: Vec<_> = tasks.iter().map(|planned| planned.task.clone()).collect();
         schedule.with_needs(move |task, node| all[task].needs(node))
     }

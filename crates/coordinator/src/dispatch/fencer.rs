@@ -4,7 +4,7 @@
 //! - A grant is handed back only once its whole batch is fenced.
 //!
 //! One silent node makes every aggregator fail at about the same moment. All their fences change one
-//! record, so side by side they would defeat each other, and cost the square of their number.
+//! record. Sent side by side, their swaps would conflict, and take quadratic time in all.
 
 use std::collections::BTreeSet;
 use std::future::pending;
@@ -14,9 +14,9 @@ use sheaf_core::message::server::MAX_BATCH;
 use sheaf_core::plan::Grant;
 use sheaf_net::JoinHandle;
 
-use crate::Context;
+use crate::context::Context;
 
-/// The revoked grants of one round that are not yet fenced.
+/// The revoked grants of one dispatch that are not yet fenced.
 pub struct Fencer {
     context: Context,
     attempt: AttemptId,
@@ -35,7 +35,7 @@ impl Fencer {
         self.start_batch();
     }
 
-    /// Waits for some grants to be fenced. Nothing is lost if the wait is given up.
+    /// Waits for some grants to be fenced. Nothing is lost if the future is dropped.
     pub async fn fenced(&mut self) -> Vec<Grant> {
         let Some(batch) = &mut self.batch else { return pending().await };
         let grants = batch.await;

@@ -2,6 +2,8 @@
 
 mod assign;
 mod fencer;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;

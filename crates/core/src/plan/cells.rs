@@ -3,23 +3,24 @@
 //! The cells are in order, none is empty, and together they are the whole file. The sketch and the
 //! old image decide only how even they are, never whether a byte is covered.
 
-use super::{LEAST_GROUPS, Sketch};
+use super::cost::LEAST_GROUPS;
+use super::sketch::Sketch;
 use crate::image::{Manifest, Slice, bands};
 use crate::{ByteRange, Cluster};
 
-/// Cells for each aggregator, in a large call. More balance better and lose less to a failure;
-/// fewer mean fewer objects and a shorter manifest.
-const CELLS_AN_AGGREGATOR: u64 = 32;
+/// Cells for each aggregator, in a large call. More cells balance better, and less is lost with an
+/// aggregator. Fewer cells mean fewer objects and a shorter manifest.
+const CELLS_PER_AGGREGATOR: u64 = 32;
 const MAX_CELLS: u64 = 1 << 14;
 /// The most old slices that may start in one cell, which bounds the message that grants it.
 const MAX_SLICES: u64 = 48;
 
-enum Landmark {
+enum CutPoint {
     Cost(u64),
     OldSlice { bytes: u64 },
 }
 
-/// Cuts `0..file_size` into cells of about equal work, and gives them in order.
+/// Cuts `0..file_size` into cells of about equal cost, and gives them in order.
 ///
 /// Cuts fall where slices of the `old` image start if that is near enough, so that a read takes
 /// whole segments and a save replaces whole segments. Otherwise they fall on group boundaries, or
@@ -31,18 +32,18 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
 
     let slices = old.layers.iter().flat_map(|layer| bands(layer)).map(|band| {
         let bytes = band.iter().map(Slice::estimated_bytes).sum();
-        (band[0].range.start, Landmark::OldSlice { bytes })
+        (band[0].range.start, CutPoint::OldSlice { bytes })
     });
-    let points = sketch.points().map(|(offset, cost)| (offset, Landmark::Cost(cost)));
-    let mut landmarks: Vec<_> = slices.chain(points).filter(|(at, _)| *at < file_size).collect();
-    landmarks.sort_by_key(|(offset, _)| *offset);
+    let points = sketch.points().map(|(offset, cost)| (offset, CutPoint::Cost(cost)));
+    let mut points: Vec<_> = slices.chain(points).filter(|(at, _)| *at < file_size).collect();
+    points.sort_by_key(|(offset, _)| *offset);
 
     let (mut cells, mut start) = (Vec::new(), 0);
     let (mut cost, mut old_bytes, mut old_slices) = (0u64, 0u64, 0);
-    for (offset, landmark) in landmarks {
-        let end = match landmark {
-            Landmark::Cost(_) if cost >= forced => align(cluster, start, offset),
-            Landmark::OldSlice { .. }
+    for (offset, point) in points {
+        let end = match point {
+            CutPoint::Cost(_) if cost >= forced => align(cluster, start, offset),
+            CutPoint::OldSlice { .. }
                 if cost >= target / 2
                     || old_bytes >= old_target * 3 / 2
                     || old_slices >= MAX_SLICES =>
@@ -55,11 +56,11 @@ pub fn cut(cluster: &Cluster, sketch: Sketch, old: &Manifest, file_size: u64) ->
             cells.push(ByteRange::new(start, end));
             (start, cost, old_bytes, old_slices) = (end, 0, 0, 0);
         }
-        match landmark {
+        match point {
             // The cut may have been rounded up past this point.
-            Landmark::Cost(_) if offset < start => {}
-            Landmark::Cost(more) => cost = cost.saturating_add(more),
-            Landmark::OldSlice { bytes } => {
+            CutPoint::Cost(_) if offset < start => {}
+            CutPoint::Cost(more) => cost = cost.saturating_add(more),
+            CutPoint::OldSlice { bytes } => {
                 (old_bytes, old_slices) = (old_bytes + bytes, old_slices + 1)
             }
         }
@@ -76,11 +77,11 @@ pub fn whole_stripes(stripe: u64, cells: &[ByteRange]) -> Vec<ByteRange> {
     cuts.windows(2).map(|pair| ByteRange::new(pair[0], pair[1])).collect()
 }
 
-/// The work of one cell: enough to be worth its objects, unless aggregators would get too few.
+/// The cost of one cell: enough to be worth its objects, unless aggregators would get too few.
 fn share(cluster: &Cluster, total: u64) -> u64 {
     let (aggregators, group) = (cluster.aggregators.len().max(1) as u64, cluster.group_bytes());
     let least = (total / aggregators / 4).clamp(group, LEAST_GROUPS * group);
-    (total / (aggregators * CELLS_AN_AGGREGATOR).min(MAX_CELLS)).max(least)
+    (total / (aggregators * CELLS_PER_AGGREGATOR).min(MAX_CELLS)).max(least)
 }
 
 /// The boundary nearest to `offset`, for a cell from `start`.
@@ -118,7 +119,7 @@ mod tests {
     }
 
     #[test]
-    fn cells_follow_the_work_and_not_the_extent() {
+    fn cells_follow_the_cost_and_not_the_extent() {
         let mut ranges: Vec<_> = (1..1000).map(|rank| ByteRange::at(rank << 50, 10)).collect();
         ranges.push(ByteRange::at(1 << 40, 1 << 30));
         let cells = cells_of(&ranges, MAX_FILE_SIZE);

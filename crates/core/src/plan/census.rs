@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::cost::cost;
 use crate::codec::checked;
 use crate::fingerprint::Fingerprint;
 use crate::{ByteRange, NodeId};
@@ -82,9 +83,9 @@ checked! {
 }
 
 impl CellStats {
-    /// The work of moving it.
+    /// The cost of moving it.
     pub fn cost(&self) -> u64 {
-        super::cost(self.bytes, self.pieces)
+        cost(self.bytes, self.pieces)
     }
 
     /// The node that has all its bytes, if one does.
@@ -121,14 +122,14 @@ pub struct Holding {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Census {
-    /// The tallies of the cells that are not empty, by the cell's number.
+    /// The counts of the cells that are not empty, by the cell's number.
     pub cells: BTreeMap<u32, CellStats>,
     /// The nodes that have any pieces.
     pub holdings: BTreeMap<NodeId, Holding>,
 }
 
 checked! {
-    /// Its work can be added up.
+    /// Its costs can be added up.
     census: Census =>
         census.cells.values().map(|stats| u128::from(stats.cost())).sum::<u128>() <= MAX_COST
 }

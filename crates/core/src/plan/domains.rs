@@ -1,6 +1,6 @@
 //! Which aggregator is first in line for which cells.
 //!
-//! Given any aggregator, every cell is dealt exactly once. A deal only says who tries first: the
+//! Given any aggregator, every cell is assigned exactly once. That only says who tries first: the
 //! [`super::Schedule`] may move any cell later.
 
 use std::cmp::Reverse;
@@ -10,10 +10,10 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use super::CellStats;
+use super::census::CellStats;
 use crate::NodeId;
 
-/// How cells are grouped before they are dealt.
+/// How cells are grouped before they are assigned.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Domains {
     /// One contiguous domain for each aggregator, as in classic two-phase I/O.
@@ -41,11 +41,11 @@ impl FromStr for Domains {
     }
 }
 
-/// Deals `cells` to aggregators in equal shares of work, each as far as possible to one that runs
+/// Assigns `cells` to aggregators in equal shares of the cost, each as far as possible to one that runs
 /// where its bytes are. `homes` has each aggregator's node, if that is a node of the job.
 ///
-/// Gives the numbers of each aggregator's cells, those that it has least claim to last, unless
-/// each cell has only one node's bytes.
+/// Gives the numbers of each aggregator's cells, with those last of which its node holds least.
+/// If each cell has only one node's bytes, they are in file order instead.
 pub fn assign_domains(
     domains: Domains,
     cells: &[&CellStats],
@@ -63,12 +63,12 @@ pub fn assign_domains(
         _ => load == 0 || load + cost / 2 <= share,
     };
 
-    let mut dealt = vec![(0, Vec::new()); homes.len()];
-    let mut undealt: BTreeMap<usize, Range<usize>> = runs.into_iter().enumerate().collect();
-    for (run, aggregator) in claims(&undealt, cells, homes) {
-        let (load, domain) = &mut dealt[aggregator];
-        if undealt.get(&run).is_some_and(|cells| has_room(*load, cost_of(cells))) {
-            let run = undealt.remove(&run).unwrap_or_default();
+    let mut assigned = vec![(0, Vec::new()); homes.len()];
+    let mut unassigned: BTreeMap<usize, Range<usize>> = runs.into_iter().enumerate().collect();
+    for (run, aggregator) in claims(&unassigned, cells, homes) {
+        let (load, domain) = &mut assigned[aggregator];
+        if unassigned.get(&run).is_some_and(|cells| has_room(*load, cost_of(cells))) {
+            let run = unassigned.remove(&run).unwrap_or_default();
             *load += cost_of(&run);
             domain.extend(run);
         }
@@ -76,28 +76,28 @@ pub fn assign_domains(
     // The cells of one node go to as few aggregators as can be. If all aggregators pulled from the
     // same few nodes at once, the other nodes would be idle.
     let holder_of = |run: &Range<usize>| cells[run.start].sole_holder().filter(|_| run.len() == 1);
-    let mut rest: Vec<_> = undealt.into_values().collect();
+    let mut rest: Vec<_> = unassigned.into_values().collect();
     rest.sort_by_key(holder_of);
     let mut last = None;
     for run in rest {
         let (holder, cost) = (holder_of(&run), cost_of(&run));
-        let lightest = || (0..homes.len()).min_by_key(|it| (dealt[*it].0, homes[*it].is_none()));
+        let lightest = || (0..homes.len()).min_by_key(|it| (assigned[*it].0, homes[*it].is_none()));
         let same = last.filter(|&(before, aggregator): &(_, usize)| {
-            holder.is_some() && before == holder && has_room(dealt[aggregator].0, cost)
+            holder.is_some() && before == holder && has_room(assigned[aggregator].0, cost)
         });
         let Some(aggregator) = same.map(|(_, it)| it).or_else(lightest) else { break };
-        dealt[aggregator].0 += cost;
-        dealt[aggregator].1.extend(run);
+        assigned[aggregator].0 += cost;
+        assigned[aggregator].1.extend(run);
         last = Some((holder, aggregator));
     }
     // In file order, an aggregator takes gathered cells from each of its nodes in turn.
     if cells.iter().all(|cell| cell.bytes == 0 || cell.sole_holder().is_some()) {
-        dealt.iter_mut().for_each(|(_, domain)| domain.sort_unstable());
+        assigned.iter_mut().for_each(|(_, domain)| domain.sort_unstable());
     }
-    dealt.into_iter().map(|(_, domain)| domain).collect()
+    assigned.into_iter().map(|(_, domain)| domain).collect()
 }
 
-/// Splits the cells into at most `count` runs of about equal work.
+/// Splits the cells into at most `count` runs of about equal cost.
 fn equal_runs(cells: &[&CellStats], count: usize) -> Vec<Range<usize>> {
     let total: u128 = cells.iter().map(|cell| u128::from(cell.cost())).sum();
     let (mut runs, mut before) = (BTreeMap::new(), 0);
@@ -140,7 +140,7 @@ fn claims(
 mod tests {
     use super::*;
 
-    fn deal_held(domains: Domains, holders: &[(u32, u64)]) -> Vec<Vec<usize>> {
+    fn assign_held(domains: Domains, holders: &[(u32, u64)]) -> Vec<Vec<usize>> {
         let stats = |&(node, bytes)| CellStats {
             bytes,
             top: vec![(NodeId(node), bytes)],
@@ -155,9 +155,9 @@ mod tests {
     }
 
     #[test]
-    fn contiguous_domains_are_equal_in_work_and_go_where_their_bytes_are() {
-        let dealt = deal_held(Domains::Contiguous, &[(1, 30), (0, 10), (1, 10), (0, 10)]);
-        assert_eq!(dealt, [vec![1, 2, 3], vec![0]]);
+    fn contiguous_domains_are_equal_in_cost_and_go_where_their_bytes_are() {
+        let assigned = assign_held(Domains::Contiguous, &[(1, 30), (0, 10), (1, 10), (0, 10)]);
+        assert_eq!(assigned, [vec![1, 2, 3], vec![0]]);
     }
 
     #[test]
@@ -165,13 +165,13 @@ mod tests {
         let bands = [[0, 1, 2, 3]; 3].concat();
         let cells: Vec<_> = bands.iter().map(|node| (*node, 10)).collect();
         let nodes_of = |domain: &Vec<usize>| Vec::from_iter(domain.iter().map(|cell| bands[*cell]));
-        let dealt: Vec<_> = deal_held(Domains::Local, &cells).iter().map(nodes_of).collect();
-        assert_eq!(dealt, [[0, 2, 0, 2, 0, 2], [1, 3, 1, 3, 1, 3]]);
+        let assigned: Vec<_> = assign_held(Domains::Local, &cells).iter().map(nodes_of).collect();
+        assert_eq!(assigned, [[0, 2, 0, 2, 0, 2], [1, 3, 1, 3, 1, 3]]);
     }
 
     #[test]
     fn local_cells_stay_at_home_until_it_is_full() {
-        let dealt = deal_held(Domains::Local, &[(0, 10), (1, 10), (0, 10), (0, 10)]);
-        assert_eq!(dealt, [vec![0, 2], vec![1, 3]]);
+        let assigned = assign_held(Domains::Local, &[(0, 10), (1, 10), (0, 10), (0, 10)]);
+        assert_eq!(assigned, [vec![0, 2], vec![1, 3]]);
     }
 }

@@ -10,15 +10,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{CellStats, Census, Domains, Holding, LEAST_GROUPS, NodeSet};
+use super::census::{CellStats, Census, Holding, NodeSet};
+use super::cost::LEAST_GROUPS;
+use super::domains::Domains;
 use crate::fingerprint::Fingerprint;
 use crate::image::{Manifest, Slice};
 use crate::range::scale;
 use crate::{ByteRange, Cluster, NodeId};
 
 /// Cells for each node or aggregator, in a large call. An update frees the space of a band only
-/// when it has folded all of it, so there must not be too few.
-const CELLS_A_NODE: u64 = 8;
+/// when it has compacted all of it, so there must not be too few.
+const CELLS_PER_NODE: u64 = 8;
 /// The most gathering cells that are planned for, which bounds the coordinator's memory.
 const MAX_CELLS: u64 = 1 << 14;
 /// The most nodes that may interleave in a band. A reader on another grid opens an index for each.
@@ -68,7 +70,7 @@ pub fn gather(
     let total: u64 = cells.iter().map(|(_, stats)| stats.bytes).sum();
     let aggregators = holdings.len().max(cluster.aggregators.len()).max(1) as u64;
     let least = (total / aggregators / 2).clamp(1, LEAST_GROUPS * cluster.group_bytes());
-    let share = (total / (aggregators * CELLS_A_NODE).min(MAX_CELLS)).max(least);
+    let share = (total / (aggregators * CELLS_PER_NODE).min(MAX_CELLS)).max(least);
     let bands = join(cells, |band| band.bytes >= share * band.nodes.iter().count() as u64);
     by_node(&bands, holdings)
 }
@@ -79,7 +81,7 @@ pub fn checks(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Vec<(ByteR
     let share = pieces / cluster.aggregators.len().max(1) as u64;
     let mut checks = join(cells, |check| check.pieces >= share);
     checks.retain(|(_, stats)| stats.nodes.iter().nth(1).is_some());
-    // No bytes are moved, and every node is asked, so no aggregator has a better claim.
+    // No bytes are moved, and every node is asked, so any aggregator is as good as another.
     checks.iter_mut().for_each(|(_, stats)| (stats.bytes, stats.top) = (0, Vec::new()));
     checks
 }
@@ -88,7 +90,7 @@ pub fn checks(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Vec<(ByteR
 /// band, so they are larger than usual.
 pub fn coarsen(cluster: &Cluster, cells: &[(ByteRange, CellStats)]) -> Vec<(ByteRange, CellStats)> {
     let cost: u64 = cells.iter().map(|(_, stats)| stats.cost()).sum();
-    let share = cost / (cluster.aggregators.len().max(1) as u64 * CELLS_A_NODE);
+    let share = cost / (cluster.aggregators.len().max(1) as u64 * CELLS_PER_NODE);
     join(cells, |cell| cell.cost() >= share)
 }
 
@@ -181,8 +183,8 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
-    /// The census of `cells` if the file is dealt to `nodes` in turn, a MiB at a time.
-    fn dealt(nodes: u64, cells: &[ByteRange]) -> Census {
+    /// The census of `cells` if the file goes to `nodes` in turn, a MiB at a time.
+    fn interleaved(nodes: u64, cells: &[ByteRange]) -> Census {
         let (mut census, size) = (Census::default(), cells[cells.len() - 1].end);
         for node in 0..nodes {
             let pieces = (node..size / MIB).step_by(nodes as usize);
@@ -194,7 +196,7 @@ mod tests {
 
     fn saved(nodes: u64, size: u64) -> (Vec<NodeCell>, Manifest) {
         let ranges: Vec<_> = (0..128).map(|n| ByteRange::at(n * size / 128, size / 128)).collect();
-        let Census { cells, holdings } = dealt(nodes, &ranges);
+        let Census { cells, holdings } = interleaved(nodes, &ranges);
         let cells: Vec<_> = ranges.into_iter().zip(cells.into_values()).collect();
         let cluster = cluster(10, nodes as u16);
         let cells = gather(&cluster, Domains::Local, &cells, &holdings).unwrap();
@@ -211,7 +213,7 @@ mod tests {
     fn each_node_gets_a_cell_in_each_of_a_few_bands() {
         let (cells, image) = saved(4, 4096 * MIB);
         assert!(image.is_sound());
-        assert_eq!(cells.len(), 4 * CELLS_A_NODE as usize);
+        assert_eq!(cells.len(), 4 * CELLS_PER_NODE as usize);
         assert!(cells.iter().all(|cell| cell.stats.bytes == 128 * MIB));
     }
 
@@ -220,10 +222,10 @@ mod tests {
         let (saved, image) = saved(4, 4096 * MIB);
         let bands = bands_of(&image, 4096 * MIB).unwrap();
         let (cells, images): (Vec<_>, Vec<_>) =
-            mirror(&image, &bands, dealt(4, &bands)).unwrap().into_iter().unzip();
+            mirror(&image, &bands, interleaved(4, &bands)).unwrap().into_iter().unzip();
         assert_eq!(cells, saved);
         assert!(images.iter().all(|image| image.slices().count() == 1));
-        assert_eq!(mirror(&image, &bands, dealt(8, &bands)), None);
+        assert_eq!(mirror(&image, &bands, interleaved(8, &bands)), None);
     }
 
     #[test]

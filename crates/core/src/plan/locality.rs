@@ -4,7 +4,8 @@
 //! of it is mostly on one. So the census counts stretches, and a cell is put together again from
 //! them unless leaving it apart saves a good share of its exchange.
 
-use super::{CellStats, Census, LEAST_GROUPS};
+use super::census::{CellStats, Census};
+use super::cost::LEAST_GROUPS;
 use crate::{ByteRange, Cluster};
 
 /// The most stretches that a census counts, unless there are more cells than this.
@@ -26,7 +27,7 @@ pub fn stretches(cluster: &Cluster, cells: &[ByteRange]) -> Vec<ByteRange> {
     cells.iter().flat_map(divide).collect()
 }
 
-/// The cells to grant, with their tallies, given the `census` of the `stretches` of `cells`.
+/// The cells to grant, with their counts, given the `census` of the `stretches` of `cells`.
 pub fn merge_stretches(
     cluster: &Cluster,
     cells: &[ByteRange],
@@ -83,23 +84,23 @@ mod tests {
     const MIB: u64 = 1 << 20;
 
     /// The lengths in MiB of what becomes of a cell of 128 MiB, that two nodes hold in `turn`s.
-    fn settled(turn: u64) -> Vec<u64> {
+    fn merged(turn: u64) -> Vec<u64> {
         let (cluster, cells) = (cluster(10, 2), [ByteRange::at(0, 128 * MIB)]);
         let (stretches, mut census) = (stretches(&cluster, &cells), Census::default());
         for node in 0..2 {
             let held = (node..128 * MIB / turn).step_by(2).map(|at| ByteRange::at(at * turn, turn));
             census.merge(Census::of(NodeId(node as u32), [held].into_iter(), &stretches, 0));
         }
-        let settled = merge_stretches(&cluster, &cells, &stretches, census);
-        assert!(settled.iter().all(|(range, stats)| range.len() == stats.bytes));
-        settled.iter().map(|(range, _)| range.len() / MIB).collect()
+        let merged = merge_stretches(&cluster, &cells, &stretches, census);
+        assert!(merged.iter().all(|(range, stats)| range.len() == stats.bytes));
+        merged.iter().map(|(range, _)| range.len() / MIB).collect()
     }
 
     #[test]
     fn a_cell_is_left_apart_only_where_its_holder_changes() {
-        assert_eq!(settled(128 * MIB), [128]);
-        assert_eq!(settled(64 * MIB), [64, 64]);
-        assert_eq!(settled(32 * MIB), [32, 32, 32, 32]);
-        assert_eq!(settled(MIB), [128]);
+        assert_eq!(merged(128 * MIB), [128]);
+        assert_eq!(merged(64 * MIB), [64, 64]);
+        assert_eq!(merged(32 * MIB), [32, 32, 32, 32]);
+        assert_eq!(merged(MIB), [128]);
     }
 }

@@ -6,11 +6,12 @@
 //! 3. A [`Census`] goes up the tree: exactly how much each cell holds, and on which nodes.
 //!    Cells whose [`stretches`] lie on different nodes are then cut further.
 //!    Or, if that pays, cells are made that each [`gather`] the bytes of one node.
-//! 4. Cells are dealt into one domain for each aggregator.
+//! 4. The cells are divided into one domain for each aggregator ([`assign_domains`]).
 //! 5. A [`Schedule`] grants them, and moves them away from whoever fails or falls behind.
 
 mod cells;
 mod census;
+mod cost;
 mod domains;
 pub mod gather;
 mod locality;
@@ -20,18 +21,8 @@ mod unreachable;
 
 pub use cells::{cut, whole_stripes};
 pub use census::{CellStats, Census, Holding, NodeSet};
+pub use cost::cost;
 pub use domains::{Domains, assign_domains};
 pub use locality::{merge_stretches, stretches};
 pub use schedule::{Grant, Schedule};
 pub use sketch::Sketch;
-
-/// Every cell costs each of its servers a file, which is dear unless it has about this many groups.
-const LEAST_GROUPS: u64 = 4;
-
-/// What handling one piece costs, as the number of bytes that could be moved in that time.
-const PIECE_COST: u64 = 64;
-
-/// The work of moving `bytes` in `pieces`.
-pub fn cost(bytes: u64, pieces: u64) -> u64 {
-    bytes.saturating_add(pieces.saturating_mul(PIECE_COST))
-}

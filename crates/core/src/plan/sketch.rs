@@ -1,27 +1,27 @@
-//! Where in the file the work lies, in bounded space, whatever the file's size or sparseness.
+//! Where in the file the cost lies, in bounded space, whatever the file's size or sparseness.
 //!
 //! It is an estimate, and only ever used to choose where cells are cut.
 
 use serde::{Deserialize, Serialize};
 
-use super::cost;
+use super::cost::cost;
 use crate::ByteRange;
 use crate::codec::scramble;
 
 const MAX_POINTS_OF_A_RANK: u64 = 1 << 10;
 const MAX_POINTS: usize = 1 << 16;
 
-/// Offsets at even steps of work, each standing for the work around it.
+/// Offsets that are equal amounts of [`cost`] apart. Each stands for the pieces around it.
 ///
 /// Every sample starts at its own fraction of a step, so the errors of many cancel when merged.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sketch {
-    /// Offset and work. Sorted only by [`Self::points`].
+    /// Offset and cost. Sorted only by [`Self::points`].
     points: Vec<(u64, u64)>,
 }
 
 impl Sketch {
-    /// Samples sorted `ranges`, which are a `total` of work, no more finely than every `grain`.
+    /// Samples sorted `ranges`, which are a `total` of cost, no more finely than every `grain`.
     pub fn of(ranges: impl Iterator<Item = ByteRange>, total: u64, grain: u64, seed: u64) -> Self {
         let weighed = ranges.map(|range| (range, cost(range.len(), 1)));
         Self::sample(weighed, total.div_ceil(MAX_POINTS_OF_A_RANK).max(grain.min(total)), seed)
@@ -40,11 +40,11 @@ impl Sketch {
         Self { points }
     }
 
-    /// Adds another's work to this one's.
+    /// Adds another's cost to this one's.
     pub fn merge(&mut self, other: Self) {
         self.points.extend(other.points);
         if self.points.len() > MAX_POINTS {
-            // Were the sum cut short, the steps would be too, and there would be no end of points.
+            // If the sum saturated, the steps would be too short, and the points without limit.
             let total: u128 = self.points.iter().map(|(_, cost)| u128::from(*cost)).sum();
             let step = total.div_ceil(MAX_POINTS as u128 / 2).try_into().unwrap_or(u64::MAX);
             let weighed =
@@ -53,12 +53,12 @@ impl Sketch {
         }
     }
 
-    /// About how much work there is.
+    /// About how much the pieces cost in all.
     pub fn cost(&self) -> u64 {
         self.points.iter().fold(0, |sum, (_, cost)| sum.saturating_add(*cost))
     }
 
-    /// Offset and work, in file order.
+    /// Offset and cost, in file order.
     pub(super) fn points(mut self) -> impl Iterator<Item = (u64, u64)> {
         self.points.sort_unstable();
         self.points.into_iter()

@@ -1,19 +1,23 @@
-//! The nodes that one worker has failed to reach.
+//! The nodes that one aggregator has failed to reach.
 //!
-//! The fault may be the node's, or that of the one link. Either way the worker is as good as any for
+//! The fault may be the node's, or that of the one link. Either way the aggregator is as good as any for
 //! tasks that need other nodes. It tries those that need such a node one at a time, after a rest,
 //! until one succeeds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::schedule::rest_after;
-use crate::{Epoch, NodeId};
+use crate::{Epoch, NodeId, timeouts};
+
+/// How long to wait after a failure, when there have been this many `earlier` ones.
+pub fn rest_after(earlier: u32) -> Duration {
+    (timeouts::FIRST_AGGREGATOR_REST * (1 << earlier.min(8))).min(timeouts::LONGEST_AGGREGATOR_REST)
+}
 
 #[derive(Debug, Default)]
-pub struct Unreachable {
+pub struct UnreachableNodes {
     nodes: BTreeMap<NodeId, Rest>,
-    /// The running grant that was given although it needs one of them.
+    /// The running grant that was given although it needs one of these nodes.
     pub trial: Option<Epoch>,
 }
 
@@ -23,7 +27,7 @@ struct Rest {
     until: Duration,
 }
 
-impl Unreachable {
+impl UnreachableNodes {
     pub fn is_empty(&self) -> bool {
         self.nodes.is_empty()
     }
@@ -41,12 +45,12 @@ impl Unreachable {
         self.nodes.retain(|node, _| !used(*node));
     }
 
-    /// Whether a task `needs` any of them.
+    /// Whether a task `needs` any of these nodes.
     pub fn any(&self, needs: impl Fn(NodeId) -> bool) -> bool {
         self.nodes.keys().copied().any(needs)
     }
 
-    /// Whether the worker may now be given a task that `needs` these nodes.
+    /// Whether the aggregator may now be given a task that `needs` these nodes.
     pub fn allows(&self, needs: impl Fn(NodeId) -> bool, now: Duration) -> bool {
         let is_barred = |rest: &Rest| self.trial.is_some() || rest.until > now;
         !self.nodes.iter().any(|(node, rest)| is_barred(rest) && needs(*node))

@@ -24,8 +24,8 @@ pub struct SavePlan {
     pub tasks: Vec<PlannedTask>,
     /// The layers that the save inherits.
     pub old: Manifest,
-    /// What the tasks do to those.
-    pub folds: Vec<Compaction>,
+    /// How the tasks compact those layers.
+    pub compactions: Vec<Compaction>,
     /// The pieces that are known not to overlap once all tasks have succeeded.
     pub fingerprint: Option<Fingerprint>,
 }
@@ -40,10 +40,10 @@ impl Planner<'_> {
         mut old: Manifest,
         checked: Option<Fingerprint>,
     ) -> SavePlan {
-        let (cells, holdings) = self.survey(sketch, &old, size).await;
+        let (cells, holdings) = self.cut_and_count(sketch, &old, size).await;
         let fingerprint = gather::fingerprint(&holdings);
         let was_saved = fingerprint.is_some_and(|pieces| old.drop_layer_of(pieces));
-        // Folding merges old layers with the pieces of all nodes, which only the exchange does.
+        // Compaction merges old layers with the pieces of all nodes, which only the exchange does.
         if old.layers.is_empty()
             && let Some(gathered) = gather::gather(self.cluster, self.domains, &cells, &holdings)
         {
@@ -57,18 +57,23 @@ impl Planner<'_> {
                 PlannedTask::for_range(Task::Check, range, stats, Manifest::default())
             };
             let tasks = gathered.into_iter().map(save).chain(checks.into_iter().map(check));
-            return SavePlan { tasks: tasks.collect(), old, folds: Vec::new(), fingerprint };
+            return SavePlan { tasks: tasks.collect(), old, compactions: Vec::new(), fingerprint };
         }
-        let folds = plan_compactions(self.cluster, &old, &cells);
+        let compactions = plan_compactions(self.cluster, &old, &cells);
         let save = |Compaction { range, mut stats, absorbed, .. }| {
             stats.bytes = stats.bytes.max(absorbed.estimated_bytes());
             PlannedTask::for_range(Task::Save, range, stats, absorbed)
         };
-        SavePlan { tasks: folds.iter().cloned().map(save).collect(), old, folds, fingerprint }
+        SavePlan {
+            tasks: compactions.iter().cloned().map(save).collect(),
+            old,
+            compactions,
+            fingerprint,
+        }
     }
 
     /// Plans a save to a new flat file, into which all that is inherited from `old` is copied too.
-    /// `stripe` is the file system's.
+    /// `stripe` is the stripe size of the file system.
     pub async fn save_flat(
         &self,
         sketch: Sketch,
@@ -85,8 +90,9 @@ impl Planner<'_> {
             stats.bytes = stats.bytes.max(inherited.estimated_bytes());
             has_bytes.then(|| PlannedTask::for_range(Task::Save, range, stats, inherited))
         };
-        let (tasks, (old, folds)) = (cells.into_iter().filter_map(save).collect(), <_>::default());
-        SavePlan { tasks, old, folds, fingerprint: None }
+        let (tasks, (old, compactions)) =
+            (cells.into_iter().filter_map(save).collect(), <_>::default());
+        SavePlan { tasks, old, compactions, fingerprint: None }
     }
 
     /// Plans a read of `image`, which has `size` bytes.
@@ -100,7 +106,7 @@ impl Planner<'_> {
             let load = |(cell, image)| PlannedTask::for_node(Task::Load, cell, image);
             return cells.into_iter().map(load).collect();
         }
-        let (mut cells, _) = self.survey(sketch, &image, size).await;
+        let (mut cells, _) = self.cut_and_count(sketch, &image, size).await;
         if image.is_interleaved() {
             cells = gather::coarsen(self.cluster, &cells);
         }
@@ -110,7 +116,7 @@ impl Planner<'_> {
     }
 
     /// Cuts the file into cells, and finds out what the ranks hold of each, and each node in all.
-    async fn survey(
+    async fn cut_and_count(
         &self,
         sketch: Sketch,
         old: &Manifest,
@@ -129,3 +135,6 @@ impl Planner<'_> {
         (plan::merge_stretches(self.cluster, &cells, &stretches, census), holdings)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,44 +1,39 @@
-//! Who works on what, from moment to moment.
+//! Which aggregator runs which task, from moment to moment.
 //!
 //! - Every grant has a new epoch, and a task counts as done by exactly one grant.
 //! - A failed grant is fenced before its task is granted again.
-//! - A worker that fails loses all its grants. One that only cannot reach a node loses those that
-//!   need the node, and goes on with other tasks ([`Unreachable`]).
-//! - A worker with nothing left takes the tail of the longest queue, unless that task is pinned and
-//!   its worker is trusted. Otherwise it races a grant that is overdue, and the loser is fenced.
+//! - An aggregator that fails loses all its grants. One that only cannot reach a node loses those that
+//!   need the node, and goes on with other tasks ([`UnreachableNodes`]).
+//! - An aggregator with nothing left takes the tail of the longest queue, unless that task is pinned and
+//!   its aggregator is trusted. Otherwise it races a grant that is overdue, and the loser is fenced.
 //!
-//! Dead, paused, cut-off and crawling workers therefore all cost time and nothing else.
+//! Dead, paused, cut-off and slow aggregators therefore all cost time and nothing else.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::CellStats;
-use super::unreachable::Unreachable;
+use super::census::CellStats;
+use super::unreachable::{UnreachableNodes, rest_after};
 use crate::{Cluster, Epoch, NodeId, timeouts};
 
-/// A grant is overdue after this many times what its work usually takes, plus a short grace.
+/// A grant is overdue after this many times what its cost usually takes, plus a short grace.
 const OVERDUE: f64 = 2.0;
-/// A pinned grant gets this many times as long. Its rival would have to fetch the same bytes from the
-/// same node, which slows that node further unless it is only its way to the servers that is slow.
-const PINNED_PATIENCE: u32 = 4;
+/// A pinned grant gets this many times as long. A rival would have to fetch the same bytes from the
+/// same node. That slows the node further, and helps only if its path to the servers is what is slow.
+const PINNED_OVERDUE: u32 = 4;
 /// The most tasks that an aggregator has memory for at once.
-const MAX_DEPTH: u64 = 6;
-/// How far a worker looks into a queue for a task that needs no node which it cannot reach.
+const MAX_RUNNING: u64 = 6;
+/// How far an aggregator looks into a queue for a task that needs no node which it cannot reach.
 const LOOKAHEAD: usize = 256;
 
-/// The rest that follows a failure, after this many `earlier` ones.
-pub(super) fn rest_after(earlier: u32) -> Duration {
-    (timeouts::FIRST_AGGREGATOR_REST * (1 << earlier.min(8))).min(timeouts::LONGEST_AGGREGATOR_REST)
-}
-
-/// Permission for one worker to do one task.
+/// Permission for one aggregator to do one task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Grant {
     /// Names the grant, and everything written under it.
     pub epoch: Epoch,
     /// Which task.
     pub task: usize,
-    /// Which worker.
+    /// Which aggregator.
     pub aggregator: usize,
     /// When it was given.
     pub since: Duration,
@@ -48,10 +43,10 @@ pub struct Grant {
 struct AggregatorState {
     queue: VecDeque<usize>,
     running: usize,
-    /// Failures and lost races since its last success.
-    strikes: u32,
+    /// Errors and lost races since its last success. It is *trusted* while there are none.
+    recent_failures: u32,
     rests_until: Duration,
-    unreachable: Unreachable,
+    unreachable: UnreachableNodes,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -64,23 +59,23 @@ struct TaskState {
     fencing: u32,
 }
 
-/// The state of one round of tasks.
+/// The grants of one list of tasks, until all are done.
 pub struct Schedule {
     aggregators: Vec<AggregatorState>,
     tasks: Vec<TaskState>,
     running: BTreeMap<Epoch, Grant>,
     /// Tasks to be granted again, before any other.
-    orphans: VecDeque<usize>,
-    /// How many tasks a worker runs at once.
-    depth: usize,
+    to_grant_again: VecDeque<usize>,
+    /// How many tasks an aggregator runs at once.
+    max_running: usize,
     last_epoch: Epoch,
-    /// The seconds that each finished grant took for a unit of work, sorted.
-    paces: Vec<f64>,
+    /// The seconds that each finished grant took for a unit of cost, sorted.
+    seconds_per_cost: Vec<f64>,
     needs: Box<dyn Fn(usize, NodeId) -> bool + Send + Sync>,
 }
 
 impl Schedule {
-    /// The schedule of tasks with these `cell_stats`, of which `queues` has each worker's.
+    /// The schedule of tasks with these `cell_stats`, of which `queues` has each aggregator's.
     pub fn of(
         cluster: &Cluster,
         cell_stats: &[&CellStats],
@@ -92,13 +87,18 @@ impl Schedule {
         let usual = cost.iter().sum::<u64>() / cost.len().max(1) as u64;
         // Enough tasks at once to fill an aggregator's windows, and to hide the start of each.
         // In a folder each task ends by syncing its own file, and the others must fill that time.
-        let least = if cluster.folder.is_some() { MAX_DEPTH } else { 2 };
-        let depth = (8 * group).div_ceil(usual.max(1)).clamp(least, MAX_DEPTH) as usize;
-        Self::new(&cost, queues, depth, last_epoch)
+        let least = if cluster.folder.is_some() { MAX_RUNNING } else { 2 };
+        let max_running = (8 * group).div_ceil(usual.max(1)).clamp(least, MAX_RUNNING) as usize;
+        Self::new(&cost, queues, max_running, last_epoch)
     }
 
-    /// `cost` has the size of each task, and `queues` the numbers of each worker's tasks.
-    pub fn new(cost: &[u64], queues: Vec<Vec<usize>>, depth: usize, last_epoch: Epoch) -> Self {
+    /// `cost` has the size of each task, and `queues` the numbers of each aggregator's tasks.
+    pub fn new(
+        cost: &[u64],
+        queues: Vec<Vec<usize>>,
+        max_running: usize,
+        last_epoch: Epoch,
+    ) -> Self {
         let aggregator =
             |queue: Vec<_>| AggregatorState { queue: queue.into(), ..AggregatorState::default() };
         Self {
@@ -108,15 +108,15 @@ impl Schedule {
                 .collect(),
             aggregators: queues.into_iter().map(aggregator).collect(),
             running: BTreeMap::new(),
-            orphans: VecDeque::new(),
-            depth,
+            to_grant_again: VecDeque::new(),
+            max_running,
             last_epoch,
-            paces: Vec::new(),
+            seconds_per_cost: Vec::new(),
             needs: Box::new(|_, _| true),
         }
     }
 
-    /// Tells it whether a task `needs` a node. Otherwise every task is taken to need every node.
+    /// Tells the schedule whether a task `needs` a node. Otherwise every task is taken to need every node.
     pub fn with_needs(self, needs: impl Fn(usize, NodeId) -> bool + Send + Sync + 'static) -> Self {
         Self { needs: Box::new(needs), ..self }
     }
@@ -129,7 +129,7 @@ impl Schedule {
 
     /// Whether every task is done.
     pub fn is_done(&self) -> bool {
-        self.paces.len() == self.tasks.len()
+        self.seconds_per_cost.len() == self.tasks.len()
     }
 
     /// The highest epoch given so far.
@@ -158,8 +158,10 @@ impl Schedule {
             let may_take = |task: &usize| self.may_take(aggregator, *task, now);
             Some((aggregator, queue.iter().take(LOOKAHEAD).position(may_take)?))
         };
-        if let Some((aggregator, at)) = ready.iter().find_map(|w| first_for(*w, &self.orphans)) {
-            return Some((aggregator, self.orphans.remove(at)?));
+        if let Some((aggregator, at)) =
+            ready.iter().find_map(|w| first_for(*w, &self.to_grant_again))
+        {
+            return Some((aggregator, self.to_grant_again.remove(at)?));
         }
         if let Some((aggregator, at)) =
             ready.iter().find_map(|w| first_for(*w, &self.aggregators[*w].queue))
@@ -184,15 +186,15 @@ impl Schedule {
         })
     }
 
-    /// One of the `ready` workers, another whose queue it can take from, and the place in that queue.
+    /// One of the `ready` aggregators, another whose queue it can take from, and the place in that queue.
     fn choose_to_steal(&self, ready: &[usize], now: Duration) -> Option<(usize, usize, usize)> {
         ready.first()?;
         let can_give = |(_, aggregator): &(usize, &AggregatorState)| {
             let tail = aggregator.queue.back();
-            tail.is_some_and(|task| aggregator.strikes > 0 || !self.tasks[*task].is_pinned)
+            tail.is_some_and(|task| aggregator.recent_failures > 0 || !self.tasks[*task].is_pinned)
         };
         let mut givers: Vec<_> = self.aggregators.iter().enumerate().filter(can_give).collect();
-        givers.sort_by_key(|(_, aggregator)| (aggregator.strikes, aggregator.queue.len()));
+        givers.sort_by_key(|(_, aggregator)| (aggregator.recent_failures, aggregator.queue.len()));
         ready.iter().find_map(|&taker| {
             let mut givers = givers.iter().rev().take(LOOKAHEAD);
             givers.find_map(|(giver, AggregatorState { queue, .. })| {
@@ -206,20 +208,25 @@ impl Schedule {
         self.aggregators[aggregator].unreachable.allows(|node| (self.needs)(task, node), now)
     }
 
-    /// The workers that can take a task, the most trusted and least busy first. One that has
-    /// failed gets one task at a time, until it has finished one. A trial takes no room.
+    /// The aggregators that can take a task, the most trusted and least busy first. One that has
+    /// failed gets one task at a time, until it has finished one. A trial of an unreachable node is extra.
     fn ready(&self, now: Duration) -> impl Iterator<Item = usize> + use<> {
-        let has_room = |aggregator: &AggregatorState| match aggregator.strikes {
+        let has_room = |aggregator: &AggregatorState| match aggregator.recent_failures {
             0 => {
                 aggregator.running
-                    < self.depth + usize::from(aggregator.unreachable.trial.is_some())
+                    < self.max_running + usize::from(aggregator.unreachable.trial.is_some())
             }
             _ => aggregator.running == 0,
         };
         let mut ready: Vec<_> = (self.aggregators.iter().enumerate())
             .filter(|(_, aggregator)| aggregator.rests_until <= now && has_room(aggregator))
             .map(|(index, aggregator)| {
-                (aggregator.strikes, !aggregator.unreachable.is_empty(), aggregator.running, index)
+                (
+                    aggregator.recent_failures,
+                    !aggregator.unreachable.is_empty(),
+                    aggregator.running,
+                    index,
+                )
             })
             .collect();
         ready.sort_unstable();
@@ -229,11 +236,14 @@ impl Schedule {
     /// When a grant should get a rival. Each further rival takes four times as long to come.
     fn due(&self, grant: &Grant) -> Duration {
         let TaskState { cost, running, is_pinned, .. } = self.tasks[grant.task];
-        let usual = self.paces.get(self.paces.len() / 2).map(|pace| pace * cost as f64);
+        let usual = self
+            .seconds_per_cost
+            .get(self.seconds_per_cost.len() / 2)
+            .map(|pace| pace * cost as f64);
         let wait = usual.map_or(timeouts::FIRST_TASK_OVERDUE, |usual| {
             Duration::from_secs_f64(usual * OVERDUE) + timeouts::TASK_GRACE
         });
-        let wait = if is_pinned { wait * PINNED_PATIENCE } else { wait };
+        let wait = if is_pinned { wait * PINNED_OVERDUE } else { wait };
         grant.since + wait * 4u32.pow((running - 1).min(8))
     }
 
@@ -271,27 +281,28 @@ impl Schedule {
     pub fn finished(&mut self, epoch: Epoch, now: Duration) -> Option<Vec<Grant>> {
         let grant = self.end(epoch)?;
         self.tasks[grant.task].done = true;
-        self.aggregators[grant.aggregator].strikes = 0;
+        self.aggregators[grant.aggregator].recent_failures = 0;
         self.aggregators[grant.aggregator]
             .unreachable
             .remove(|node| (self.needs)(grant.task, node));
         let pace = (now - grant.since).as_secs_f64() / self.tasks[grant.task].cost as f64;
-        self.paces.insert(self.paces.partition_point(|other| *other < pace), pace);
+        self.seconds_per_cost
+            .insert(self.seconds_per_cost.partition_point(|other| *other < pace), pace);
         let rivals = self.revoke_all(|other| other.task == grant.task);
         for overtaken in rivals.iter().filter(|rival| rival.epoch < epoch) {
-            self.aggregators[overtaken.aggregator].strikes += 1;
+            self.aggregators[overtaken.aggregator].recent_failures += 1;
         }
         Some(rivals)
     }
 
-    /// A grant has failed. Gives all its worker's grants, which the caller must withdraw and fence.
+    /// A grant has failed. Gives all its aggregator's grants, which the caller must withdraw and fence.
     pub fn failed(&mut self, epoch: Epoch, now: Duration) -> Vec<Grant> {
         let Some(&Grant { aggregator, .. }) = self.running.get(&epoch) else { return Vec::new() };
-        self.distrust(aggregator, now);
+        self.back_off(aggregator, now);
         self.revoke_all(|grant| grant.aggregator == aggregator)
     }
 
-    /// A grant has failed because its worker could not reach `node`. Gives only that grant, which
+    /// A grant has failed because its aggregator could not reach `node`. Gives only that grant, which
     /// the caller must withdraw and fence.
     pub fn could_not_reach(&mut self, epoch: Epoch, node: NodeId, now: Duration) -> Vec<Grant> {
         match self.running.get(&epoch) {
@@ -303,11 +314,11 @@ impl Schedule {
         }
     }
 
-    /// Rests a worker, and then has it prove itself on one task.
-    pub fn distrust(&mut self, aggregator: usize, now: Duration) {
+    /// Gives an aggregator no task for a while, and then one at a time until it has finished one.
+    pub fn back_off(&mut self, aggregator: usize, now: Duration) {
         let aggregator = &mut self.aggregators[aggregator];
-        aggregator.rests_until = now + rest_after(aggregator.strikes);
-        aggregator.strikes += 1;
+        aggregator.rests_until = now + rest_after(aggregator.recent_failures);
+        aggregator.recent_failures += 1;
     }
 
     fn revoke_all(&mut self, which: impl Fn(&Grant) -> bool) -> Vec<Grant> {
@@ -320,97 +331,10 @@ impl Schedule {
         let task = &mut self.tasks[grant.task];
         task.fencing -= 1;
         if !task.done && task.running == 0 && task.fencing == 0 {
-            self.orphans.push_back(grant.task);
+            self.to_grant_again.push_back(grant.task);
         }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const fn at(milliseconds: u64) -> Duration {
-        Duration::from_millis(milliseconds)
-    }
-
-    fn grants(schedule: &mut Schedule, now: Duration) -> Vec<(usize, usize, u32)> {
-        std::iter::from_fn(|| schedule.grant(now))
-            .map(|g| (g.aggregator, g.task, g.epoch.0))
-            .collect()
-    }
-
-    #[test]
-    fn an_idle_worker_takes_the_tail_of_a_slow_one() {
-        let mut schedule = Schedule::new(&[1; 4], vec![vec![0, 1, 2], vec![3]], 1, Epoch(0));
-        assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 3, 2)]);
-        schedule.finished(Epoch(2), at(10));
-        assert_eq!(grants(&mut schedule, at(10)), [(1, 2, 3)]);
-    }
-
-    #[test]
-    fn pinned_tasks_are_taken_only_from_a_worker_that_has_lost_a_race() {
-        let mut schedule = Schedule::new(&[1; 3], vec![vec![], vec![2]], 1, Epoch(0));
-        [0, 1].into_iter().for_each(|task| schedule.pin(task, 0));
-        assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 2, 2)]);
-        schedule.finished(Epoch(2), at(100));
-        assert_eq!(grants(&mut schedule, at(100)), []);
-        assert_eq!(grants(&mut schedule, at(1399)), []);
-        assert_eq!(grants(&mut schedule, at(1400)), [(1, 0, 3)]);
-        schedule.finished(Epoch(3), at(1500));
-        schedule.distrust(0, at(1500));
-        assert_eq!(grants(&mut schedule, at(1500)), [(1, 1, 4)]);
-    }
-
-    #[test]
-    fn a_failed_task_waits_for_its_fence_and_its_late_result_is_ignored() {
-        let mut schedule = Schedule::new(&[1], vec![vec![0], vec![]], 1, Epoch(0));
-        assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1)]);
-        let revoked = schedule.failed(Epoch(1), at(10));
-        assert_eq!(grants(&mut schedule, at(10)), []);
-        schedule.fenced(revoked[0]);
-        assert_eq!(grants(&mut schedule, at(20)), [(1, 0, 2)]);
-        assert_eq!(schedule.finished(Epoch(1), at(30)), None);
-        assert_eq!(schedule.finished(Epoch(2), at(30)), Some(vec![]));
-        assert!(schedule.is_done());
-    }
-
-    #[test]
-    fn a_silent_node_costs_a_worker_only_the_tasks_that_need_it() {
-        let schedule = Schedule::new(&[1; 6], vec![(0..6).collect()], 2, Epoch(0));
-        let mut schedule = schedule.with_needs(|task, node| node.0 as usize == task % 2);
-        assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (0, 1, 2)]);
-        let [revoked] = schedule.could_not_reach(Epoch(1), NodeId(0), at(10))[..] else { panic!() };
-        schedule.fenced(revoked);
-        assert_eq!(grants(&mut schedule, at(10)), [(0, 3, 3)]);
-        schedule.finished(Epoch(2), at(110)).unwrap();
-        // One task tries the node again, beside a full load of others.
-        assert_eq!(grants(&mut schedule, at(110)), [(0, 0, 4), (0, 5, 5)]);
-        schedule.finished(Epoch(3), at(120));
-        schedule.finished(Epoch(5), at(120));
-        assert_eq!(grants(&mut schedule, at(120)), []);
-        schedule.finished(Epoch(4), at(130));
-        assert_eq!(grants(&mut schedule, at(130)), [(0, 2, 6), (0, 4, 7)]);
-    }
-
-    #[test]
-    fn a_worker_that_has_not_failed_to_reach_a_node_is_preferred() {
-        let mut schedule = Schedule::new(&[1; 2], vec![vec![0], vec![1]], 2, Epoch(0));
-        grants(&mut schedule, at(0));
-        let revoked = schedule.could_not_reach(Epoch(1), NodeId(0), at(10));
-        schedule.fenced(revoked[0]);
-        assert_eq!(grants(&mut schedule, at(500)), [(1, 0, 3)]);
-    }
-
-    #[test]
-    fn a_crawling_worker_is_raced_and_then_fenced() {
-        let mut schedule = Schedule::new(&[1; 2], vec![vec![0], vec![1]], 1, Epoch(0));
-        grants(&mut schedule, at(0));
-        schedule.finished(Epoch(2), at(100));
-        assert_eq!(grants(&mut schedule, at(100)), []);
-        assert_eq!(schedule.next_wake(at(100)), Some(at(350)));
-        assert_eq!(grants(&mut schedule, at(350)), [(1, 0, 3)]);
-        let rivals = schedule.finished(Epoch(3), at(450)).unwrap();
-        assert_eq!(rivals[0].epoch, Epoch(1));
-        assert!(schedule.is_done());
-    }
-}
+mod tests;

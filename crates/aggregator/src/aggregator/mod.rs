@@ -1,0 +1,166 @@
+//! Answering a coordinator: admitting its tasks, running them, and preempting them.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use sheaf_core::image::{LostParts, Segment};
+use sheaf_core::message::aggregator::{AggregatorError, Done, Introduce, RunTask, Task};
+use sheaf_core::message::watch::{Activity, ProbeAggregator};
+use sheaf_core::{NodeId, Traffic};
+use sheaf_net::{Incoming, Link, Permit, Step};
+use sheaf_store::{SegmentReader, SegmentWriter};
+
+use crate::local::HomeNode;
+use crate::meter::{ByteCounter, Meter};
+use crate::nodes::Nodes;
+use crate::resources::Resources;
+use crate::stall::TaskGuard;
+use crate::walker::Walker;
+use crate::{load, save};
+
+/// Each coordinator's link, and the nodes of its run.
+type Runs = Vec<(Link, Arc<Nodes>)>;
+
+/// Its clones share their memory and their runs.
+#[derive(Clone)]
+pub struct Aggregator {
+    resources: Arc<Resources>,
+    home: HomeNode,
+    runs: Arc<Mutex<Runs>>,
+    meter: Meter,
+}
+
+pub fn not_introduced() -> AggregatorError {
+    AggregatorError::Node("the run was not introduced".into())
+}
+
+impl Aggregator {
+    pub fn new(resources: Resources, home: HomeNode, meter: Meter) -> Self {
+        Self { resources: Arc::new(resources), home, runs: Arc::default(), meter }
+    }
+
+    /// This aggregator with the servers that the cluster file has now. Running tasks keep the old ones.
+    pub async fn up_to_date(self: Arc<Self>) -> Arc<Self> {
+        match self.resources.with_new_servers().await {
+            Some(resources) => Arc::new(Self { resources: resources.into(), ..Self::clone(&self) }),
+            None => self,
+        }
+    }
+
+    /// Remembers a run's nodes until its coordinator's link closes.
+    pub async fn introduce(self: Arc<Self>, Incoming { request, link, .. }: Incoming<Introduce>) {
+        let Resources { host, cluster, .. } = &*self.resources;
+        let nodes = Nodes::new(host, cluster, &request.0, &self.home);
+        let mut runs = self.runs.lock();
+        if runs.iter().any(|(known, _)| *known == link) {
+            return;
+        }
+        runs.push((link.clone(), Arc::new(nodes)));
+        let all = self.runs.clone();
+        let forget = async move {
+            link.closed().await;
+            all.lock().retain(|(known, _)| *known != link);
+        };
+        host.spawn(forget.boxed());
+    }
+
+    pub async fn on_run_task(
+        self: Arc<Self>,
+        Incoming { request, link, .. }: Incoming<RunTask>,
+    ) -> Result<Done, AggregatorError> {
+        let (nodes, metered) = (self.nodes_of(&link)?, self.meter.begin(&request));
+        let done = self.run_task(&request, &nodes, metered.counter()).await;
+        self.resources.host.step(Step::TaskDone).await;
+        metered.end(done.is_ok());
+        let (attempt, epoch) = (request.attempt, request.epoch.0);
+        done.inspect_err(|reason| {
+            tracing::warn!(event = "task_error", %attempt, epoch, %reason, "a task failed")
+        })
+    }
+
+    async fn run_task(
+        &self,
+        request: &RunTask,
+        nodes: &Arc<Nodes>,
+        counter: ByteCounter,
+    ) -> Result<Done, AggregatorError> {
+        let holders = nodes.holders(&request.task);
+        let _admitted = self.admit(nodes, &holders).await?;
+        let task = async {
+            let walker =
+                |cell| Walker::new(&self.resources, request, cell, nodes, holders, counter.clone());
+            match &*request.task {
+                Task::Save(cell) => save::save(walker(cell), request).await,
+                Task::Load(cell) => load::load(walker(cell)).await,
+                Task::Check(cell) => save::check(walker(cell)).await,
+                Task::Rebuild(segment, lost) => self.rebuild(request, segment, lost, counter).await,
+            }
+        };
+        let Resources { host, cluster, .. } = &*self.resources;
+        let others_wait = || self.others_need_memory(nodes);
+        let preempted = nodes.stalls.until_preempted(host, cluster, others_wait);
+        tokio::select! {
+            biased;
+            suspects = preempted => {
+                suspects.into_iter().for_each(|node| nodes.disconnect(node));
+                Err(AggregatorError::Preempted)
+            }
+            done = task => done.inspect(|_| nodes.stalls.task_succeeded()),
+        }
+    }
+
+    /// Waits until none of a task's `holders` is suspect, and there is memory for the task.
+    async fn admit<'a>(
+        &self,
+        nodes: &'a Nodes,
+        holders: &[NodeId],
+    ) -> Result<(TaskGuard<'a>, Permit), AggregatorError> {
+        loop {
+            nodes.ping_suspects(holders).await?;
+            let admitted =
+                (nodes.stalls.count_task(), self.resources.memory.tasks.reserve(1).await);
+            if nodes.stalls.suspects_among(holders).is_empty() {
+                return Ok(admitted);
+            }
+        }
+    }
+
+    /// Whether memory has run out, and a run other than that of `nodes` wants some.
+    fn others_need_memory(&self, nodes: &Arc<Nodes>) -> bool {
+        let is_waiting =
+            |other: &Arc<Nodes>| !Arc::ptr_eq(other, nodes) && other.stalls.wants_memory();
+        self.resources.memory.is_exhausted()
+            && self.runs.lock().iter().any(|(_, other)| is_waiting(other))
+    }
+
+    /// The nodes of the run whose coordinator is at the other end of `link`.
+    fn nodes_of(&self, link: &Link) -> Result<Arc<Nodes>, AggregatorError> {
+        let runs = self.runs.lock();
+        let nodes = runs.iter().find(|(known, _)| known == link).map(|(_, nodes)| nodes.clone());
+        nodes.ok_or_else(not_introduced)
+    }
+
+    async fn rebuild(
+        &self,
+        request: &RunTask,
+        segment: &Arc<Segment>,
+        lost: &LostParts,
+        counter: ByteCounter,
+    ) -> Result<Done, AggregatorError> {
+        let (reader, writer) =
+            (self.resources.server_reader(request), self.resources.server_writer(request, 0));
+        let room = &self.resources.memory.windows;
+        let rebuilt = sheaf_store::rebuild_segment(segment, lost, &reader, &writer, room).await?;
+        counter.count(segment.bytes);
+        let traffic = Traffic { exchange: 0, storage: reader.traffic() + writer.traffic() };
+        Ok(Done { segments: vec![rebuilt], bytes: 0, traffic })
+    }
+
+    pub async fn probe(self: Arc<Self>, _: Incoming<ProbeAggregator>) -> Activity {
+        self.meter.activity()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,183 @@
+//! An aggregator on a virtual clock, with no server up. Each test says how the nodes behave.
+
+use std::future::pending;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use sheaf_core::extents::Extents;
+use sheaf_core::message::aggregator::Cell;
+use sheaf_core::message::job::{List, ListVersion, Listed, Listing, Node, Pull, Stale};
+use sheaf_core::message::watch::TaskKind;
+use sheaf_core::plan::NodeSet;
+use sheaf_core::testing::cluster;
+use sheaf_core::{AggregatorId, AttemptId, ByteRange, Call, Epoch, Rank, RunId, Status};
+use sheaf_net::testing::TestMachine;
+use sheaf_net::{Address, Answer, Host, Peer, Router};
+
+use super::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
+const CELL: ByteRange = ByteRange::new(0, 100);
+
+/// How a node's leader behaves.
+#[derive(Clone, Copy)]
+enum Leader {
+    /// Its one rank has this range. It sends one byte too few when it is pulled from.
+    Lists(u64, u64),
+    Paused,
+    HasLeftTheCall,
+    Dead,
+}
+
+impl Leader {
+    async fn list(self: Arc<Self>, incoming: Incoming<List>) -> Result<Listed, Stale> {
+        let (start, end) = match *self {
+            Self::Lists(start, end) => (start, end),
+            Self::Paused => pending().await,
+            Self::HasLeftTheCall | Self::Dead => return Err(Stale),
+        };
+        if incoming.request.known.is_some() {
+            return Ok(Listed::Unchanged);
+        }
+        let mut extents = Extents::default();
+        extents.push(ByteRange::new(start, end));
+        let listing = Listing { until: CELL.end, ranks: vec![(Rank(start as u32), extents)] };
+        Ok(Listed::Changed(ListVersion(1), listing))
+    }
+
+    async fn pull(self: Arc<Self>, _: Incoming<Pull>) -> Answer<Result<(), Stale>> {
+        let Self::Lists(start, end) = *self else { return Err(Stale).into() };
+        Answer {
+            reply: Ok(()),
+            permit: None,
+            bulk: vec![Bytes::from(vec![0; (end - start - 1) as usize])],
+        }
+    }
+}
+
+fn start_aggregator() -> Host {
+    let host = Host::new(TestMachine::new(1));
+    let own = host.clone();
+    tokio::spawn(async move { crate::run(&own, Arc::new(cluster(3, 1)), AggregatorId(0)).await });
+    host
+}
+
+/// A coordinator's link to the aggregator.
+struct Run {
+    id: RunId,
+    link: Link,
+    nodes: NodeSet,
+    _peer: Peer,
+}
+
+impl Run {
+    async fn connect(host: &Host) -> Self {
+        tokio::task::yield_now().await;
+        let peer = Peer::new(host, "n0:1", MINUTE);
+        let (id, link) = (RunId(host.random()), peer.link().await.unwrap());
+        Self { id, link, nodes: NodeSet::default(), _peer: peer }
+    }
+
+    async fn on(host: &Host, leaders: &[Leader]) -> Self {
+        let (mut run, mut nodes) = (Self::connect(host).await, Vec::new());
+        for (index, leader) in (0..).zip(leaders) {
+            let (name, address) = (format!("node{index}"), format!("n{index}-{}:1", run.id));
+            if !matches!(leader, Leader::Dead) {
+                let listener = host.listen(&Address::Network(address.clone())).unwrap();
+                let router = Router::new(Arc::new(*leader)).on(Leader::list).on(Leader::pull);
+                let (service, host) = (router.build(), host.clone());
+                tokio::spawn(
+                    async move { sheaf_net::serve(&host, listener, service, MINUTE).await },
+                );
+            }
+            nodes.push(Node { name, address });
+            run.nodes.merge(&NodeSet::of(NodeId(index)));
+        }
+        run.link.call(&Introduce(nodes)).await.unwrap();
+        run
+    }
+
+    async fn task(&self, call: u64, kind: fn(Cell) -> Task) -> Result<Done, AggregatorError> {
+        let cell = Cell { range: CELL, nodes: self.nodes.clone(), image: Default::default() };
+        let request = RunTask {
+            attempt: AttemptId { run: self.id, call: Call(call) },
+            epoch: Epoch(1),
+            avoid: Default::default(),
+            parity: 1,
+            may_narrow: false,
+            format: Default::default(),
+            task: Arc::new(kind(cell)),
+            goal: CELL.len(),
+        };
+        self.link.call(&request).await.unwrap()
+    }
+
+    /// As many tasks as the aggregator has memory for.
+    async fn fill_memory(&self) -> Vec<Result<Done, AggregatorError>> {
+        join_all((0..6).map(|_| self.task(1, Task::Check))).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_of_a_run_that_was_not_introduced_is_refused() {
+    let run = Run::connect(&start_aggregator()).await;
+    assert_eq!(run.task(1, Task::Check).await.unwrap_err(), not_introduced());
+}
+
+#[tokio::test(start_paused = true)]
+async fn pieces_of_two_nodes_that_overlap_make_the_call_invalid() {
+    let run = Run::on(&start_aggregator(), &[Leader::Lists(0, 51), Leader::Lists(50, 100)]).await;
+    let error = run.task(1, Task::Check).await.unwrap_err();
+    assert_eq!(error.into_sheaf_error().status, Status::Invalid);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lists_that_have_not_changed_are_sent_only_once() {
+    let run = Run::on(&start_aggregator(), &[Leader::Lists(0, 50), Leader::Lists(50, 100)]).await;
+    assert!(run.task(1, Task::Check).await.unwrap().traffic.exchange > 0);
+    assert_eq!(run.task(2, Task::Check).await.unwrap().traffic.exchange, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_node_whose_link_fails_is_reported_as_unreachable() {
+    let host = start_aggregator();
+    let run = Run::on(&host, &[Leader::Lists(0, 50), Leader::Dead]).await;
+    assert!(matches!(
+        run.task(1, Task::Check).await,
+        Err(AggregatorError::Unreachable(NodeId(1), _))
+    ));
+    let run = Run::on(&host, &[Leader::HasLeftTheCall]).await;
+    assert!(matches!(run.task(1, Task::Check).await, Err(AggregatorError::Node(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_sends_too_few_bytes_fails_the_save() {
+    let run = Run::on(&start_aggregator(), &[Leader::Lists(0, 50), Leader::Lists(50, 100)]).await;
+    let error = run.task(1, Task::Save).await.unwrap_err();
+    assert!(
+        [0, 1].map(|node| crate::nodes::wrong_length(NodeId(node))).contains(&error),
+        "{error}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_job_gives_its_memory_up_to_another_job() {
+    let host = start_aggregator();
+    let paused = Run::on(&host, &[Leader::Paused]).await;
+    let other = Run::on(&host, &[Leader::Lists(0, 100)]).await;
+    let later = host.sleep(Duration::from_millis(1)).then(|()| other.task(1, Task::Check));
+    let (preempted, done) = tokio::join!(paused.fill_memory(), later);
+    assert!(preempted.iter().all(|result| matches!(result, Err(AggregatorError::Preempted))));
+    assert!(done.is_ok() && host.now() < Duration::from_secs(1), "{:?}", host.now());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_job_that_is_alone_keeps_its_tasks_until_they_are_withdrawn() {
+    let host = start_aggregator();
+    let paused = Run::on(&host, &[Leader::Paused]).await;
+    assert!(host.timeout(MINUTE, paused.fill_memory()).await.is_none());
+    host.sleep(Duration::from_secs(1)).await;
+    let totals = paused.link.call(&ProbeAggregator).await.unwrap().totals[TaskKind::Save as usize];
+    assert_eq!((totals.running, totals.withdrawn, totals.failed), (0, 6, 0));
+}

@@ -1,0 +1,70 @@
+//! What every attempt of a process shares.
+
+use std::sync::Arc;
+
+use sheaf_catalog::Ledger;
+use sheaf_core::{Cluster, ServerId, timeouts};
+use sheaf_net::Host;
+use sheaf_store::{Folder, Reader, SegmentReader, Servers};
+
+use crate::reclaim::ReclaimBacklog;
+use crate::replicas::ServerReplicas;
+
+/// One process's ways to reach the cluster. Nothing is dialled until it is needed.
+#[derive(Clone)]
+pub struct Context {
+    /// The machine.
+    pub host: Host,
+    /// The cluster file, perhaps with aggregators that it does not list.
+    pub cluster: Arc<Cluster>,
+    /// The catalog, whose answers are checked against the servers.
+    pub ledger: Ledger,
+    /// The storage servers. There are none if there is a folder.
+    pub servers: Arc<Servers>,
+    /// The shared folder, if checkpoints are kept in one.
+    pub folder: Option<Folder>,
+    /// What this process has yet to reclaim in that folder.
+    pub backlog: ReclaimBacklog,
+}
+
+impl Context {
+    /// The cluster, as seen from `host`.
+    pub fn new(host: &Host, cluster: Arc<Cluster>, ledger: Ledger) -> Self {
+        let count = cluster.servers.len().max(1);
+        let servers = Servers::new(host, &cluster, host.random() as usize % count, count);
+        let replicas = Arc::new(ServerReplicas(servers.clone()));
+        let ledger = ledger.replicated_to(replicas, timeouts::replication(&cluster));
+        let (folder, backlog) = (Folder::of(host, cluster.stripe), ReclaimBacklog::default());
+        Self { host: host.clone(), cluster, ledger, servers, folder, backlog }
+    }
+
+    /// This context with the cluster file as it is now, if that has changed.
+    pub(crate) async fn renewed(&self) -> Option<Self> {
+        let is_new = |latest: &Arc<Cluster>| **latest != *self.servers.cluster();
+        let latest = self.host.latest_cluster().await.filter(is_new)?;
+        Some(Self::new(&self.host, latest, self.ledger.clone()))
+    }
+
+    /// This context with the aggregators that `add` finds, if the cluster file lists none.
+    pub(crate) fn or_with_aggregators(self, add: impl FnOnce(&Cluster) -> Cluster) -> Self {
+        match self.servers.cluster() {
+            file if file.aggregators.is_empty() => Self { cluster: Arc::new(add(file)), ..self },
+            _ => self,
+        }
+    }
+
+    pub(crate) fn is_retired(&self, server: ServerId) -> bool {
+        self.cluster.server(server).is_some_and(|server| server.retired)
+    }
+
+    pub(crate) fn reader(&self) -> Arc<dyn SegmentReader> {
+        match &self.folder {
+            Some(folder) => folder.reader(),
+            None => Arc::new(self.server_reader()),
+        }
+    }
+
+    pub(crate) fn server_reader(&self) -> Reader {
+        Reader::new(&self.servers, Default::default())
+    }
+}

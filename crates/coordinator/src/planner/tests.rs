@@ -1,0 +1,150 @@
+//! Which tasks the planner chooses for a job whose nodes take turns in the file.
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use sheaf_core::message::aggregator::Done;
+use sheaf_core::testing::{cluster, segment};
+use sheaf_core::{AttemptId, NodeId};
+
+use super::*;
+use crate::tree::Proxy;
+
+const MIB: u64 = 1 << 20;
+
+/// A job whose `nodes` hold the first `bytes` of the file in turn, a `piece` at a time.
+#[derive(Clone, Copy)]
+struct Job {
+    nodes: u64,
+    bytes: u64,
+    piece: u64,
+}
+
+const LARGE: Job = Job { nodes: 4, bytes: 256 * MIB, piece: MIB };
+
+impl JobTree for Job {
+    fn census(&self, cells: Vec<ByteRange>) -> BoxFuture<'_, Census> {
+        let mut census = Census::default();
+        for node in 0..self.nodes {
+            let pieces = (node..self.bytes / self.piece).step_by(self.nodes as usize);
+            let pieces = pieces.map(|number| ByteRange::at(number * self.piece, self.piece));
+            census.merge(Census::of(NodeId(node as u32), [pieces].into_iter(), &cells, MIB));
+        }
+        std::future::ready(census).boxed()
+    }
+
+    fn ping(&self) -> BoxFuture<'_, ()> {
+        unreachable!("the planner only counts")
+    }
+
+    fn renewers(&self, _: AttemptId) -> Vec<Proxy<'_>> {
+        unreachable!("the planner only counts")
+    }
+}
+
+impl Job {
+    fn plan<T>(&self, domains: Domains, plan: impl AsyncFnOnce(Planner<'_>, Sketch) -> T) -> T {
+        let sketch = Sketch::of([ByteRange::new(0, self.bytes)].into_iter(), self.bytes, MIB, 0);
+        let planner = Planner { cluster: &cluster(10, 4), tree: self, domains };
+        plan(planner, sketch).now_or_never().unwrap()
+    }
+
+    fn save(
+        &self,
+        domains: Domains,
+        size: u64,
+        old: Manifest,
+        checked: Option<Fingerprint>,
+    ) -> SavePlan {
+        self.plan(domains, async |planner, sketch| planner.save(sketch, size, old, checked).await)
+    }
+
+    fn first_save(&self, domains: Domains) -> SavePlan {
+        self.save(domains, self.bytes, Manifest::default(), None)
+    }
+
+    fn load(&self, image: Manifest) -> Vec<PlannedTask> {
+        self.plan(Domains::Local, async |planner, sketch| {
+            planner.load(sketch, self.bytes, image).await
+        })
+    }
+}
+
+/// Whether `tasks` gather. It is an error if only some do.
+fn gathers(tasks: &[PlannedTask]) -> bool {
+    let mut moving = tasks.iter().filter(|it| !matches!(*it.task, Task::Check(_)));
+    let first = moving.next().unwrap().owner.is_some();
+    assert!(moving.all(|task| task.owner.is_some() == first));
+    first
+}
+
+fn checks(plan: &SavePlan) -> usize {
+    plan.tasks.iter().filter(|it| matches!(*it.task, Task::Check(_))).count()
+}
+
+/// The image that the tasks of `plan` would write, with one segment each.
+fn image(plan: &SavePlan) -> Manifest {
+    let slices = |(serial, task): (u32, &PlannedTask)| {
+        let cell = task.cell()?;
+        let segments = vec![segment(serial, cell.range, task.stats.bytes)];
+        Some(cell.slices(Done { segments, ..Done::default() }))
+    };
+    Manifest { layers: vec![(0..).zip(&plan.tasks).filter_map(slices).flatten().collect()] }
+}
+
+#[test]
+fn a_large_save_that_covers_the_file_is_gathered_and_needs_no_checks() {
+    let plan = LARGE.first_save(Domains::Local);
+    assert_eq!((gathers(&plan.tasks), checks(&plan)), (true, 0));
+    assert_eq!(plan.tasks.iter().map(|task| task.stats.bytes).sum::<u64>(), LARGE.bytes);
+}
+
+#[test]
+fn a_small_save_is_exchanged_unless_the_user_asks_for_gathering() {
+    let small = Job { bytes: 8 * MIB, ..LARGE };
+    assert!(!gathers(&small.first_save(Domains::Local).tasks));
+    assert!(gathers(&small.first_save(Domains::Gather).tasks));
+    assert!(!gathers(&LARGE.first_save(Domains::Exchange).tasks));
+}
+
+#[test]
+fn tiny_pieces_are_never_gathered() {
+    assert!(!gathers(&Job { bytes: MIB, piece: 128, ..LARGE }.first_save(Domains::Gather).tasks));
+}
+
+#[test]
+fn a_gathered_save_with_holes_is_checked_for_overlaps_the_first_time_only() {
+    let save = |checked| LARGE.save(Domains::Local, 2 * LARGE.bytes, Manifest::default(), checked);
+    let first = save(None);
+    assert!(gathers(&first.tasks) && checks(&first) > 0);
+    assert_eq!(checks(&save(first.fingerprint)), 0);
+}
+
+#[test]
+fn a_save_that_inherits_is_exchanged_unless_it_hides_all_that_it_inherits() {
+    let size = 2 * LARGE.bytes;
+    let old = image(&LARGE.save(Domains::Local, size, Manifest::default(), None));
+    let fewer_bytes = Job { bytes: LARGE.bytes / 2, ..LARGE };
+    assert!(!gathers(&fewer_bytes.save(Domains::Local, size, old.clone(), None).tasks));
+    let same_bytes = LARGE.save(Domains::Local, size, old, None);
+    assert!(gathers(&same_bytes.tasks) && same_bytes.old.layers.is_empty());
+}
+
+#[test]
+fn only_a_restart_on_the_same_grid_reads_node_by_node() {
+    let image = image(&LARGE.first_save(Domains::Local));
+    assert!(gathers(&LARGE.load(image.clone())));
+    assert!(!gathers(&Job { nodes: 8, ..LARGE }.load(image)));
+}
+
+#[test]
+fn a_flat_save_copies_what_it_inherits_and_no_two_tasks_share_a_stripe() {
+    let (old, stripe) = (image(&LARGE.first_save(Domains::Exchange)), 3 * MIB);
+    let update = Job { bytes: 16 * MIB, ..LARGE };
+    let plan = update.plan(Domains::Contiguous, async |planner, sketch| {
+        planner.save_flat(sketch, LARGE.bytes, old, stripe).await
+    });
+    let ranges: Vec<_> = plan.tasks.iter().filter_map(|task| Some(task.cell()?.range)).collect();
+    assert_eq!(ranges.iter().map(|range| range.len()).sum::<u64>(), LARGE.bytes);
+    assert!(ranges.len() > 1 && ranges.iter().all(|range| range.start % stripe == 0));
+    assert!(plan.old.layers.is_empty());
+}

@@ -1,0 +1,24 @@
+//! Fixtures for this crate's tests.
+
+use std::sync::Arc;
+
+use sheaf_catalog::{Ledger, MemoryCatalog};
+use sheaf_core::Cluster;
+use sheaf_net::Host;
+use sheaf_net::testing::TestMachine;
+use sheaf_store::Servers;
+
+use crate::context::Context;
+
+/// A process on tokio's paused clock. Its catalog is in memory, and no server has to copy it.
+pub fn context(cluster: Cluster) -> Context {
+    let (host, cluster) = (Host::new(TestMachine::new(1)), Arc::new(cluster));
+    Context {
+        ledger: Ledger::new(&host, Arc::new(MemoryCatalog::default())),
+        servers: Servers::new(&host, &cluster, 0, 1),
+        folder: None,
+        backlog: Default::default(),
+        host,
+        cluster,
+    }
+}

@@ -1,0 +1,84 @@
+use super::*;
+
+const fn at(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+fn grants(schedule: &mut Schedule, now: Duration) -> Vec<(usize, usize, u32)> {
+    std::iter::from_fn(|| schedule.grant(now)).map(|g| (g.aggregator, g.task, g.epoch.0)).collect()
+}
+
+#[test]
+fn an_idle_aggregator_takes_the_tail_of_a_slow_one() {
+    let mut schedule = Schedule::new(&[1; 4], vec![vec![0, 1, 2], vec![3]], 1, Epoch(0));
+    assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 3, 2)]);
+    schedule.finished(Epoch(2), at(10));
+    assert_eq!(grants(&mut schedule, at(10)), [(1, 2, 3)]);
+}
+
+#[test]
+fn pinned_tasks_are_taken_only_from_an_aggregator_that_has_lost_a_race() {
+    let mut schedule = Schedule::new(&[1; 3], vec![vec![], vec![2]], 1, Epoch(0));
+    [0, 1].into_iter().for_each(|task| schedule.pin(task, 0));
+    assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (1, 2, 2)]);
+    schedule.finished(Epoch(2), at(100));
+    assert_eq!(grants(&mut schedule, at(100)), []);
+    assert_eq!(grants(&mut schedule, at(1399)), []);
+    assert_eq!(grants(&mut schedule, at(1400)), [(1, 0, 3)]);
+    schedule.finished(Epoch(3), at(1500));
+    schedule.back_off(0, at(1500));
+    assert_eq!(grants(&mut schedule, at(1500)), [(1, 1, 4)]);
+}
+
+#[test]
+fn a_failed_task_waits_for_its_fence_and_its_late_result_is_ignored() {
+    let mut schedule = Schedule::new(&[1], vec![vec![0], vec![]], 1, Epoch(0));
+    assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1)]);
+    let revoked = schedule.failed(Epoch(1), at(10));
+    assert_eq!(grants(&mut schedule, at(10)), []);
+    schedule.fenced(revoked[0]);
+    assert_eq!(grants(&mut schedule, at(20)), [(1, 0, 2)]);
+    assert_eq!(schedule.finished(Epoch(1), at(30)), None);
+    assert_eq!(schedule.finished(Epoch(2), at(30)), Some(vec![]));
+    assert!(schedule.is_done());
+}
+
+#[test]
+fn a_silent_node_costs_an_aggregator_only_the_tasks_that_need_it() {
+    let schedule = Schedule::new(&[1; 6], vec![(0..6).collect()], 2, Epoch(0));
+    let mut schedule = schedule.with_needs(|task, node| node.0 as usize == task % 2);
+    assert_eq!(grants(&mut schedule, at(0)), [(0, 0, 1), (0, 1, 2)]);
+    let [revoked] = schedule.could_not_reach(Epoch(1), NodeId(0), at(10))[..] else { panic!() };
+    schedule.fenced(revoked);
+    assert_eq!(grants(&mut schedule, at(10)), [(0, 3, 3)]);
+    schedule.finished(Epoch(2), at(110)).unwrap();
+    // One task tries the node again, beside a full load of others.
+    assert_eq!(grants(&mut schedule, at(110)), [(0, 0, 4), (0, 5, 5)]);
+    schedule.finished(Epoch(3), at(120));
+    schedule.finished(Epoch(5), at(120));
+    assert_eq!(grants(&mut schedule, at(120)), []);
+    schedule.finished(Epoch(4), at(130));
+    assert_eq!(grants(&mut schedule, at(130)), [(0, 2, 6), (0, 4, 7)]);
+}
+
+#[test]
+fn an_aggregator_that_has_not_failed_to_reach_a_node_is_preferred() {
+    let mut schedule = Schedule::new(&[1; 2], vec![vec![0], vec![1]], 2, Epoch(0));
+    grants(&mut schedule, at(0));
+    let revoked = schedule.could_not_reach(Epoch(1), NodeId(0), at(10));
+    schedule.fenced(revoked[0]);
+    assert_eq!(grants(&mut schedule, at(500)), [(1, 0, 3)]);
+}
+
+#[test]
+fn a_slow_aggregator_is_raced_and_then_fenced() {
+    let mut schedule = Schedule::new(&[1; 2], vec![vec![0], vec![1]], 1, Epoch(0));
+    grants(&mut schedule, at(0));
+    schedule.finished(Epoch(2), at(100));
+    assert_eq!(grants(&mut schedule, at(100)), []);
+    assert_eq!(schedule.next_wake(at(100)), Some(at(350)));
+    assert_eq!(grants(&mut schedule, at(350)), [(1, 0, 3)]);
+    let rivals = schedule.finished(Epoch(3), at(450)).unwrap();
+    assert_eq!(rivals[0].epoch, Epoch(1));
+    assert!(schedule.is_done());
+}
