@@ -4,9 +4,10 @@
 //! race it with checkpoint 3, and inherits nothing. A save is one object, mirrored on two servers.
 //!
 //! What ships is used wherever it is free of I/O: the [`Ledger`](sheaf_catalog::Ledger) with its
-//! records and its swaps, the [`Schedule`](sheaf_core::plan::Schedule) and the
-//! [`Reclaimer`](sheaf_core::reclaim::Reclaimer). The servers and the steps of the coordinator are
-//! abstractions, and have to be kept true to the code by hand.
+//! records and its swaps, the [`Schedule`](sheaf_core::plan::Schedule),
+//! [`MakeDurable`](sheaf_core::durable::MakeDurable) and the
+//! [`Reclaimer`](sheaf_core::reclaim::Reclaimer). The servers, and the code that carries out those
+//! state machines' actions, are abstractions that have to be kept true to the product by hand.
 //!
 //! [`tree`] is a separate model, of how ranks and node leaders agree on the outcome of a call.
 
@@ -51,7 +52,7 @@ pub struct Faults {
     /// A swap gets no answer, and lands at any later time or never.
     pub strays: u8,
     /// A rank loses touch with its coordinator, which carries on.
-    pub doubts: u8,
+    pub give_ups: u8,
 }
 
 /// A deliberate mistake, for which the checker must find a counterexample.

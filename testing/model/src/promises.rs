@@ -7,7 +7,7 @@ use stateright::Property;
 
 use crate::Scenario;
 use crate::job::{GrantState, Job, Remedy};
-use crate::world::{Sight, World};
+use crate::world::{Observation, World};
 
 /// All ranks of a job return the same status.
 pub const ONE_OUTCOME: &str = "one outcome";
@@ -49,7 +49,9 @@ pub fn always() -> Vec<Promise> {
             [one, other] => !(succeeded(one) && succeeded(other) && one.base == other.base),
             _ => true,
         }),
-        Promise::always(FENCED_WRITES, |_, world| world.sight != Some(Sight::FencedWriteTaken)),
+        Promise::always(FENCED_WRITES, |_, world| {
+            world.observation != Some(Observation::FencedWriteTaken)
+        }),
         Promise::always(FENCED_OBJECTS, |_, world| {
             !kept(world)
                 .iter()
@@ -93,9 +95,11 @@ fn is_revoked(world: &World, Part { object, .. }: &Part) -> bool {
 
 /// Those that `scenario` has the means for.
 pub fn sometimes(scenario: &Scenario) -> impl Iterator<Item = Promise> {
-    macro_rules! sight {
-        ($name:literal, $sight:ident) => {
-            Promise::sometimes($name, |_, world| world.sight == Some(Sight::$sight))
+    macro_rules! observation {
+        ($name:literal, $observation:ident) => {
+            Promise::sometimes($name, |_, world| {
+                world.observation == Some(Observation::$observation)
+            })
         };
     }
     let Scenario { jobs, epochs, faults, reclaims, .. } = *scenario;
@@ -124,14 +128,14 @@ pub fn sometimes(scenario: &Scenario) -> impl Iterator<Item = Promise> {
     let both = Promise::sometimes("both jobs succeed in turn", |_, world| {
         world.jobs.iter().all(succeeded)
     });
-    let doubt = Promise::sometimes("giving up beats the commit", |_, world| {
+    let gave_up = Promise::sometimes("giving up beats the commit", |_, world| {
         world.jobs[0].stage == crate::job::Stage::Over
             && world.jobs[0].told.contains(&Some(Status::PeerLost))
     });
     let possible = [
         (true, success),
-        (true, sight!("a fenced epoch is refused", FencedWriteRefused)),
-        (epochs > 1, sight!("a write gets in under an old lease", WriteUnderOldLease)),
+        (true, observation!("a fenced epoch is refused", FencedWriteRefused)),
+        (epochs > 1, observation!("a write gets in under an old lease", WriteUnderOldLease)),
         (epochs > 1, replaced),
         (epochs > 1, overtook),
         (epochs > 1 && faults.restarts + faults.wipes > 0, rebuilt),
@@ -140,11 +144,14 @@ pub fn sometimes(scenario: &Scenario) -> impl Iterator<Item = Promise> {
         (faults.wipes > 0, one_loss),
         (jobs > 1, race),
         (jobs > 1, both),
-        (faults.doubts > 0, doubt),
-        (faults.doubts > 0, sight!("a rank that gives up learns of success", DoubterSucceeded)),
-        (faults.strays > 0, sight!("a swap lands late", StrayLanded)),
-        (faults.strays > 0, sight!("a swap comes too late", StrayRefused)),
-        (reclaims, sight!("something is reclaimed", Reclaimed)),
+        (faults.give_ups > 0, gave_up),
+        (
+            faults.give_ups > 0,
+            observation!("a rank that gives up learns of success", GivingUpFoundSuccess),
+        ),
+        (faults.strays > 0, observation!("a swap lands late", StrayLanded)),
+        (faults.strays > 0, observation!("a swap comes too late", StrayRefused)),
+        (reclaims, observation!("something is reclaimed", Reclaimed)),
     ];
     possible.into_iter().filter_map(|(is_possible, property)| is_possible.then_some(property))
 }

@@ -13,7 +13,7 @@ use sheaf_core::{ObjectId, ServerId};
 
 use crate::catalog::Store;
 use crate::server::SERVERS;
-use crate::world::{Sight, World};
+use crate::world::{Observation, World};
 use crate::{Bug, Scenario};
 
 /// The process that reclaims.
@@ -109,7 +109,7 @@ impl World {
                 for (_, object) in deletion.objects.iter().filter(|(server, _)| *server == id) {
                     stored.remove(object);
                     maintenance.deleted.insert(*object);
-                    self.sight = Some(Sight::Reclaimed);
+                    self.observation = Some(Observation::Reclaimed);
                 }
                 if maintenance.server_done().is_some() {
                     maintenance.handle(Event::Deleted { failed });

@@ -6,7 +6,7 @@ use sheaf_core::{AttemptId, Epoch};
 use stateright::{Model, Property};
 
 use crate::catalog::Store;
-use crate::job::{Cluster, Job, Move, Stage};
+use crate::job::{Job, JobContext, JobStep, Stage};
 use crate::reclaimer::Maintenance;
 use crate::server::{SERVERS, Server};
 use crate::{Faults, Scenario, promises};
@@ -22,17 +22,17 @@ pub struct World {
     /// Saves, each with a server whose disk was lost only after it had confirmed its parts. That
     /// is "the one loss" that parity is there for.
     pub(crate) excused: BTreeSet<(AttemptId, usize)>,
-    /// What the last step showed. A state with a sight is looked at, but not gone on from.
-    pub(crate) sight: Option<Sight>,
+    /// What the last step showed. The properties see it, and the next step only clears it.
+    pub(crate) observation: Option<Observation>,
 }
 
 /// An event that leaves no other trace.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Sight {
+pub(crate) enum Observation {
     FencedWriteTaken,
     FencedWriteRefused,
     WriteUnderOldLease,
-    DoubterSucceeded,
+    GivingUpFoundSuccess,
     StrayLanded,
     StrayRefused,
     Reclaimed,
@@ -41,10 +41,10 @@ pub(crate) enum Sight {
 /// One step from a state to the next.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Action {
-    /// A process of this job moves.
-    Job(usize, Move),
+    /// A process of this job takes a step.
+    Job(usize, JobStep),
     /// It calls the catalog, and gets no answer.
-    Stray(usize, Move),
+    Stray(usize, JobStep),
     /// A swap that got no answer arrives.
     Land(usize),
     /// A server loses power.
@@ -53,8 +53,8 @@ pub enum Action {
     Wipe(usize),
     /// The reclaimer takes its next step.
     Reclaim,
-    /// Nothing but that the last sight is forgotten, so that states which differ only in it merge.
-    Blink,
+    /// The last observation is forgotten, so that states which differ only in it merge.
+    ClearObservation,
 }
 
 fn spend(faults: &mut u8) -> Option<()> {
@@ -65,7 +65,7 @@ fn spend(faults: &mut u8) -> Option<()> {
 impl World {
     /// A cluster in which checkpoint 1 has been saved without incident.
     fn with_a_checkpoint() -> Option<Self> {
-        use Move::{Finish, Grant, Proceed, Write};
+        use JobStep::{Finish, Grant, Proceed, Write};
         let mut world = Self::default();
         world.jobs.push(Job::new(&mut world.catalog, 1, false, 1));
         let writing = [Proceed, Grant, Write(Epoch(1)), Write(Epoch(1)), Finish(Epoch(1))];
@@ -75,15 +75,15 @@ impl World {
         world.jobs.pop().is_some_and(|job| job.told == [None].into()).then_some(world)
     }
 
-    fn make(&mut self, job: usize, step: Move, strays: bool, scenario: &Scenario) -> Option<()> {
-        let Self { catalog, servers, jobs, sight, faults, excused, .. } = self;
+    fn make(&mut self, job: usize, step: JobStep, strays: bool, scenario: &Scenario) -> Option<()> {
+        let Self { catalog, servers, jobs, observation, faults, excused, .. } = self;
         let job = &mut jobs[job];
         if strays {
             spend(&mut faults.strays)?;
-        } else if step == Move::GiveUp {
-            spend(&mut faults.doubts)?;
+        } else if step == JobStep::GiveUp {
+            spend(&mut faults.give_ups)?;
         }
-        job.make(step, &mut Cluster { scenario, catalog, servers, sight, strays })?;
+        job.make(step, &mut JobContext { scenario, catalog, servers, observation, strays })?;
         // A new round needs new confirmations.
         excused.retain(|(save, _)| *save != job.id || job.stage != Stage::Writing);
         Some(())
@@ -115,12 +115,12 @@ impl Model for Scenario {
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
-        if world.sight.is_some() {
-            return actions.push(Action::Blink);
+        if world.observation.is_some() {
+            return actions.push(Action::ClearObservation);
         }
-        let Faults { restarts, wipes, strays, doubts } = world.faults;
+        let Faults { restarts, wipes, strays, give_ups } = world.faults;
         for (index, job) in world.jobs.iter().enumerate() {
-            for step in job.moves().filter(|step| *step != Move::GiveUp || doubts > 0) {
+            for step in job.steps().filter(|step| *step != JobStep::GiveUp || give_ups > 0) {
                 actions.push(Action::Job(index, step));
                 actions.extend(
                     (strays > 0 && job.calls_catalog(step)).then_some(Action::Stray(index, step)),
@@ -140,14 +140,15 @@ impl Model for Scenario {
             Action::Stray(job, step) => world.make(job, step, true, self)?,
             Action::Land(stray) => {
                 let landed = world.catalog.land(stray);
-                world.sight = Some(if landed { Sight::StrayLanded } else { Sight::StrayRefused });
+                world.observation =
+                    Some(if landed { Observation::StrayLanded } else { Observation::StrayRefused });
             }
             Action::Restart(server) => {
                 spend(&mut world.faults.restarts).map(|()| world.servers[server].restart())?;
             }
             Action::Wipe(server) => spend(&mut world.faults.wipes).map(|()| world.wipe(server))?,
             Action::Reclaim => world.reclaim(self)?,
-            Action::Blink => world.sight = None,
+            Action::ClearObservation => world.observation = None,
         }
         Some(world)
     }

@@ -7,20 +7,20 @@ use sheaf_model::{
 use sheaf_net::InjectedBug;
 use stateright::Checker;
 
-const CALM: Faults = Faults { restarts: 0, wipes: 0, strays: 0, doubts: 0 };
+const CALM: Faults = Faults { restarts: 0, wipes: 0, strays: 0, give_ups: 0 };
 const ALONE: Scenario = Scenario { jobs: 1, epochs: 2, faults: CALM, reclaims: false, bug: None };
 
 /// Aggregators are replaced while servers restart and lose their disks.
 const STORAGE: Scenario = Scenario { faults: Faults { restarts: 1, wipes: 1, ..CALM }, ..ALONE };
 /// A rank gives up while swaps go astray.
-const DOUBT: Scenario =
-    Scenario { epochs: 1, faults: Faults { strays: 2, doubts: 1, ..CALM }, ..ALONE };
+const GIVING_UP: Scenario =
+    Scenario { epochs: 1, faults: Faults { strays: 2, give_ups: 1, ..CALM }, ..ALONE };
 /// Two jobs race, with the reclaimer at their heels.
 const RACE: Scenario = Scenario { jobs: 2, epochs: 1, reclaims: true, ..ALONE };
 /// One of each fault, and the reclaimer.
 const MEDLEY: Scenario = Scenario {
     epochs: 1,
-    faults: Faults { restarts: 1, wipes: 1, strays: 1, doubts: 1 },
+    faults: Faults { restarts: 1, wipes: 1, strays: 1, give_ups: 1 },
     reclaims: true,
     ..ALONE
 };
@@ -44,7 +44,7 @@ fn promises_hold_while_aggregators_and_servers_fail() {
 
 #[test]
 fn promises_hold_while_a_rank_gives_up_and_swaps_land_late() {
-    holds(DOUBT);
+    holds(GIVING_UP);
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn every_flaw_of_the_real_code_is_caught() {
             InjectedBug::NoFence => (STORAGE, FENCED_WRITES),
             InjectedBug::NoDataSync | InjectedBug::NoFolderSync => (STORAGE, DURABLE),
             InjectedBug::CommitBeforeSync | InjectedBug::NoRewrite => (STORAGE, DURABLE),
-            InjectedBug::RankGuesses => (DOUBT, ONE_OUTCOME),
+            InjectedBug::RankGuesses => (GIVING_UP, ONE_OUTCOME),
             // The model's catalog is never lost. The simulator's is, and catches this.
             InjectedBug::NoReplication => continue,
             // The model has no windows. The simulator catches this too.
@@ -84,7 +84,7 @@ fn careless_fencing_is_caught() {
 #[test]
 fn careless_committing_is_caught() {
     breaks(Bug::AnyBase, RACE, ONE_WINNER);
-    breaks(Bug::UnknownIsFailure, DOUBT, INVISIBLE);
+    breaks(Bug::UnknownIsFailure, GIVING_UP, INVISIBLE);
 }
 
 #[test]

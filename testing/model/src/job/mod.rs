@@ -24,12 +24,12 @@ pub use self::grants::GrantState;
 use self::grants::{A_WHILE, Aggregator, Grants, Input};
 use crate::catalog::Store;
 use crate::server::{SERVERS, Server};
-use crate::world::Sight;
+use crate::world::Observation;
 use crate::{Bug, Scenario};
 
 /// What one of a job's processes does. An epoch names the aggregator that has it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Move {
+pub enum JobStep {
     /// The coordinator makes its next request to the catalog or to a server.
     Proceed,
     /// The coordinator finds the last server's seal late, and begins to rebuild that server's part.
@@ -83,11 +83,11 @@ pub struct Job {
 }
 
 /// All that a job acts on.
-pub struct Cluster<'a> {
+pub struct JobContext<'a> {
     pub scenario: &'a Scenario,
     pub catalog: &'a mut Store,
     pub servers: &'a mut [Server; SERVERS],
-    pub sight: &'a mut Option<Sight>,
+    pub observation: &'a mut Option<Observation>,
     /// Whether the call to the catalog gets no answer.
     pub strays: bool,
 }
@@ -118,43 +118,46 @@ impl Job {
         }
     }
 
-    /// The moves that may be possible now. [`Self::make`] decides which of them are.
-    pub fn moves(&self) -> impl Iterator<Item = Move> + '_ {
+    /// The steps that may be possible now. [`Self::make`] decides which of them are.
+    pub fn steps(&self) -> impl Iterator<Item = JobStep> + '_ {
         let of_one = |(epoch, aggregator): (u32, &Aggregator)| {
             let (epoch, has_written) = (Epoch(epoch), aggregator.boots.len() == SERVERS);
             let next = match aggregator.state {
-                GrantState::Running if self.stage == Stage::Writing => Some(Move::Suspect(epoch)),
-                GrantState::Revoked => Some(Move::Record(epoch)),
-                GrantState::Recorded => Some(Move::AwaitLeases(epoch)),
+                GrantState::Running if self.stage == Stage::Writing => {
+                    Some(JobStep::Suspect(epoch))
+                }
+                GrantState::Revoked => Some(JobStep::Record(epoch)),
+                GrantState::Recorded => Some(JobStep::AwaitLeases(epoch)),
                 _ => None,
             };
-            [if has_written { Move::Finish(epoch) } else { Move::Write(epoch) }]
+            [if has_written { JobStep::Finish(epoch) } else { JobStep::Write(epoch) }]
                 .into_iter()
                 .chain(next)
         };
-        let own = [Move::Proceed, Move::Grant, Move::GiveUp];
-        let hedge = (self.stage == Stage::Sealing(SERVERS - 1)).then_some(Move::Hedge);
+        let own = [JobStep::Proceed, JobStep::Grant, JobStep::GiveUp];
+        let hedge = (self.stage == Stage::Sealing(SERVERS - 1)).then_some(JobStep::Hedge);
         own.into_iter().chain(hedge).chain((1..).zip(&self.grants.aggregators).flat_map(of_one))
     }
 
-    /// Whether a move is a call to the catalog.
-    pub fn calls_catalog(&self, step: Move) -> bool {
+    /// Whether a step is a call to the catalog.
+    pub fn calls_catalog(&self, step: JobStep) -> bool {
         let decides = matches!(self.stage, Stage::Opening | Stage::Committing | Stage::Failing(_));
-        matches!(step, Move::Record(_) | Move::GiveUp) || (step == Move::Proceed && decides)
+        matches!(step, JobStep::Record(_) | JobStep::GiveUp)
+            || (step == JobStep::Proceed && decides)
     }
 
-    /// Makes a move, if it is possible.
-    pub fn make(&mut self, step: Move, cluster: &mut Cluster<'_>) -> Option<()> {
+    /// Takes a step, if it is possible.
+    pub fn make(&mut self, step: JobStep, context: &mut JobContext<'_>) -> Option<()> {
         match step {
-            Move::Proceed => self.proceed(cluster)?,
-            Move::Hedge => self.hedge()?,
-            Move::Grant => self.grant()?,
-            Move::Write(epoch) => self.write(epoch, cluster),
-            Move::Finish(epoch) => self.finish(epoch, cluster.scenario)?,
-            Move::Suspect(epoch) => self.grants.tell(Input::Failed(epoch))?,
-            Move::Record(epoch) => self.record(epoch, cluster),
-            Move::AwaitLeases(epoch) => self.await_leases(epoch, cluster),
-            Move::GiveUp => self.give_up(cluster),
+            JobStep::Proceed => self.proceed(context)?,
+            JobStep::Hedge => self.hedge()?,
+            JobStep::Grant => self.grant()?,
+            JobStep::Write(epoch) => self.write(epoch, context),
+            JobStep::Finish(epoch) => self.finish(epoch, context.scenario)?,
+            JobStep::Suspect(epoch) => self.grants.tell(Input::Failed(epoch))?,
+            JobStep::Record(epoch) => self.record(epoch, context),
+            JobStep::AwaitLeases(epoch) => self.await_leases(epoch, context),
+            JobStep::GiveUp => self.give_up(context),
         }
         Some(())
     }
@@ -187,15 +190,15 @@ impl Job {
         self.grant()
     }
 
-    fn write(&mut self, epoch: Epoch, cluster: &mut Cluster<'_>) {
+    fn write(&mut self, epoch: Epoch, context: &mut JobContext<'_>) {
         let (object, aggregator) = (self.object(epoch), self.grants.of(epoch));
-        let server = &mut cluster.servers[aggregator.boots.len()];
-        let taken = server.write(object, cluster.catalog, cluster.scenario);
+        let server = &mut context.servers[aggregator.boots.len()];
+        let taken = server.write(object, context.catalog, context.scenario);
         aggregator.boots.extend(taken);
-        *cluster.sight = match (aggregator.state, taken) {
-            (GrantState::Fenced, Some(_)) => Some(Sight::FencedWriteTaken),
-            (GrantState::Fenced, None) => Some(Sight::FencedWriteRefused),
-            (GrantState::Recorded, Some(_)) => Some(Sight::WriteUnderOldLease),
+        *context.observation = match (aggregator.state, taken) {
+            (GrantState::Fenced, Some(_)) => Some(Observation::FencedWriteTaken),
+            (GrantState::Fenced, None) => Some(Observation::FencedWriteRefused),
+            (GrantState::Recorded, Some(_)) => Some(Observation::WriteUnderOldLease),
             _ => None,
         };
     }
@@ -241,42 +244,41 @@ impl Job {
         self.grants.end_round();
     }
 
-    fn record(&mut self, epoch: Epoch, cluster: &mut Cluster<'_>) {
+    fn record(&mut self, epoch: Epoch, context: &mut JobContext<'_>) {
         let renew =
             async |ledger: &sheaf_catalog::Ledger| ledger.renew(self.id, &[epoch].into()).await;
-        if cluster.catalog.call(cluster.strays, renew).is_some() {
+        if context.catalog.call(context.strays, renew).is_some() {
             self.grants.of(epoch).state = GrantState::Recorded;
         }
     }
 
-    fn await_leases(&mut self, epoch: Epoch, cluster: &mut Cluster<'_>) {
-        if !cluster.scenario.has(Bug::NoLeaseWait) {
-            cluster.servers.iter_mut().for_each(|server| server.expire_lease(self.object(epoch)));
+    fn await_leases(&mut self, epoch: Epoch, context: &mut JobContext<'_>) {
+        if !context.scenario.has(Bug::NoLeaseWait) {
+            context.servers.iter_mut().for_each(|server| server.expire_lease(self.object(epoch)));
         }
         self.grants.of(epoch).state = GrantState::Fenced;
         self.grants.tell(Input::Fenced(epoch));
     }
 
-    fn proceed(&mut self, cluster: &mut Cluster<'_>) -> Option<()> {
+    fn proceed(&mut self, context: &mut JobContext<'_>) -> Option<()> {
         match self.stage {
-            Stage::Opening => self.open(cluster),
+            Stage::Opening => self.open(context),
             // The late seal is answered after all, so the hedge is abandoned.
             Stage::Writing if self.may_hedge() => self.enter(Stage::Sealing(SERVERS - 1)),
             Stage::Writing if self.has_epochs_left() => return None,
             Stage::Writing => self.enter(Stage::Failing(Status::Unavailable)),
             Stage::Sealing(index) | Stage::Confirming(index) => {
-                let server = &mut cluster.servers[index];
-                let next = self.durability.as_mut()?.ask(index, server, cluster.scenario)?;
+                let server = &mut context.servers[index];
+                let next = self.durability.as_mut()?.ask(index, server, context.scenario)?;
                 self.follow(next);
             }
-            Stage::Committing => self.commit(cluster)?,
+            Stage::Committing => self.commit(context)?,
             Stage::Failing(status) => {
-                let (id, failure) = (self.id, Err(status.because("")));
-                let decide =
-                    async |ledger: &sheaf_catalog::Ledger| ledger.decide(id, failure).await;
-                cluster
+                let (id, error) = (self.id, Err(status.because("")));
+                let decide = async |ledger: &sheaf_catalog::Ledger| ledger.decide(id, error).await;
+                context
                     .catalog
-                    .call(cluster.strays, decide)
+                    .call(context.strays, decide)
                     .inspect(|outcome| self.announce(outcome));
             }
             Stage::Over => return None,
@@ -284,23 +286,23 @@ impl Job {
         Some(())
     }
 
-    fn open(&mut self, cluster: &mut Cluster<'_>) {
+    fn open(&mut self, context: &mut JobContext<'_>) {
         let (id, purpose) = (self.id, Purpose::Save(self.number));
-        let opened = cluster
+        let opened = context
             .catalog
-            .call(cluster.strays, async |ledger| ledger.open(id, &file(), purpose, A_WHILE).await);
+            .call(context.strays, async |ledger| ledger.open(id, &file(), purpose, A_WHILE).await);
         match opened {
             Some(Ok(sheaf_catalog::Opened { holds, .. })) => {
                 let inherited = holds.iter().filter(|_| self.inherits);
                 self.inherited.extend(inherited.flat_map(|base| &base.root.parts));
                 (self.base, self.stage) = (holds.last().map(|base| base.attempt), Stage::Writing);
             }
-            Some(Err(failure)) => self.stage = Stage::Failing(failure.status),
+            Some(Err(error)) => self.stage = Stage::Failing(error.status),
             None => {}
         }
     }
 
-    fn commit(&mut self, cluster: &mut Cluster<'_>) -> Option<()> {
+    fn commit(&mut self, context: &mut JobContext<'_>) -> Option<()> {
         let (id, number, name) = (self.id, self.number, file());
         let root = self.durability.as_ref()?.root()?;
         let new = KeptCheckpoint {
@@ -313,7 +315,7 @@ impl Job {
             root,
             arrays: Default::default(),
         };
-        let (base, any_base) = (self.base, cluster.scenario.has(Bug::AnyBase));
+        let (base, any_base) = (self.base, context.scenario.has(Bug::AnyBase));
         let apply = |record: &mut File, _keep| {
             // Even this bug keeps the numbers in order, since no other record would decode.
             let newest =
@@ -324,9 +326,9 @@ impl Job {
                 .map(|()| Report::default())
         };
         let commit = async |ledger: &sheaf_catalog::Ledger| ledger.commit(id, &name, apply).await;
-        match cluster.catalog.call(cluster.strays, commit) {
+        match context.catalog.call(context.strays, commit) {
             Some(outcome) => self.announce(&outcome),
-            None if cluster.scenario.has(Bug::UnknownIsFailure) => {
+            None if context.scenario.has(Bug::UnknownIsFailure) => {
                 self.announce(&Err(Status::Unavailable.because("")));
             }
             None => {}
@@ -340,20 +342,20 @@ impl Job {
     }
 
     fn tell(&mut self, outcome: &Outcome) {
-        self.told.insert(outcome.as_ref().err().map(|failure| failure.status));
+        self.told.insert(outcome.as_ref().err().map(|error| error.status));
     }
 
-    fn give_up(&mut self, cluster: &mut Cluster<'_>) {
-        if cluster.scenario.is_flawed(InjectedBug::RankGuesses) {
+    fn give_up(&mut self, context: &mut JobContext<'_>) {
+        if context.scenario.is_flawed(InjectedBug::RankGuesses) {
             return self.tell(&Err(Status::PeerLost.because("")));
         }
         let id = self.id;
-        let asked = cluster.catalog.call(cluster.strays, async |ledger| {
-            let fate = ledger.give_up(id, "").await.expect("the run is known");
-            fate.outcome(id.call).expect("every call of a lost run has an outcome")
+        let asked = context.catalog.call(context.strays, async |ledger| {
+            let outcomes = ledger.give_up(id, "").await.expect("the run is known");
+            outcomes.outcome(id.call).expect("every call of a lost run has an outcome")
         });
         if let Some(outcome) = asked {
-            *cluster.sight = outcome.is_ok().then_some(Sight::DoubterSucceeded);
+            *context.observation = outcome.is_ok().then_some(Observation::GivingUpFoundSuccess);
             self.tell(&outcome);
         }
     }
