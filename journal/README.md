@@ -53,6 +53,7 @@ Older entries use words that the code has since dropped:
 | [full-disk](full-disk.md) | Servers and the catalog reserve room, so that a full disk refuses saves and nothing else |
 | [isolating-jobs](isolating-jobs.md) | A job that has stopped gives an aggregator's memory back to those that need it |
 | [leader-state-machine](leader-state-machine.md) | The protocol of ranks and leaders is four state machines, and a model runs the two that decide outcomes |
+| [durability-state-machine](durability-state-machine.md) | Making a checkpoint durable is one state machine, which the coordinator and the model both run |
 | [reconnecting](reconnecting.md) | Leaders dial again and repeat their requests, so a job outlasts its connections |
 
 ## A shared folder

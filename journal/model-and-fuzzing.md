@@ -132,3 +132,11 @@ Without guidance (`SHEAF_FUZZ_TIMES=10 cargo test -p sheaf-fuzz`), each live tar
   look rolled back, for good.
 - TLS, HTTP/2 and redb are left to their own projects' fuzzers. The handshake's `Hello` and etcd's
   roll call are small postcard values that no target reaches.
+
+## Later: the model runs the coordinator's own steps
+
+The steps between the first write and the commit are no longer a copy. The model runs `MakeDurable`,
+as the coordinator does ([durability-state-machine](durability-state-machine.md)). With it came a
+seal that can find parts lacking, a rebuild that can fail, a cell that is saved again, and a hedge of
+a late seal. Rebuilding, saving again and hedging must each *sometimes* lead to a commit, and the
+state machine must never report a broken invariant.
