@@ -35,10 +35,10 @@ fn main() {
 async fn healthy(rig: &Rig) {
     for (clients, calls) in [(1, 1000), (64, 100), (512, 1), (8192, 1)] {
         let began = Instant::now();
-        let reads = crowd(rig, clients, calls, read).await;
+        let reads = many_clients(rig, clients, calls, read).await;
         report(&format!("read, {clients} clients, all in {:.2?}", began.elapsed()), reads);
         let began = Instant::now();
-        let swaps = crowd(rig, clients, calls, swap).await;
+        let swaps = many_clients(rig, clients, calls, swap).await;
         report(&format!("swap, {clients} clients, all in {:.2?}", began.elapsed()), swaps);
     }
 }
@@ -47,7 +47,7 @@ async fn restart(rig: &Rig) {
     let mut times = Vec::new();
     for _ in 0..5 {
         rig.kill(&rig.members());
-        times.push(timed(rig.revive(&rig.members())).await);
+        times.push(timed(rig.start_and_wait(&rig.members())).await);
     }
     report("restart of all members", times);
 }
@@ -71,13 +71,13 @@ async fn failover(rig: &Rig) {
         longest().await;
         rig.kill(&[member]);
         let killed = longest().await;
-        let rejoined = timed(rig.revive(&[member])).await;
+        let rejoined = timed(rig.start_and_wait(&[member])).await;
         println!("  member {member} killed: {killed:.2?}, and rejoins in {rejoined:.2?}");
     }
 }
 
 /// The times of all calls that new clients make at once, connecting included.
-async fn crowd<F: Future<Output = Duration> + Send + 'static>(
+async fn many_clients<F: Future<Output = Duration> + Send + 'static>(
     rig: &Rig,
     clients: usize,
     calls: usize,

@@ -3,8 +3,10 @@
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use sheaf_core::codec::at_most;
-use sheaf_core::{SheafError, Status, timeouts};
-use sheaf_net::{Host, LinkError};
+use sheaf_core::timeouts;
+use sheaf_net::Host;
+
+use crate::error::CatalogError;
 
 /// The most keys that a swap, and the most selectors that a read, may have.
 pub(crate) const MAX_KEYS: usize = 1 << 16;
@@ -71,44 +73,6 @@ pub struct Swap {
     pub write: Vec<(String, Option<Vec<u8>>)>,
 }
 
-/// The catalog gave no answer. A swap may have happened, and may even happen later.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum CatalogError {
-    /// It does not accept this process's key.
-    #[error("the catalog does not accept this key")]
-    Denied,
-    /// It could not be reached, had no quorum, or ran out of time.
-    #[error("the catalog does not answer: {0}")]
-    Unreachable(String),
-    /// It has lost changes, and so its answers mean nothing.
-    #[error(
-        "THE CATALOG HAS BEEN LOST OR ROLLED BACK: {0}. Nothing is read, written or reclaimed \
-         until `sheaf recover` has rebuilt it"
-    )]
-    Outdated(String),
-    /// It answers, but the servers that must confirm the answer do not.
-    #[error(
-        "too few servers confirm what the catalog says: a quorum must be up, with room to copy it. \
-         A small cluster that has just started may need more, which `sheaf recover` names"
-    )]
-    NoQuorum,
-    /// It belongs to another cluster than the cluster file says.
-    #[error("{0}")]
-    Foreign(String),
-    /// Its folder is full, read-only or damaged. That will not pass by itself.
-    #[error(transparent)]
-    Refused(SheafError),
-}
-
-impl From<LinkError> for CatalogError {
-    fn from(error: LinkError) -> Self {
-        match error {
-            LinkError::Denied => Self::Denied,
-            other => Self::Unreachable(other.to_string()),
-        }
-    }
-}
-
 /// Gives up on `call` in time.
 pub(crate) async fn in_time<T>(
     host: &Host,
@@ -157,25 +121,12 @@ pub trait Catalog: Send + Sync {
         Ok(0)
     }
 
-    /// As [`Self::read`], and gives the incarnation that answered. A caller cannot otherwise tell that
-    /// the catalog has restarted since its last read. The default suits one that has only one.
+    /// As [`Self::read`], and gives the incarnation that answered. A caller cannot otherwise tell
+    /// that the catalog has restarted since its last read. The default suits one that has only one.
     async fn read_with_incarnation(
         &self,
         selectors: &[Selector],
     ) -> Result<(Vec<Item>, u64), CatalogError> {
         Ok((self.read(selectors).await?, self.incarnation().await?))
-    }
-}
-
-impl From<CatalogError> for SheafError {
-    /// For those who may fail without knowing: a job that has not joined yet, or a command.
-    fn from(unknown: CatalogError) -> Self {
-        let status = match unknown {
-            CatalogError::Denied => Status::Denied,
-            CatalogError::Foreign(_) => Status::Invalid,
-            CatalogError::Refused(failure) => return failure,
-            _ => Status::Unavailable,
-        };
-        status.because(unknown.to_string())
     }
 }

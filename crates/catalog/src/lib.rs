@@ -1,22 +1,26 @@
 //! The catalog: the one place where outcomes are decided.
 //!
 //! A [`Catalog`] is a small, linearizable key-value store that knows nothing of Sheaf. It is one
-//! [`embedded`] process or three etcd members, as the cluster file says, and [`MemoryCatalog`] in tests.
-//! Without a cluster it is a [log in the shared folder](FolderCatalog).
-//! The [`Ledger`] keeps Sheaf's records in it.
+//! [`embedded`] process or three etcd members, as the cluster file says, and [`MemoryCatalog`] in
+//! tests. Without a cluster it is a [log in the shared folder](FolderCatalog). The [`Ledger`] keeps
+//! Sheaf's records in it.
 
 pub mod embedded;
+mod error;
 mod etcd;
 mod folder;
+mod keys;
 mod kv;
 mod ledger;
 mod member;
 mod member_folder;
 mod memory;
+mod read_only;
 
+pub use error::CatalogError;
 pub use etcd::decode_as_etcd;
 pub use folder::{FolderCatalog, JobFile, JobFiles};
-pub use kv::{Catalog, CatalogError, Item, Selector, Swap, Version};
+pub use kv::{Catalog, Item, Selector, Swap, Version};
 pub use ledger::{
     CopyUpdate, DraftStart, Ledger, OpenFlags, Opened, Recovery, Replicas, RunActivity,
     allows_reading,

@@ -10,7 +10,8 @@ use sheaf_core::{SheafError, Status, timeouts};
 use sheaf_net::os::Site;
 use sheaf_net::{Host, Peer};
 
-use crate::member_folder::Folder;
+use crate::error::cannot_listen;
+use crate::member_folder::MemberFolder;
 use crate::{Catalog, FolderCatalog, embedded, etcd};
 
 /// The catalog of a cluster or a folder. Nothing is dialled until it is needed.
@@ -21,24 +22,24 @@ pub fn connect(host: &Host, site: &Site) -> Arc<dyn Catalog> {
     let catalog = &site.cluster.catalog;
     match catalog.kind {
         CatalogKind::Embedded => Arc::new(embedded::Client::new(host, &catalog.members[0].address)),
-        CatalogKind::Etcd => Arc::new(etcd::Client::new(host, site)),
+        CatalogKind::Etcd => Arc::new(etcd::EtcdClient::new(host, site)),
     }
 }
 
 /// Makes a member's folder for an empty catalog: that of a new cluster, or one that is about to be
 /// recovered from the servers. One etcd member that has lost its folder rejoins without this.
 pub fn format(site: &Site, member: u16) -> Result<(), SheafError> {
-    let folder = Folder::of(site, find(site, member)?);
+    let folder = MemberFolder::of(site, find(site, member)?);
     if folder.is_stamped()? {
-        return Err(folder.refusal("is already formatted"));
+        return Err(folder.unusable("is already formatted"));
     }
     let formatted = folder.create().and_then(|()| match site.cluster.catalog.kind {
-        CatalogKind::Embedded => embedded::Disk::create(&folder.path)
+        CatalogKind::Embedded => embedded::RedbCatalog::create(&folder.path)
             .map_err(io::Error::other)
             .and_then(|()| folder.stamp()),
-        CatalogKind::Etcd => etcd::Data::new(&folder).found(),
+        CatalogKind::Etcd => etcd::EtcdData::new(&folder).format(),
     });
-    formatted.map_err(|error| folder.failure(error))
+    formatted.map_err(|error| folder.disk_error(error))
 }
 
 /// Becomes a member of the catalog. If this returns, the process must end.
@@ -46,7 +47,7 @@ pub fn format(site: &Site, member: u16) -> Result<(), SheafError> {
 /// An etcd member waits until it is safe to take part, and then replaces this process with etcd.
 pub async fn run_member(host: &Host, site: &Site, member: u16) -> Result<Infallible, SheafError> {
     let member = find(site, member)?;
-    let folder = Folder::of(site, member);
+    let folder = MemberFolder::of(site, member);
     match site.cluster.catalog.kind {
         CatalogKind::Embedded => run_embedded(host, member, &folder).await,
         CatalogKind::Etcd => etcd::run(host, site, member, &folder).await,
@@ -76,24 +77,20 @@ fn find(site: &Site, id: u16) -> Result<&CatalogMember, SheafError> {
 async fn run_embedded(
     host: &Host,
     member: &CatalogMember,
-    folder: &Folder,
+    folder: &MemberFolder,
 ) -> Result<Infallible, SheafError> {
     if !folder.is_stamped()? {
-        return Err(folder.refusal(
+        return Err(folder.unusable(
             "is not formatted. If the cluster is new, start it with --format. If its disk is \
              lost for good, do the same, and then run `sheaf recover`",
         ));
     }
-    let (disk, writer) =
-        embedded::Disk::open(host, &folder.path).map_err(|error| folder.failure(error))?;
+    let (disk, writer) = embedded::RedbCatalog::open(host, &folder.path)
+        .map_err(|error| folder.disk_error(error))?;
     let serve = embedded::serve(host, &member.address, Arc::new(disk));
     tokio::select! {
         biased;
-        error = writer.run() => Err(folder.failure(error)),
+        error = writer.run() => Err(folder.disk_error(error)),
         Err(error) = serve => Err(cannot_listen(&member.address, &error)),
     }
-}
-
-pub(crate) fn cannot_listen(address: &str, error: &io::Error) -> SheafError {
-    Status::Unavailable.because(format!("cannot listen at {address}: {error}"))
 }

@@ -17,13 +17,13 @@ const FORMAT: u32 = 3;
 const BEFORE_0_3: [&str; 2] = ["format 1,", "format 2,"];
 const STAMP: &str = "stamp";
 
-pub(crate) struct Folder {
+pub(crate) struct MemberFolder {
     pub(crate) path: PathBuf,
     /// The stamp that it should have.
     stamp: String,
 }
 
-impl Folder {
+impl MemberFolder {
     pub(crate) fn of(site: &Site, member: &CatalogMember) -> Self {
         let (kind, cluster) = (site.cluster.catalog.kind, &site.cluster.id);
         let stamp = format!("format {FORMAT}, {kind:?} member {} of cluster {cluster}", member.id);
@@ -35,14 +35,15 @@ impl Folder {
         match fs::read_to_string(self.path.join(STAMP)) {
             Ok(found) if found.trim_end() == self.stamp => Ok(true),
             Ok(found) if BEFORE_0_3.iter().any(|old| found.starts_with(old)) => {
-                Err(self.refusal(&format!("is stamped \"{}\". {HOW_TO_UPGRADE}", found.trim_end())))
+                Err(self
+                    .unusable(&format!("is stamped \"{}\". {HOW_TO_UPGRADE}", found.trim_end())))
             }
             Ok(found) => {
                 let (found, wanted) = (found.trim_end(), &self.stamp);
-                Err(self.refusal(&format!("is stamped \"{found}\" and not \"{wanted}\"")))
+                Err(self.unusable(&format!("is stamped \"{found}\" and not \"{wanted}\"")))
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            Err(error) => Err(self.failure(error)),
+            Err(error) => Err(self.disk_error(error)),
         }
     }
 
@@ -65,13 +66,13 @@ impl Folder {
         sync(&self.path)
     }
 
-    /// The folder is not fit for use, because it `is` so.
-    pub(crate) fn refusal(&self, is: &str) -> SheafError {
+    /// The folder is not fit for use. `is` completes the message.
+    pub(crate) fn unusable(&self, is: &str) -> SheafError {
         Status::Invalid.because(format!("the catalog folder {} {is}", self.path.display()))
     }
 
-    /// Its disk has failed.
-    pub(crate) fn failure(&self, error: impl std::fmt::Display) -> SheafError {
+    /// The folder's disk has failed.
+    pub(crate) fn disk_error(&self, error: impl std::fmt::Display) -> SheafError {
         Status::Unavailable.because(format!("catalog folder {}: {error}", self.path.display()))
     }
 }

@@ -9,10 +9,10 @@ use crate::{Catalog, CatalogError, Item, Selector, Swap, Version};
 
 /// A catalog in memory. It always answers, and at once.
 #[derive(Default)]
-pub struct MemoryCatalog(Mutex<State>);
+pub struct MemoryCatalog(Mutex<Contents>);
 
 #[derive(Default)]
-struct State {
+struct Contents {
     items: BTreeMap<String, Item>,
     newest: Version,
 }
@@ -26,10 +26,10 @@ pub(crate) fn select<'a>(
     onward.take_while(|item| selector.matches(&item.key)).cloned()
 }
 
-impl State {
-    fn version(&self, key: &str) -> Version {
-        self.items.get(key).map_or(Version::ABSENT, |item| item.version)
-    }
+/// Whether `items` have the versions that `swap` expects.
+pub(crate) fn meets(items: &BTreeMap<String, Item>, swap: &Swap) -> bool {
+    let version = |key| items.get(key).map_or(Version::ABSENT, |item| item.version);
+    swap.expect.iter().all(|(key, expected)| version(key) == *expected)
 }
 
 #[async_trait]
@@ -41,7 +41,7 @@ impl Catalog for MemoryCatalog {
 
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
         let mut state = self.0.lock();
-        if swap.expect.iter().any(|(key, version)| state.version(key) != *version) {
+        if !meets(&state.items, swap) {
             return Ok(false);
         }
         state.newest.0 += 1;

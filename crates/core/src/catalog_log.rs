@@ -9,10 +9,10 @@
 //! - A change is reported only once a [quorum](crate::quorum) of servers has it.
 //! - A catalog can go back only by starting anew. So each of its incarnations is *verified* once:
 //!   compared with the copies of a quorum. Until then no server follows it, and nobody believes it.
-//! - A server's disk can go back too, by starting anew. So a server confirms nothing until it has caught
-//!   up with a verified catalog, and until then its copy counts for less in a verification.
-//! - Recovery copies one server's records back into the catalog, in a new generation. A server gives
-//!   up its own history only for a later generation that is verified.
+//! - A server's disk can go back too, by starting anew. So a server confirms nothing until it has
+//!   caught up with a verified catalog, and until then its copy counts for less in a verification.
+//! - Recovery copies one server's records back into the catalog, in a new generation. A server
+//!   gives up its own history only for a later generation that is verified.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -105,7 +105,7 @@ impl Head {
 /// One change in the log. It names the records that changed, and does not repeat them.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct LogEntry {
-    /// Random.
+    /// A random number, which tells this change from any other at the same index.
     pub nonce: u64,
     /// The keys that were written or removed.
     pub keys: Vec<String>,
@@ -177,7 +177,7 @@ impl History {
     }
 }
 
-/// What takes a copy of the catalog from one state to a later one.
+/// The changes that take a copy of the catalog from one state to a later one.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Changes {
     /// The state that they apply to. With none, they are the whole catalog.

@@ -35,8 +35,8 @@ pub struct DraftRecord {
 pub struct DraftMember {
     /// The run of the attempt that stands for the open.
     pub owner: RunId,
-    /// The newest generation of the open's overlay that the draft has. The *overlay* is small writes
-    /// of which every rank has a copy, so several ranks may try to add it.
+    /// The newest generation of the open's overlay that the draft has. The *overlay* is small
+    /// writes of which every rank has a copy, so several ranks may try to add it.
     pub overlay: u64,
 }
 
@@ -45,7 +45,7 @@ pub struct DraftMember {
 pub struct Revision {
     /// The draft.
     pub draft: RunId,
-    /// Its bytes. The number is one more with every change.
+    /// The draft's bytes. The checkpoint's number rises by one with every change.
     pub checkpoint: KeptCheckpoint,
     /// See [`DraftMember::overlay`].
     pub overlay: u64,
@@ -67,13 +67,13 @@ pub struct JobDraft {
 impl File {
     /// This record of the `draft`, as the member `owner` sees it.
     pub fn revision(&self, draft: RunId, owner: RunId) -> Option<Revision> {
-        let (record, kept) = (self.draft.as_ref()?, self.checkpoints.last()?.clone());
+        let (record, checkpoint) = (self.draft.as_ref()?, self.checkpoints.last()?.clone());
         let overlay = record.members.iter().find(|member| member.owner == owner)?.overlay;
         Some(Revision {
             draft,
             overlay,
-            is_committed: kept.number <= record.committed,
-            checkpoint: kept,
+            is_committed: checkpoint.number <= record.committed,
+            checkpoint,
         })
     }
 
@@ -82,9 +82,10 @@ impl File {
         self.draft.iter().flat_map(|record| &record.members).map(|member| member.owner)
     }
 
-    /// Whether this is the draft of a `job` that began from what the `real` file still has.
+    /// Whether this draft belongs to the present `job`, and its base is still the `real` file's
+    /// newest.
     pub fn is_current_draft(&self, job: JobDraft, real: &Self) -> bool {
-        let newest = real.checkpoints.last().map(|kept| kept.attempt);
+        let newest = real.checkpoints.last().map(|checkpoint| checkpoint.attempt);
         self.draft.as_ref().is_some_and(|it| it.began >= job.since && it.base == newest)
     }
 

@@ -1,8 +1,9 @@
 //! When a job in a folder may be taken for dead, although nothing runs there to watch it.
 //!
-//! Every change to a run's records leaves the date. A later job that finds an old date only
-//! *suspects* the run, and leaves its own date. The next change clears that. The run is given up
-//! when a third date is far from both. So no one clock, however wrong, ends a run that is alive.
+//! Every change to a run's records records the date. A later job that finds an old date only
+//! *suspects* the run, and records its own date. The run's next change clears that. The run is
+//! given up when a third date is far from both. So no one clock, however wrong, ends a run that is
+//! alive.
 
 use std::time::Duration;
 
@@ -15,14 +16,14 @@ pub struct LastSeen {
     pub suspected: Option<u64>,
 }
 
-/// What to do about a run.
+/// What the dates say about a run.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Liveness {
-    /// Nothing: it may well be alive.
+    /// The run has shown life recently, or has not been suspected for long enough.
     MayBeAlive,
-    /// Record a suspicion.
+    /// Its date is old, and the caller should record a suspicion.
     Suspect,
-    /// Take it for dead.
+    /// Its date and the suspicion are both old.
     Dead,
 }
 
@@ -32,7 +33,7 @@ impl LastSeen {
         self.date.abs_diff(today) > slack.as_secs()
     }
 
-    /// Judges a run that shows life more often than once in `slack`.
+    /// A run that is alive must show life more often than once in `slack`.
     pub fn liveness(&self, today: u64, slack: Duration) -> Liveness {
         match self.suspected {
             _ if !self.is_old(today, slack) => Liveness::MayBeAlive,
@@ -49,7 +50,7 @@ mod tests {
 
     const SLACK: Duration = Duration::from_secs(600);
 
-    /// What the last of two visitors decides, by the dates of the run and of each of them.
+    /// What the last of two later jobs decides, by the dates of the run and of each of them.
     fn is_given_up([date, first, second]: [u64; 3]) -> bool {
         let mut seen = LastSeen { date, suspected: None };
         seen.suspected = (seen.liveness(first, SLACK) == Liveness::Suspect).then_some(first);

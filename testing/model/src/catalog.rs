@@ -20,32 +20,33 @@ use sheaf_net::{Address, Host, Listener, Machine, Pipe};
 type Records = BTreeMap<String, (Version, Option<Vec<u8>>)>;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
-pub struct Store {
+pub struct CatalogState {
     records: Arc<Records>,
     pub strays: Vec<Arc<Swap>>,
 }
 
-impl Store {
+impl CatalogState {
     /// What `call` returns if its swap lands now, and that swap.
-    fn rehearse<T>(&self, call: impl AsyncFnOnce(&Ledger) -> T) -> (T, Option<Swap>) {
-        let stage = Arc::new(Stage { records: self.records.clone(), swap: Mutex::default() });
-        let ledger = Ledger::new(&Host::new(Arc::new(Timeless)), stage.clone());
+    fn dry_run<T>(&self, call: impl AsyncFnOnce(&Ledger) -> T) -> (T, Option<Swap>) {
+        let catalog =
+            Arc::new(DryRunCatalog { records: self.records.clone(), swap: Mutex::default() });
+        let ledger = Ledger::new(&Host::new(Arc::new(StoppedMachine)), catalog.clone());
         let result = call(&ledger).now_or_never().expect("a catalog that answers needs no waiting");
-        (result, stage.swap.lock().take())
+        (result, catalog.swap.lock().take())
     }
 
     /// Makes a call that changes nothing.
-    pub fn look<T>(&self, call: impl AsyncFnOnce(&Ledger) -> Result<T, CatalogError>) -> T {
-        self.rehearse(call).0.expect("the records are whole")
+    pub fn read<T>(&self, call: impl AsyncFnOnce(&Ledger) -> Result<T, CatalogError>) -> T {
+        self.dry_run(call).0.expect("the records are whole")
     }
 
     pub fn snapshot(&self) -> Snapshot {
-        self.look(async |ledger| ledger.snapshot().await)
+        self.read(async |ledger| ledger.snapshot().await)
     }
 
     /// Makes a call, and gives its result unless its swap `strays`.
     pub fn call<T>(&mut self, strays: bool, call: impl AsyncFnOnce(&Ledger) -> T) -> Option<T> {
-        let (result, swap) = self.rehearse(call);
+        let (result, swap) = self.dry_run(call);
         if strays {
             self.strays.extend(swap.map(Arc::new));
             return None;
@@ -75,13 +76,13 @@ impl Store {
 }
 
 /// Answers reads from the records, and keeps the swap instead of applying it.
-struct Stage {
+struct DryRunCatalog {
     records: Arc<Records>,
     swap: Mutex<Option<Swap>>,
 }
 
 #[async_trait]
-impl Catalog for Stage {
+impl Catalog for DryRunCatalog {
     async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         let selected = selectors
             .iter()
@@ -99,9 +100,9 @@ impl Catalog for Stage {
 }
 
 /// A machine with a stopped clock, and nothing else.
-struct Timeless;
+struct StoppedMachine;
 
-impl Machine for Timeless {
+impl Machine for StoppedMachine {
     fn now(&self) -> Duration {
         Duration::ZERO
     }

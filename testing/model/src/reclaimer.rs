@@ -11,7 +11,7 @@ use sheaf_core::reclaim::{Action, Event, Objects, Reclaimer, Scope};
 use sheaf_core::snapshot::Snapshot;
 use sheaf_core::{ObjectId, ServerId};
 
-use crate::catalog::Store;
+use crate::catalog::CatalogState;
 use crate::server::SERVERS;
 use crate::world::{Observation, World};
 use crate::{Bug, Scenario};
@@ -25,7 +25,7 @@ pub struct Maintenance {
     /// What those servers have listed.
     listed: Objects,
     /// The catalog at the first read. Only [`Bug::SnapshotBeforeList`] keeps it.
-    first_read: Option<Store>,
+    first_read: Option<CatalogState>,
     pub deleted: BTreeSet<ObjectId>,
 }
 
@@ -44,12 +44,12 @@ impl Maintenance {
     }
 
     /// The injected bugs are wrong answers, so the state machine needs no switch for them.
-    fn read_catalog(&mut self, mut catalog: Store, scenario: &Scenario) {
+    fn read_catalog(&mut self, mut catalog: CatalogState, scenario: &Scenario) {
         if scenario.has(Bug::SnapshotBeforeList) {
             catalog = self.first_read.get_or_insert(catalog).clone();
         }
         let mut snapshot = Snapshot::default();
-        let update = catalog.look(async |ledger| ledger.update(&mut snapshot).await);
+        let update = catalog.read(async |ledger| ledger.update(&mut snapshot).await);
         // This catalog is never replaced, so a position would only tell equal states apart.
         snapshot.head = Head::default();
         if scenario.has(Bug::IgnoresHolds) {

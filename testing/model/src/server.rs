@@ -9,7 +9,7 @@ use sheaf_core::{AttemptId, Boot, Epoch, ObjectId};
 use sheaf_net::InjectedBug;
 
 use crate::Scenario;
-use crate::catalog::Store;
+use crate::catalog::CatalogState;
 
 pub const SERVERS: usize = 2;
 
@@ -38,9 +38,14 @@ pub struct Server {
 
 impl Server {
     /// Takes a write, under a lease that it has or now asks for, or refuses it.
-    pub fn write(&mut self, id: ObjectId, catalog: &Store, scenario: &Scenario) -> Option<Boot> {
+    pub fn write(
+        &mut self,
+        id: ObjectId,
+        catalog: &CatalogState,
+        scenario: &Scenario,
+    ) -> Option<Boot> {
         if !scenario.is_flawed(InjectedBug::NoFence) {
-            let ask = || catalog.look(async |ledger| ledger.fences(id.attempt).await);
+            let ask = || catalog.read(async |ledger| ledger.fences(id.attempt).await);
             let fenced = self.leases.remove(&id.attempt).or_else(ask)?;
             if self.leases.entry(id.attempt).or_insert(fenced).contains(&id.epoch) {
                 return None;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use sheaf_core::{AttemptId, Epoch};
 use stateright::{Model, Property};
 
-use crate::catalog::Store;
+use crate::catalog::CatalogState;
 use crate::job::{Job, JobContext, JobStep, Stage};
 use crate::reclaimer::Maintenance;
 use crate::server::{SERVERS, Server};
@@ -14,7 +14,7 @@ use crate::{Faults, Scenario, promises};
 /// One state of the model.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct World {
-    pub(crate) catalog: Store,
+    pub(crate) catalog: CatalogState,
     pub(crate) servers: [Server; SERVERS],
     pub(crate) jobs: Vec<Job>,
     pub(crate) maintenance: Maintenance,

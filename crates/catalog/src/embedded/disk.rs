@@ -29,24 +29,24 @@ const CACHE_BYTES: usize = 64 << 20;
 const BATCH: usize = 1024;
 
 type Versioned = (u64, &'static [u8]);
-type Snapshot = Arc<ReadOnlyTable<&'static str, Versioned>>;
+type ItemsTable = Arc<ReadOnlyTable<&'static str, Versioned>>;
 type Queued = (Swap, oneshot::Sender<bool>);
 
-pub(crate) struct Disk {
+pub(crate) struct RedbCatalog {
     host: Host,
-    durable: Arc<Mutex<Snapshot>>,
+    durable: Arc<Mutex<ItemsTable>>,
     queue: mpsc::Sender<Queued>,
 }
 
-/// The half of a [`Disk`] that applies its swaps.
-pub(crate) struct Writer {
+/// The half of a [`RedbCatalog`] that applies its swaps.
+pub(crate) struct RedbWriter {
     host: Host,
     database: Arc<Database>,
-    durable: Arc<Mutex<Snapshot>>,
+    durable: Arc<Mutex<ItemsTable>>,
     queue: mpsc::Receiver<Queued>,
 }
 
-impl Disk {
+impl RedbCatalog {
     /// Makes an empty catalog in `dir`.
     pub(crate) fn create(dir: &Path) -> Result<(), redb::Error> {
         let database = Database::create(dir.join(FILE))?;
@@ -56,18 +56,18 @@ impl Disk {
     }
 
     /// Opens the catalog in `dir`, which no other process may have open.
-    pub(crate) fn open(host: &Host, dir: &Path) -> Result<(Self, Writer), redb::Error> {
+    pub(crate) fn open(host: &Host, dir: &Path) -> Result<(Self, RedbWriter), redb::Error> {
         let file = PreallocatedFile::open(&dir.join(FILE))?;
         let database = Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(file)?;
         let durable = Arc::new(Mutex::new(snapshot(&database)?));
         let (sender, queue) = mpsc::channel(BATCH);
         let disk = Self { host: host.clone(), durable: durable.clone(), queue: sender };
-        Ok((disk, Writer { host: host.clone(), database: Arc::new(database), durable, queue }))
+        Ok((disk, RedbWriter { host: host.clone(), database: Arc::new(database), durable, queue }))
     }
 }
 
 #[async_trait]
-impl Catalog for Disk {
+impl Catalog for RedbCatalog {
     async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         let (snapshot, selectors) = (self.durable.lock().clone(), selectors.to_vec());
         let items = self.host.blocking(move || select(&snapshot, &selectors)).await;
@@ -83,7 +83,7 @@ impl Catalog for Disk {
     }
 }
 
-impl Writer {
+impl RedbWriter {
     /// Applies swaps until the disk fails.
     pub(crate) async fn run(mut self) -> redb::Error {
         let mut batch = Vec::new();
@@ -107,11 +107,11 @@ impl Writer {
     }
 }
 
-fn snapshot(database: &Database) -> Result<Snapshot, redb::Error> {
+fn snapshot(database: &Database) -> Result<ItemsTable, redb::Error> {
     Ok(Arc::new(database.begin_read()?.open_table(ITEMS)?))
 }
 
-fn select(snapshot: &Snapshot, selectors: &[Selector]) -> Result<Vec<Item>, redb::Error> {
+fn select(snapshot: &ItemsTable, selectors: &[Selector]) -> Result<Vec<Item>, redb::Error> {
     let mut items = Vec::new();
     for selector in selectors {
         for entry in snapshot.range(selector.first()..)? {

@@ -28,8 +28,8 @@ const TRIES_PER_LOG: u64 = 100;
 #[derive(Debug)]
 pub(super) struct PreallocatedFile {
     backend: FileBackend,
-    /// The same file, opened apart. NFS may report an earlier write's failure to a later write, and
-    /// reports it once for each opening, so a sync through this one still fails.
+    /// The same file, opened a second time. NFS may report an earlier write's failure to a later
+    /// write, and reports it once for each opening, so a sync through this one still fails.
     file: File,
     lengths: Mutex<Lengths>,
 }

@@ -22,17 +22,17 @@ use sheaf_core::requests;
 use sheaf_core::timeouts;
 use sheaf_net::{Address, Answer, Host, Incoming, LinkError, Peer, Router};
 
-pub(crate) use self::disk::Disk;
+pub(crate) use self::disk::RedbCatalog;
 use crate::kv::{MAX_ANSWER, MAX_ITEMS, MAX_KEYS, in_time};
 use crate::{Catalog, CatalogError, Item, Selector, Swap};
 
 /// Asks for items. The bulk data of the reply is the first page of their encoding.
 #[derive(Serialize, Deserialize)]
-struct Read(#[serde(deserialize_with = "at_most::<MAX_KEYS, _, _>")] Vec<Selector>);
+struct ReadItems(#[serde(deserialize_with = "at_most::<MAX_KEYS, _, _>")] Vec<Selector>);
 
-impl Read {
+impl ReadItems {
     /// Whether the answer can be no more than a few times as long as all that the catalog holds.
-    fn is_modest(&self) -> bool {
+    fn has_bounded_answer(&self) -> bool {
         const MAX_REPEATS: usize = 8;
         let mut keys = BTreeSet::new();
         let may_repeat = |selector: &&Selector| match selector {
@@ -59,7 +59,7 @@ pub struct Items(#[serde(deserialize_with = "at_most::<MAX_ITEMS, _, _>")] Vec<I
 type Paged = Result<Option<Ticket>, CatalogError>;
 
 requests! {
-    96: Read => Paged;
+    96: ReadItems => Paged;
     97: Ticket => Paged;
     98: Swap => Result<bool, CatalogError>;
     100: Incarnation => u64;
@@ -74,13 +74,14 @@ pub async fn serve(
     let listener = host.listen(&Address::Network(address.to_owned()))?;
     let (unsent, usage) = Default::default();
     let incarnation = host.random();
-    let server = Arc::new(Server { host: host.clone(), catalog, incarnation, unsent, usage });
+    let server =
+        Arc::new(EmbeddedServer { host: host.clone(), catalog, incarnation, unsent, usage });
     let router = Router::new(server)
-        .on(Server::read)
-        .on(Server::redeem)
-        .on(Server::swap)
-        .on(Server::incarnation)
-        .on(Server::probe);
+        .on(EmbeddedServer::read)
+        .on(EmbeddedServer::next_page)
+        .on(EmbeddedServer::swap)
+        .on(EmbeddedServer::incarnation)
+        .on(EmbeddedServer::probe);
     Ok(sheaf_net::serve(
         host,
         listener,
@@ -90,7 +91,7 @@ pub async fn serve(
     .await)
 }
 
-struct Server {
+struct EmbeddedServer {
     host: Host,
     catalog: Arc<dyn Catalog>,
     incarnation: u64,
@@ -99,9 +100,9 @@ struct Server {
     usage: Mutex<CatalogUsage>,
 }
 
-impl Server {
-    async fn read(self: Arc<Self>, incoming: Incoming<Read>) -> Answer<Paged> {
-        if !incoming.request.is_modest() {
+impl EmbeddedServer {
+    async fn read(self: Arc<Self>, incoming: Incoming<ReadItems>) -> Answer<Paged> {
+        if !incoming.request.has_bounded_answer() {
             return Err(CatalogError::Unreachable(
                 "the read asks for the same keys many times".into(),
             ))
@@ -113,11 +114,11 @@ impl Server {
                 let answer = encode(&Items(items, self.incarnation));
                 self.first_page(answer.into())
             }
-            Err(unknown) => Err(unknown).into(),
+            Err(error) => Err(error).into(),
         }
     }
 
-    async fn redeem(self: Arc<Self>, incoming: Incoming<Ticket>) -> Answer<Paged> {
+    async fn next_page(self: Arc<Self>, incoming: Incoming<Ticket>) -> Answer<Paged> {
         let rest = self.unsent.lock().remove(&incoming.request);
         match rest {
             Some(rest) => self.first_page(rest),
@@ -153,7 +154,7 @@ impl Server {
         Answer::with_bulk(Ok((!answer.is_empty()).then(|| self.set_aside(answer))), page)
     }
 
-    /// Keeps `rest` for a while. Tickets are random, so one from an earlier life finds nothing.
+    /// Keeps `rest` for a while. Tickets are random, so one from before a restart finds nothing.
     fn set_aside(self: Arc<Self>, rest: Bytes) -> Ticket {
         let (host, ticket) = (self.host.clone(), Ticket(self.host.random()));
         self.unsent.lock().insert(ticket, rest);
@@ -178,7 +179,7 @@ impl Client {
         Self { host: host.clone(), peer: Peer::new(host, address, timeouts::CATALOG_CONNECTION) }
     }
 
-    async fn read_pages(&self, read: Read) -> Result<(Vec<Item>, u64), CatalogError> {
+    async fn read_pages(&self, read: ReadItems) -> Result<(Vec<Item>, u64), CatalogError> {
         let (mut next, page) = self.peer.exchange(&read, Vec::new()).await?;
         let mut answer = page.to_vec();
         while let Some(ticket) = next? {
@@ -204,7 +205,7 @@ impl Catalog for Client {
         &self,
         selectors: &[Selector],
     ) -> Result<(Vec<Item>, u64), CatalogError> {
-        in_time(&self.host, self.read_pages(Read(selectors.to_vec()))).await
+        in_time(&self.host, self.read_pages(ReadItems(selectors.to_vec()))).await
     }
 
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {

@@ -1,7 +1,8 @@
 //! gRPC to one etcd member, over one HTTP/2 connection that is kept until it fails.
 //!
-//! A call has no time limit here: callers set their own, and say when they have lost faith. A dial
-//! outlives the call that began it, so that in a crowd no handshake is thrown away half done.
+//! A call has no time limit here: callers set their own, and then ask for a new connection. A dial
+//! outlives the call that began it, so that no handshake is thrown away half done when thousands
+//! of clients connect at once.
 
 use std::io;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ const MAX_HEADERS: u32 = 64 << 10;
 const PREFIX: usize = 5;
 
 #[derive(Debug, Clone, thiserror::Error)]
-pub enum Fault {
+pub enum EtcdError {
     /// The member has another key.
     #[error("it has another key")]
     Denied,
@@ -40,19 +41,19 @@ pub enum Fault {
     Lost(String),
 }
 
-impl Fault {
+impl EtcdError {
     fn lost(error: impl ToString) -> Self {
         Self::Lost(error.to_string())
     }
 }
 
-impl From<h2::Error> for Fault {
+impl From<h2::Error> for EtcdError {
     fn from(error: h2::Error) -> Self {
         Self::lost(error)
     }
 }
 
-impl From<io::Error> for Fault {
+impl From<io::Error> for EtcdError {
     fn from(error: io::Error) -> Self {
         use AlertDescription::{BadCertificate, UnknownCA};
         use rustls::Error::{AlertReceived, InvalidCertificate};
@@ -72,7 +73,7 @@ pub struct Channel {
 }
 
 type Stream = TlsStream<TcpStream>;
-type Dial = Shared<JoinHandle<Result<Arc<Connection>, Fault>>>;
+type Dial = Shared<JoinHandle<Result<Arc<Connection>, EtcdError>>>;
 
 struct Connection {
     requests: SendRequest<Bytes>,
@@ -91,16 +92,16 @@ impl Channel {
         }
     }
 
-    pub async fn call<M: Method>(&self, request: &M) -> Result<M::Reply, Fault> {
+    pub async fn call<M: Method>(&self, request: &M) -> Result<M::Reply, EtcdError> {
         let exchange = self.connection().await?.exchange(request).await;
-        let (trailers, body) = exchange.inspect_err(|_| self.distrust())?;
+        let (trailers, body) = exchange.inspect_err(|_| self.redial())?;
         check_status(&trailers)?;
-        let message = body.get(PREFIX..).ok_or_else(|| Fault::lost("an empty reply"))?;
-        M::reply(message).map_err(Fault::Lost)
+        let message = body.get(PREFIX..).ok_or_else(|| EtcdError::lost("an empty reply"))?;
+        M::reply(message).map_err(EtcdError::Lost)
     }
 
     /// Succeeds if the member is part of a quorum, and has applied all that was committed before.
-    pub async fn barrier(&self) -> Result<(), Fault> {
+    pub async fn barrier(&self) -> Result<(), EtcdError> {
         self.call(&Transaction::through_the_log(Vec::new())).await.map(drop)
     }
 
@@ -110,7 +111,7 @@ impl Channel {
     }
 
     /// Makes the next call dial afresh. Calls that are under way carry on.
-    pub fn distrust(&self) {
+    pub fn redial(&self) {
         self.dial.lock().take_if(|dial| dial.clone().now_or_never().is_some());
     }
 
@@ -139,9 +140,9 @@ impl Connection {
     async fn open(
         host: Host,
         handshake: impl Future<Output = io::Result<Stream>>,
-    ) -> Result<Arc<Self>, Fault> {
+    ) -> Result<Arc<Self>, EtcdError> {
         let stream = host.timeout(timeouts::CATALOG_CONNECTION, handshake).await;
-        let stream = stream.ok_or_else(|| Fault::lost("no connection"))??;
+        let stream = stream.ok_or_else(|| EtcdError::lost("no connection"))??;
         let mut settings = h2::client::Builder::new();
         settings.initial_window_size(WINDOW).initial_connection_window_size(WINDOW);
         settings.max_header_list_size(MAX_HEADERS).enable_push(false);
@@ -149,7 +150,7 @@ impl Connection {
         Ok(Arc::new(Self { requests, _driver: host.task(driver) }))
     }
 
-    async fn exchange<M: Method>(&self, request: &M) -> Result<(HeaderMap, Vec<u8>), Fault> {
+    async fn exchange<M: Method>(&self, request: &M) -> Result<(HeaderMap, Vec<u8>), EtcdError> {
         let head = http::Request::post(format!("https://{}{}", Keys::NAME, M::PATH))
             .header("content-type", "application/grpc")
             .header("te", "trailers")
@@ -165,12 +166,15 @@ impl Connection {
     }
 }
 
-async fn receive(response: ResponseFuture, limit: usize) -> Result<(HeaderMap, Vec<u8>), Fault> {
+async fn receive(
+    response: ResponseFuture,
+    with_timeout: usize,
+) -> Result<(HeaderMap, Vec<u8>), EtcdError> {
     let (head, mut stream) = response.await?.into_parts();
     let mut body = Vec::new();
     while let Some(chunk) = stream.data().await.transpose()? {
-        if body.len() + chunk.len() > limit {
-            return Err(Fault::Rejected("its answer is too long".into()));
+        if body.len() + chunk.len() > with_timeout {
+            return Err(EtcdError::Rejected("its answer is too long".into()));
         }
         stream.flow_control().release_capacity(chunk.len())?;
         body.extend_from_slice(&chunk);
@@ -179,14 +183,14 @@ async fn receive(response: ResponseFuture, limit: usize) -> Result<(HeaderMap, V
     Ok((stream.trailers().await?.unwrap_or(head.headers), body))
 }
 
-fn check_status(trailers: &HeaderMap) -> Result<(), Fault> {
+fn check_status(trailers: &HeaderMap) -> Result<(), EtcdError> {
     const OK: &str = "0";
     const INVALID_ARGUMENT: &str = "3";
     let field = |name| trailers.get(name).and_then(|value| value.to_str().ok());
     let message = || field("grpc-message").unwrap_or("a reply with no status").to_owned();
     match field("grpc-status") {
         Some(OK) => Ok(()),
-        Some(INVALID_ARGUMENT) => Err(Fault::Rejected(message())),
-        _ => Err(Fault::Lost(message())),
+        Some(INVALID_ARGUMENT) => Err(EtcdError::Rejected(message())),
+        _ => Err(EtcdError::Lost(message())),
     }
 }

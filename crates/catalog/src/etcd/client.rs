@@ -1,6 +1,6 @@
 //! The catalog, as a client of etcd.
 //!
-//! - A client keeps to one member, chosen at random, until that one fails it.
+//! - A client uses one member, chosen at random, until a call to that member fails.
 //! - A request that is slow is not yet lost. It is given up when a barrier that was sent after it
 //!   comes back before it. So a dead member costs a moment, and an overloaded cluster, where all
 //!   is slow, is not sent everything twice.
@@ -20,8 +20,8 @@ use sheaf_core::timeouts;
 use sheaf_net::os::Site;
 use sheaf_net::{Backoff, Host};
 
-use super::channel::{Channel, Fault};
-use super::messages::{Condition, Entry, Operation, Outcome, Transaction};
+use super::channel::{Channel, EtcdError};
+use super::messages::{Condition, KeyValue, Operation, Transaction, TransactionReply};
 use crate::kv::in_time;
 use crate::{Catalog, CatalogError, Item, Selector, Swap, Version};
 
@@ -29,60 +29,61 @@ use crate::{Catalog, CatalogError, Item, Selector, Swap, Version};
 const ITEMS: &str = "items/";
 /// The key whose version is the era.
 const ERA: &str = "era";
-/// How often every member may fail a call before it ends.
+/// A call ends with an error after so many errors for each member.
 const ROUNDS: usize = 3;
 
-pub struct Client {
+pub struct EtcdClient {
     host: Host,
     members: Vec<Channel>,
-    favourite: AtomicUsize,
-    /// The last that etcd has named. A wrong one only costs a round trip.
+    preferred: AtomicUsize,
+    /// The last era that etcd has named. A wrong one only costs a round trip.
     era: AtomicU64,
 }
 
 /// One call to the catalog, and what it has learnt.
-struct Call<'a> {
-    client: &'a Client,
+struct EtcdCall<'a> {
+    client: &'a EtcdClient,
     /// Doubles whenever the request is overtaken, since it may just be a large one.
     head_start: Duration,
     backoff: Backoff,
-    faults: usize,
+    errors: usize,
     denials: BTreeSet<usize>,
 }
 
-impl Client {
+impl EtcdClient {
     pub fn new(host: &Host, site: &Site) -> Self {
         let members = &site.cluster.catalog.members;
         Self {
             host: host.clone(),
             members: members.iter().map(|m| Channel::new(host, site, &m.address)).collect(),
-            favourite: AtomicUsize::new(host.random() as usize % members.len()),
+            preferred: AtomicUsize::new(host.random() as usize % members.len()),
             era: AtomicU64::new(0),
         }
     }
 
-    fn call(&self) -> Call<'_> {
+    fn call(&self) -> EtcdCall<'_> {
         let backoff = Backoff::up_to(timeouts::ETCD_HEAD_START);
-        Call {
+        EtcdCall {
             client: self,
             head_start: timeouts::ETCD_HEAD_START,
             backoff,
-            faults: 0,
+            errors: 0,
             denials: BTreeSet::new(),
         }
     }
 
-    /// A connection to a machine that has lost power can stay silent long after it is back.
-    async fn limit<T>(
+    /// After an error all members are dialled afresh, because a connection to a machine that has
+    /// lost power can stay silent long after the machine is back.
+    async fn with_timeout<T>(
         &self,
         call: impl Future<Output = Result<T, CatalogError>>,
     ) -> Result<T, CatalogError> {
         let result = in_time(&self.host, call).await;
-        result.inspect_err(|_| self.members.iter().for_each(Channel::distrust))
+        result.inspect_err(|_| self.members.iter().for_each(Channel::redial))
     }
 
     /// Sends barriers to each member in turn, and names the first whose barrier comes back.
-    async fn overtake(&self, slow: usize, head_start: Duration) -> usize {
+    async fn first_to_answer(&self, slow: usize, head_start: Duration) -> usize {
         let mut barriers = FuturesUnordered::new();
         let (mut next, mut pause) = (slow, self.host.sleep(head_start));
         loop {
@@ -103,15 +104,15 @@ impl Client {
         (member + 1) % self.members.len()
     }
 
-    /// Turns from `member` to `successor`, unless another call has already turned from it.
+    /// Prefers `successor` from now on, unless another call has already replaced `member`.
     fn replace(&self, member: usize, successor: usize) {
-        self.favourite.compare_exchange(member, successor, Relaxed, Relaxed).ok();
+        self.preferred.compare_exchange(member, successor, Relaxed, Relaxed).ok();
     }
 
     /// The catalog's items and the era, from the `outcome` of a transaction that has read the era.
-    fn learn(&self, outcome: Outcome) -> (Vec<Item>, Version) {
+    fn take_era(&self, outcome: TransactionReply) -> (Vec<Item>, Version) {
         let (mut items, mut era) = (Vec::new(), Version::ABSENT);
-        for Entry { key, modified, value } in outcome.into_entries() {
+        for KeyValue { key, modified, value } in outcome.into_entries() {
             match key.strip_prefix(ITEMS) {
                 Some(key) => {
                     items.push(Item { key: key.into(), value, version: Version(modified) })
@@ -124,16 +125,16 @@ impl Client {
     }
 }
 
-impl Call<'_> {
+impl EtcdCall<'_> {
     async fn read(mut self, selectors: &[Selector]) -> Result<(Vec<Item>, u64), CatalogError> {
         let reads = selectors.iter().map(|selector| match selector {
             Selector::Key(key) => Operation::read(Selector::Key(stored(key))),
             Selector::Prefix(prefix) => Operation::read(Selector::Prefix(stored(prefix))),
         });
         let transaction = Transaction::through_the_log(reads.chain([read_era()]).collect());
-        let outcome = self.retry_forever(&transaction).await?;
+        let outcome = self.send_until_answered(&transaction).await?;
         let term = outcome.term();
-        Ok((self.client.learn(outcome).0, term))
+        Ok((self.client.take_era(outcome).0, term))
     }
 
     async fn swap(mut self, swap: &Swap) -> Result<bool, CatalogError> {
@@ -141,9 +142,9 @@ impl Call<'_> {
         let mut era = Version(client.era.load(Relaxed));
         loop {
             era = match self.send(&swap_during(era, swap)).await? {
-                None => client.learn(self.retry_forever(&end(era)).await?).1,
+                None => client.take_era(self.send_until_answered(&end(era)).await?).1,
                 Some(outcome) if outcome.conditions_held => return Ok(true),
-                Some(outcome) => match client.learn(outcome).1 {
+                Some(outcome) => match client.take_era(outcome).1 {
                     now if now == era => return Ok(false),
                     now => now,
                 },
@@ -151,8 +152,11 @@ impl Call<'_> {
         }
     }
 
-    /// For transactions that do no harm if they are applied twice, or late.
-    async fn retry_forever(&mut self, transaction: &Transaction) -> Result<Outcome, CatalogError> {
+    /// Only for transactions that do no harm if they are applied twice, or late.
+    async fn send_until_answered(
+        &mut self,
+        transaction: &Transaction,
+    ) -> Result<TransactionReply, CatalogError> {
         loop {
             if let Some(outcome) = self.send(transaction).await? {
                 return Ok(outcome);
@@ -160,17 +164,21 @@ impl Call<'_> {
         }
     }
 
-    /// Tries the favourite. `None` means that there was no answer, and another try is in order.
-    async fn send(&mut self, transaction: &Transaction) -> Result<Option<Outcome>, CatalogError> {
-        let (client, member) = (self.client, self.client.favourite.load(Relaxed));
+    /// Tries the preferred member. `None` means that there was no answer, and another try is in
+    /// order.
+    async fn send(
+        &mut self,
+        transaction: &Transaction,
+    ) -> Result<Option<TransactionReply>, CatalogError> {
+        let (client, member) = (self.client, self.client.preferred.load(Relaxed));
         tokio::select! {
             biased;
             answer = client.members[member].call(transaction) => match answer {
                 Ok(outcome) => return Ok(Some(outcome)),
-                Err(fault) => self.bear(member, &fault)?,
+                Err(error) => self.note_error(member, &error)?,
             },
-            quicker = client.overtake(member, self.head_start) => {
-                client.members[member].distrust();
+            quicker = client.first_to_answer(member, self.head_start) => {
+                client.members[member].redial();
                 client.replace(member, quicker);
                 self.head_start *= 2;
             }
@@ -179,16 +187,16 @@ impl Call<'_> {
         Ok(None)
     }
 
-    /// Moves on from a member that failed, or ends the call if there is no point.
-    fn bear(&mut self, member: usize, fault: &Fault) -> Result<(), CatalogError> {
+    /// Moves on from a member that failed, or ends the call if no other member would do better.
+    fn note_error(&mut self, member: usize, error: &EtcdError) -> Result<(), CatalogError> {
         let members = &self.client.members;
         self.client.replace(member, self.client.after(member));
-        self.faults += 1;
-        self.denials.extend(matches!(fault, Fault::Denied).then_some(member));
+        self.errors += 1;
+        self.denials.extend(matches!(error, EtcdError::Denied).then_some(member));
         if self.denials.len() > members.len() / 2 {
             Err(CatalogError::Denied)
-        } else if matches!(fault, Fault::Rejected(_)) || self.faults == ROUNDS * members.len() {
-            Err(CatalogError::Unreachable(format!("etcd at {}: {fault}", members[member].address)))
+        } else if matches!(error, EtcdError::Rejected(_)) || self.errors == ROUNDS * members.len() {
+            Err(CatalogError::Unreachable(format!("etcd at {}: {error}", members[member].address)))
         } else {
             Ok(())
         }
@@ -196,7 +204,7 @@ impl Call<'_> {
 }
 
 #[async_trait]
-impl Catalog for Client {
+impl Catalog for EtcdClient {
     async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
         Ok(self.read_with_incarnation(selectors).await?.0)
     }
@@ -205,17 +213,17 @@ impl Catalog for Client {
         &self,
         selectors: &[Selector],
     ) -> Result<(Vec<Item>, u64), CatalogError> {
-        self.limit(self.call().read(selectors)).await
+        self.with_timeout(self.call().read(selectors)).await
     }
 
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
-        self.limit(self.call().swap(swap)).await
+        self.with_timeout(self.call().swap(swap)).await
     }
 
     /// Members that start from their disks hold an election, in a term above any on those disks.
     async fn incarnation(&self) -> Result<u64, CatalogError> {
         let nothing = Transaction::through_the_log(Vec::new());
-        Ok(self.limit(self.call().retry_forever(&nothing)).await?.term())
+        Ok(self.with_timeout(self.call().send_until_answered(&nothing)).await?.term())
     }
 }
 

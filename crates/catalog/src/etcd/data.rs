@@ -15,12 +15,12 @@ use std::path::PathBuf;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::member_folder::{Folder, sync};
+use crate::member_folder::{MemberFolder, sync};
 
 /// How far a member's log goes. The order is Raft's: the later term, and then the longer log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Position {
-    /// It has nothing, and may have had something once.
+pub enum RaftPosition {
+    /// It has no log, and may have lost one.
     Blank,
     /// It was formatted and has never run.
     Founder,
@@ -28,34 +28,34 @@ pub enum Position {
     Logged { term: u64, index: u64 },
 }
 
-impl Position {
+impl RaftPosition {
     /// How far the log goes with one more `segment`.
     pub fn after(self, segment: &[u8]) -> Self {
-        records(segment).fold(self, Record::advance)
+        records(segment).fold(self, WalRecord::advance)
     }
 }
 
-pub struct Data<'a> {
-    folder: &'a Folder,
+pub struct EtcdData<'a> {
+    folder: &'a MemberFolder,
     pub path: PathBuf,
 }
 
-impl<'a> Data<'a> {
-    pub fn new(folder: &'a Folder) -> Self {
+impl<'a> EtcdData<'a> {
+    pub fn new(folder: &'a MemberFolder) -> Self {
         Self { folder, path: folder.path.join("etcd") }
     }
 
     /// Formats the folder, for a member of a new cluster.
-    pub fn found(&self) -> io::Result<()> {
+    pub fn format(&self) -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
         File::create(self.path.join("founder"))?;
         sync(&self.path)?;
         self.folder.stamp()
     }
 
-    pub fn position(&self) -> io::Result<Position> {
+    pub fn position(&self) -> io::Result<RaftPosition> {
         let founder = self.path.join("founder").try_exists()?;
-        let mut position = if founder { Position::Founder } else { Position::Blank };
+        let mut position = if founder { RaftPosition::Founder } else { RaftPosition::Blank };
         // The newest segment may have no entries yet, but then the one before it is full.
         for segment in self.segments()?.iter().rev().take(2).rev() {
             position = position.after(&fs::read(segment)?);
@@ -89,17 +89,17 @@ impl<'a> Data<'a> {
 
 /// The records of a segment, up to its unused or torn end. Each follows a word that holds its
 /// length in the low seven bytes, and is padded to a whole number of words.
-fn records(mut rest: &[u8]) -> impl Iterator<Item = Record> {
+fn records(mut rest: &[u8]) -> impl Iterator<Item = WalRecord> {
     std::iter::from_fn(move || {
         let (word, after) = rest.split_first_chunk()?;
         let length = (u64::from_le_bytes(*word) << 8 >> 8) as usize;
         rest = after.get(length.next_multiple_of(8)..).filter(|_| length > 0)?;
-        Record::decode(&after[..length]).ok()
+        WalRecord::decode(&after[..length]).ok()
     })
 }
 
 #[derive(Message)]
-struct Record {
+struct WalRecord {
     #[prost(int64, tag = "1")]
     kind: i64,
     #[prost(bytes, tag = "3")]
@@ -107,7 +107,7 @@ struct Record {
 }
 
 #[derive(Message)]
-struct Entry {
+struct WalEntry {
     #[prost(uint64, tag = "2")]
     term: u64,
     #[prost(uint64, tag = "3")]
@@ -115,24 +115,28 @@ struct Entry {
 }
 
 #[derive(Message)]
-struct Snapshot {
+struct WalSnapshot {
     #[prost(uint64, tag = "1")]
     index: u64,
     #[prost(uint64, tag = "2")]
     term: u64,
 }
 
-impl Record {
+impl WalRecord {
     const ENTRY: i64 = 2;
     const SNAPSHOT: i64 = 5;
 
-    /// An entry replaces all from its index on. A snapshot is ahead only if the leader sent it.
-    fn advance(before: Position, record: Self) -> Position {
+    /// An entry replaces every entry from its index on. A snapshot is ahead of the entries only if
+    /// the leader sent it.
+    fn advance(before: RaftPosition, record: Self) -> RaftPosition {
         let after = match record.kind {
-            Self::ENTRY => Entry::decode(&*record.body)
-                .map(|Entry { term, index }| Position::Logged { term, index }),
-            Self::SNAPSHOT => Snapshot::decode(&*record.body)
-                .map(|Snapshot { term, index }| before.max(Position::Logged { term, index })),
+            Self::ENTRY => WalEntry::decode(&*record.body)
+                .map(|WalEntry { term, index }| RaftPosition::Logged { term, index }),
+            Self::SNAPSHOT => {
+                WalSnapshot::decode(&*record.body).map(|WalSnapshot { term, index }| {
+                    before.max(RaftPosition::Logged { term, index })
+                })
+            }
             _ => Ok(before),
         };
         after.unwrap_or(before)

@@ -2,8 +2,8 @@
 //!
 //! A member that starts anew discards its data, is removed, and is added under a new identity.
 //! From the first of these steps on it is blank, so after a crash it goes through them all again.
-//! Its new identity has promised nothing, so Raft lets it vote at once, and makes it catch up
-//! before it answers. Removing it takes the votes of both others, so two cannot leave at once.
+//! Its new identity has never voted, so Raft lets it vote at once, and makes it catch up before
+//! it answers. Removing it takes the votes of both others, so two cannot leave at once.
 
 use std::convert::Infallible;
 use std::fmt::Display;
@@ -19,12 +19,12 @@ use sheaf_core::{SheafError, Status, timeouts};
 use sheaf_net::os::{Keys, Site, listening_place};
 use sheaf_net::{Address, Backoff, Host};
 
-use super::channel::{Channel, Fault};
-use super::data::Data;
+use super::channel::{Channel, EtcdError};
+use super::data::EtcdData;
 use super::messages::{AddMember, ListMembers, RemoveMember};
-use super::startup_check::{Standing, Start, StartupCheck, peer_address};
-use crate::member::cannot_listen;
-use crate::member_folder::Folder;
+use super::startup_check::{LogStatus, StartMode, StartupCheck, peer_address};
+use crate::error::cannot_listen;
+use crate::member_folder::MemberFolder;
 
 const SETTINGS: &[&str] = &[
     // Nobody without the key completes a handshake, and those with it are offered only gRPC.
@@ -55,18 +55,18 @@ pub async fn run(
     host: &Host,
     site: &Site,
     member: &CatalogMember,
-    folder: &Folder,
+    folder: &MemberFolder,
 ) -> Result<Infallible, SheafError> {
-    // Found out now, before any data is discarded.
+    // A missing etcd must be noticed before any data is discarded.
     etcd().arg("--version").output().map_err(cannot_run)?;
-    let lock = claim(folder)?;
+    let lock = lock_folder(folder)?;
     let others =
         site.cluster.catalog.members.iter().filter(|other| other.id != member.id).collect();
-    let launch = Launch { host, site, member, others, folder, data: Data::new(folder) };
-    let mut command = launch.command().map_err(|error| folder.failure(error))?;
+    let launch = Launch { host, site, member, others, folder, data: EtcdData::new(folder) };
+    let mut command = launch.command().map_err(|error| folder.disk_error(error))?;
     let state = match launch.prepare().await? {
-        Start::Anew => "--initial-cluster-state=existing",
-        Start::FromDisk => "--initial-cluster-state=new",
+        StartMode::Anew => "--initial-cluster-state=existing",
+        StartMode::FromDisk => "--initial-cluster-state=new",
     };
     // As its standard input, the lock stays held for as long as etcd lives.
     Err(cannot_run(command.arg(state).stdin(lock).exec()))
@@ -81,16 +81,16 @@ pub async fn identify(host: &Host, site: &Site, address: &str) -> Option<Identit
     Some(Identity { pid: member.name.rsplit('-').next()?.parse().ok()?, ..Identity::default() })
 }
 
-/// Locks the folder, lest a member that is running be taken for one that is starting.
-fn claim(folder: &Folder) -> Result<File, SheafError> {
-    let failure = |error| folder.failure(error);
-    let lock = folder.create().and_then(|()| File::open(&folder.path)).map_err(failure)?;
+/// Locks the folder, so that a second start cannot discard the data of a member that is running.
+fn lock_folder(folder: &MemberFolder) -> Result<File, SheafError> {
+    let disk_error = |error| folder.disk_error(error);
+    let lock = folder.create().and_then(|()| File::open(&folder.path)).map_err(disk_error)?;
     lock.try_lock().map_err(|error| match error {
-        TryLockError::WouldBlock => folder.refusal("is in use"),
-        TryLockError::Error(error) => failure(error),
+        TryLockError::WouldBlock => folder.unusable("is in use"),
+        TryLockError::Error(error) => disk_error(error),
     })?;
     if !folder.is_stamped()? {
-        Data::new(folder).discard().and_then(|()| folder.stamp()).map_err(failure)?;
+        EtcdData::new(folder).discard().and_then(|()| folder.stamp()).map_err(disk_error)?;
     }
     Ok(lock)
 }
@@ -100,23 +100,24 @@ struct Launch<'a> {
     site: &'a Site,
     member: &'a CatalogMember,
     others: Vec<&'a CatalogMember>,
-    folder: &'a Folder,
-    data: Data<'a>,
+    folder: &'a MemberFolder,
+    data: EtcdData<'a>,
 }
 
 impl Launch<'_> {
     /// Readies the disk and the membership for etcd to start.
-    async fn prepare(&self) -> Result<Start, SheafError> {
+    async fn prepare(&self) -> Result<StartMode, SheafError> {
         let Self { host, site, member, others, folder, data } = self;
-        let failure = |error| folder.failure(error);
+        let disk_error = |error| folder.disk_error(error);
         let address = peer_address(member);
         let listener = host.listen(&Address::Network(address.to_owned()));
         let listener = listener.map_err(|error| cannot_listen(address, &error))?;
-        let standing = Standing { position: data.position().map_err(failure)?, member: member.id };
-        let start = StartupCheck { host, site, others, standing }.decide(listener).await;
-        tracing::info!(?start, ?standing.position, "starting etcd");
-        if start == Start::Anew {
-            data.discard().map_err(failure)?;
+        let status =
+            LogStatus { position: data.position().map_err(disk_error)?, member: member.id };
+        let start = StartupCheck { host, site, others, status }.decide(listener).await;
+        tracing::info!(?start, ?status.position, "starting etcd");
+        if start == StartMode::Anew {
+            data.discard().map_err(disk_error)?;
             self.rejoin().await;
         }
         Ok(start)
@@ -132,8 +133,8 @@ impl Launch<'_> {
                 .await
             {
                 Some(Ok(())) => break,
-                Some(Err(fault)) => {
-                    tracing::warn!("cannot rejoin through {}: {fault}", other.address)
+                Some(Err(error)) => {
+                    tracing::warn!("cannot rejoin through {}: {error}", other.address)
                 }
                 None => tracing::warn!("cannot rejoin through {}: no answer", other.address),
             }
@@ -149,7 +150,7 @@ impl Launch<'_> {
             .await;
     }
 
-    async fn change_identity(&self, channel: &Channel) -> Result<(), Fault> {
+    async fn change_identity(&self, channel: &Channel) -> Result<(), EtcdError> {
         let peer_url = url(peer_address(self.member));
         channel.barrier().await?;
         let members = channel.call(&ListMembers {}).await?.members;

@@ -1,7 +1,8 @@
 //! The few fields of etcd's protobuf messages that Sheaf uses.
 //!
 //! A `oneof` is written as optional fields, which is the same on the wire. A list of messages that
-//! is written as one optional message is merged as it is read, and the lists within them are joined.
+//! is written as one optional message is merged as it is read, and the lists within them are
+//! joined.
 
 use std::fmt::Debug;
 
@@ -47,13 +48,13 @@ impl Transaction {
 impl Method for Transaction {
     const PATH: &str = "/etcdserverpb.KV/Txn";
     const MAX_REPLY: usize = MAX_ANSWER;
-    type Reply = Outcome;
+    type Reply = TransactionReply;
 
     /// Two bytes can make an entry of 56. So they are first counted, as things of no size.
-    fn reply(bytes: &[u8]) -> Result<Outcome, String> {
-        let outline = Outcome::<()>::decode(bytes).map_err(|error| error.to_string())?;
+    fn reply(bytes: &[u8]) -> Result<TransactionReply, String> {
+        let outline = TransactionReply::<()>::decode(bytes).map_err(|error| error.to_string())?;
         match outline.into_entries().len() {
-            ..=MAX_ITEMS => Outcome::decode(bytes).map_err(|error| error.to_string()),
+            ..=MAX_ITEMS => TransactionReply::decode(bytes).map_err(|error| error.to_string()),
             count => Err(format!("its answer has {count} items, and the limit is {MAX_ITEMS}")),
         }
     }
@@ -123,7 +124,7 @@ struct Put {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub struct Outcome<E: Message + Default + Debug = Entry> {
+pub struct TransactionReply<E: Message + Default + Debug = KeyValue> {
     #[prost(message, optional, tag = "1")]
     header: Option<Header>,
     #[prost(bool, tag = "2")]
@@ -132,7 +133,7 @@ pub struct Outcome<E: Message + Default + Debug = Entry> {
     results: Option<Results<E>>,
 }
 
-impl<E: Message + Default + Debug> Outcome<E> {
+impl<E: Message + Default + Debug> TransactionReply<E> {
     /// Raft's term when the transaction was applied.
     pub fn term(&self) -> u64 {
         self.header.as_ref().map_or(0, |header| header.term)
@@ -163,7 +164,7 @@ struct Reads<E: Message + Default + Debug> {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub struct Entry {
+pub struct KeyValue {
     #[prost(string, tag = "1")]
     pub key: String,
     #[prost(uint64, tag = "3")]
@@ -173,7 +174,7 @@ pub struct Entry {
 }
 
 #[derive(Clone, PartialEq, Message)]
-pub struct Member {
+pub struct EtcdMember {
     #[prost(uint64, tag = "1")]
     pub id: u64,
     #[prost(string, tag = "2")]
@@ -190,7 +191,7 @@ pub struct ListMembers {}
 #[derive(Clone, PartialEq, Message)]
 pub struct Members {
     #[prost(message, repeated, tag = "2")]
-    pub members: Vec<Member>,
+    pub members: Vec<EtcdMember>,
 }
 
 impl Method for ListMembers {
@@ -227,7 +228,7 @@ mod tests {
     /// The result of one operation, that found `count` empty entries.
     fn result(count: usize) -> Vec<u8> {
         let reads = Some(Reads { entries: vec![(); count] });
-        Outcome { header: None, conditions_held: true, results: Some(Results { reads }) }
+        TransactionReply { header: None, conditions_held: true, results: Some(Results { reads }) }
             .encode_to_vec()
     }
 

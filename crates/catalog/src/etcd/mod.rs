@@ -1,7 +1,8 @@
 //! The catalog as three etcd members.
 //!
-//! `client` is the catalog, over a `channel` to each member, in the terms of `messages`. `launch`
-//! starts a member, once `startup_check` has decided from everyone's `data` whether it may keep its own.
+//! `client` implements the catalog, by sending `messages` over a `channel` to each member. `launch`
+//! starts a member. Before that, `startup_check` compares the `data` of all members, and decides
+//! whether this one may keep its own.
 
 mod channel;
 mod client;
@@ -10,13 +11,13 @@ mod launch;
 mod messages;
 mod startup_check;
 
-pub(crate) use client::Client;
-pub(crate) use data::Data;
+pub(crate) use client::EtcdClient;
+pub(crate) use data::EtcdData;
 pub(crate) use launch::{identify, run};
 
 /// Reads `bytes` as each thing that comes from etcd: a reply to a transaction, a list of members,
-/// and a segment of its log. This is the fuzzer's way in.
+/// and a segment of its log. The fuzzer calls this.
 pub fn decode_as_etcd(bytes: &[u8]) -> impl std::fmt::Debug {
     use messages::{ListMembers, Method, Transaction};
-    (Transaction::reply(bytes), ListMembers::reply(bytes), data::Position::Blank.after(bytes))
+    (Transaction::reply(bytes), ListMembers::reply(bytes), data::RaftPosition::Blank.after(bytes))
 }

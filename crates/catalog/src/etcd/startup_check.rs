@@ -5,12 +5,13 @@
 //! it waits, without voting, until one of these rules lets it go on:
 //!
 //! 1. **The other two have a quorum.** They hold all that was committed. It starts anew.
-//! 2. **All three are present, and one that is waiting is behind it.** It starts from its disk. The
-//!    member that is furthest behind stays out, so the longest log is in the first election and
-//!    wins it. While at most one disk is old or blank, that log holds all that was committed.
+//! 2. **All three are present, and one that is waiting has a shorter log.** It starts from its
+//!    disk. The member that is furthest behind stays out, so the longest log is in the first
+//!    election and wins it. While at most one disk is old or blank, that log holds all that was
+//!    committed.
 //!
-//! No length of time is a rule. A blank member goes on by the first alone, so starting one is how an
-//! operator tells the others not to wait for a disk that is lost.
+//! No timeout lets a member go on. A member with a blank disk goes on only by the first rule, so
+//! starting one is how an operator tells the others not to wait for a disk that is lost.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -24,37 +25,37 @@ use sheaf_core::timeouts;
 use sheaf_net::os::Site;
 use sheaf_net::{Backoff, Host, Incoming, Listener, Peer, Router};
 
-use self::Attendance::{Away, Running, Waiting};
+use self::MemberState::{Away, Running, Waiting};
 use super::channel::Channel;
-use super::data::Position;
+use super::data::RaftPosition;
 
 const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
-/// A waiting member's place in the line. Its number settles ties.
+/// How far a waiting member's log goes. The member's number breaks ties.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Standing {
-    pub position: Position,
+pub struct LogStatus {
+    pub position: RaftPosition,
     pub member: u16,
 }
 
 /// Asked at a member's peer address, where it listens until etcd takes over.
 #[derive(Serialize, Deserialize)]
-struct RollCall;
+struct AskLogStatus;
 
 requests! {
-    99: RollCall => Standing;
+    99: AskLogStatus => LogStatus;
 }
 
 #[derive(PartialEq)]
-enum Attendance {
+enum MemberState {
     Away,
-    Waiting(Standing),
+    Waiting(LogStatus),
     Running,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Start {
+pub enum StartMode {
     Anew,
     FromDisk,
 }
@@ -63,22 +64,22 @@ pub struct StartupCheck<'a> {
     pub host: &'a Host,
     pub site: &'a Site,
     pub others: &'a [&'a CatalogMember],
-    pub standing: Standing,
+    pub status: LogStatus,
 }
 
 impl StartupCheck<'_> {
-    /// Waits until a rule applies, and meanwhile answers the others' roll calls.
-    pub async fn decide(&self, listener: Box<dyn Listener>) -> Start {
-        let answer = |standing: Arc<Standing>, _: Incoming<RollCall>| async move { *standing };
-        let service = Router::new(Arc::new(self.standing)).on(answer).build();
-        let has_disk = self.standing.position != Position::Blank;
+    /// Waits until a rule applies, and meanwhile answers the other members' [`AskLogStatus`].
+    pub async fn decide(&self, listener: Box<dyn Listener>) -> StartMode {
+        let answer = |status: Arc<LogStatus>, _: Incoming<AskLogStatus>| async move { *status };
+        let service = Router::new(Arc::new(self.status)).on(answer).build();
+        let has_disk = self.status.position != RaftPosition::Blank;
         let quorums =
             self.others.iter().map(|other| Box::pin(self.until(|| self.has_quorum(other))));
         tokio::select! {
             biased;
             never = sheaf_net::serve(self.host, listener, service, timeouts::CATALOG_MEMBER_PROBE) => match never {},
-            _ = select_all(quorums) => Start::Anew,
-            () = self.until(|| self.is_ahead_of_another()), if has_disk => Start::FromDisk,
+            _ = select_all(quorums) => StartMode::Anew,
+            () = self.until(|| self.is_ahead_of_another()), if has_disk => StartMode::FromDisk,
             never = self.explain_the_wait() => match never {},
         }
     }
@@ -89,18 +90,18 @@ impl StartupCheck<'_> {
     }
 
     async fn is_ahead_of_another(&self) -> bool {
-        let roll = join_all(self.others.iter().map(|other| self.attendance(other))).await;
-        let is_behind = |other: &_| matches!(other, Waiting(standing) if *standing < self.standing);
-        !roll.contains(&Away) && roll.iter().any(is_behind)
+        let states = join_all(self.others.iter().map(|other| self.state_of(other))).await;
+        let is_behind = |other: &_| matches!(other, Waiting(status) if *status < self.status);
+        !states.contains(&Away) && states.iter().any(is_behind)
     }
 
-    async fn attendance(&self, other: &CatalogMember) -> Attendance {
+    async fn state_of(&self, other: &CatalogMember) -> MemberState {
         let address = peer_address(other);
         if Channel::new(self.host, self.site, address).connects().await {
             return Running;
         }
         Peer::new(self.host, address, timeouts::CATALOG_MEMBER_PROBE)
-            .call(&RollCall)
+            .call(&AskLogStatus)
             .await
             .map_or(Away, Waiting)
     }

@@ -3,9 +3,9 @@
 //! The root writes a file that only its user can read, with its address and the run's secret. It
 //! removes that file once the job has joined, and from then on the secret is only in memory.
 //!
-//! A file is named `JOB-DATE-NONCE`, where `JOB` is a hash of the job's name. No name is used twice,
-//! so no cache can have an old file under it. A leader finds it by listing the directory, which
-//! makes NFS ask its server, where looking a missing name up again may not for a minute.
+//! A file is named `JOB-DATE-NONCE`, where `JOB` is a hash of the job's name. No name is used
+//! twice, so no cache can have an old file under it. A leader finds it by listing the directory,
+//! which makes NFS ask its server, where looking a missing name up again may not for a minute.
 
 use std::io;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use sheaf_core::{RunId, SheafError, Status};
 use sheaf_net::{FileSystem, Host, Secret, file_error, if_present, is_full};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::reserve::Reserve;
+use super::reserve::SpaceReserve;
 
 /// A file whose date is this many seconds from now is taken to be from a job that was killed while
 /// it joined. If it is not, or a clock is wrong, its root writes another.
@@ -32,7 +32,7 @@ pub struct JobFile {
     pub run: RunId,
     /// Where its root listens.
     pub address: String,
-    /// What its leaders show each other.
+    /// The secret by which its leaders authenticate each other.
     pub secret: Secret,
     /// Why the catalog has no record of the run, if it has none.
     pub refusal: Option<SheafError>,
@@ -42,7 +42,7 @@ pub struct JobFile {
 pub struct JobFiles {
     host: Host,
     files: Arc<dyn FileSystem>,
-    reserve: Reserve,
+    reserve: SpaceReserve,
     job: String,
 }
 
@@ -51,10 +51,10 @@ fn path_of(name: &str) -> String {
 }
 
 impl JobFiles {
-    /// Those of `job`, if `host` saves to a folder.
+    /// The files of `job`, if `host` saves to a folder.
     pub fn of(host: &Host, job: &str) -> Option<Self> {
         let (files, job) = (host.file_system()?, format!("{:016x}", xxh3_64(job.as_bytes())));
-        Some(Self { host: host.clone(), reserve: Reserve::new(files.clone()), files, job })
+        Some(Self { host: host.clone(), reserve: SpaceReserve::new(files.clone()), files, job })
     }
 
     /// The folder, as a user would write it.
@@ -65,8 +65,8 @@ impl JobFiles {
     /// Fails if the folder is missing, or is no directory. Other errors may pass, and are ignored.
     pub async fn check_folder(&self) -> Result<(), SheafError> {
         let Err(error) = self.files.kind("").await else { return Ok(()) };
-        let failure = sheaf_net::folder_error(&self.folder(), &error);
-        if failure.status == Status::Unavailable { Ok(()) } else { Err(failure) }
+        let error = sheaf_net::folder_error(&self.folder(), &error);
+        if error.status == Status::Unavailable { Ok(()) } else { Err(error) }
     }
 
     /// Writes `file`, and gives the name by which to withdraw it.
@@ -74,7 +74,7 @@ impl JobFiles {
         loop {
             match self.link_new(&self.job, encode(file)).await {
                 Err(error) if is_full(&error) && self.reserve.release().await => {}
-                result => return result.map_err(|error| self.failure(&error)),
+                result => return result.map_err(|error| self.io_error(&error)),
             }
         }
     }
@@ -94,7 +94,7 @@ impl JobFiles {
         match self.link_new(TEMPORARY, vec![1]).await {
             Ok(name) => self.withdraw(&name).await,
             Err(error) if is_full(&error) && self.reserve.is_left().await => {}
-            Err(error) => return Err(self.failure(&error)),
+            Err(error) => return Err(self.io_error(&error)),
         }
         Ok(())
     }
@@ -138,13 +138,13 @@ impl JobFiles {
         linked.map(|()| name)
     }
 
-    /// It names no file, so that it is the same on every node.
-    fn failure(&self, error: &io::Error) -> SheafError {
-        let failure = file_error("write to", &self.files.show(OWN_DIR), error);
-        match failure.status {
+    /// The message names no single file, so that it is the same on every node.
+    fn io_error(&self, error: &io::Error) -> SheafError {
+        let error = file_error("write to", &self.files.show(OWN_DIR), error);
+        match error.status {
             // Somebody has removed a directory meanwhile.
-            Status::Corrupt => Status::Unavailable.because(failure.message),
-            _ => failure,
+            Status::Corrupt => Status::Unavailable.because(error.message),
+            _ => error,
         }
     }
 }

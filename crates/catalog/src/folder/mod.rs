@@ -9,8 +9,9 @@
 //!   the whole catalog, and names the *staging directory* in which the next entries get their
 //!   private names. That directory is removed before any entry that came through it. So a writer
 //!   that was paused for long finds that it has nothing left to link.
-//! - **A loss of power leaves no hole.** Names in one directory need not become durable in order. So
-//!   an entry is linked only once all earlier entries, and the directory that it names, are durable.
+//! - **A loss of power leaves no hole.** Names in one directory need not become durable in order.
+//!   So an entry is linked only once all earlier entries, and the directory that it names, are
+//!   durable.
 //! - **Entry zero is never removed**, because it has no staging directory to guard it.
 
 mod job_files;
@@ -32,11 +33,12 @@ use sheaf_net::{Backoff, FileSystem, Host, InjectedBug, Step, file_error, if_pre
 use tokio::sync::Mutex;
 
 pub use self::job_files::{JobFile, JobFiles};
-use self::reserve::Reserve;
-use crate::memory::select;
+use self::reserve::SpaceReserve;
+use crate::memory::{meets, select};
 use crate::{Catalog, CatalogError, Item, Selector, Swap, Version};
 
-/// Entries in a generation. A new client reads half as many on average, and two generations are kept.
+/// Entries in a generation. A new client reads half as many on average, and two generations are
+/// kept.
 const GENERATION: u64 = 32;
 /// The longest pause between two tries, when others keep winning or a cache is stale.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -45,13 +47,13 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 pub struct FolderCatalog {
     host: Host,
     files: Arc<dyn FileSystem>,
-    reserve: Reserve,
-    replica: Mutex<Replica>,
+    reserve: SpaceReserve,
+    log: Mutex<LogReader>,
 }
 
 /// The log, as far as this process has read it.
 #[derive(Default)]
-struct Replica {
+struct LogReader {
     items: BTreeMap<String, Item>,
     /// The number of the next entry. Zero if the log is empty, or has yet to be read.
     next: u64,
@@ -63,7 +65,7 @@ struct Replica {
     prepared: Option<(u64, u64)>,
 }
 
-impl Replica {
+impl LogReader {
     fn apply(&mut self, entry: FolderLogEntry) {
         if entry.number.is_multiple_of(GENERATION) {
             (self.items, self.staging) = (BTreeMap::new(), entry.staging);
@@ -80,8 +82,7 @@ impl Replica {
     }
 
     fn meets(&self, swap: &Swap) -> bool {
-        let version = |key| self.items.get(key).map_or(Version::ABSENT, |item| item.version);
-        swap.expect.iter().all(|(key, expected)| version(key) == *expected)
+        meets(&self.items, swap)
     }
 
     /// The next entry. If it starts a generation, that one is staged in `fresh_staging`.
@@ -124,17 +125,17 @@ fn may_be_stale(error: &io::Error) -> bool {
 impl FolderCatalog {
     /// Nothing is read until it is needed.
     pub fn new(host: &Host, files: Arc<dyn FileSystem>) -> Self {
-        let (reserve, replica) = (Reserve::new(files.clone()), Mutex::default());
-        Self { host: host.clone(), files, reserve, replica }
+        let (reserve, log) = (SpaceReserve::new(files.clone()), Mutex::default());
+        Self { host: host.clone(), files, reserve, log }
     }
 
-    fn unknown(&self, verb: &str, error: &io::Error) -> CatalogError {
+    fn io_error(&self, verb: &str, error: &io::Error) -> CatalogError {
         match file_error(verb, &self.files.show(CATALOG_DIR), error) {
             // Another client has removed something that this one was using.
-            failure if matches!(failure.status, Status::Unavailable | Status::Corrupt) => {
-                CatalogError::Unreachable(failure.message)
+            error if matches!(error.status, Status::Unavailable | Status::Corrupt) => {
+                CatalogError::Unreachable(error.message)
             }
-            failure => CatalogError::Refused(failure),
+            error => CatalogError::Refused(error),
         }
     }
 
@@ -143,44 +144,44 @@ impl FolderCatalog {
         CatalogError::Refused(Status::Corrupt.because(format!("the catalog's file {path}: {why}")))
     }
 
-    /// Reads entries for as long as there are any, and says whether the replica may be built on.
+    /// Reads entries for as long as there are any, and says whether the reader may be built on.
     /// It may not if the log has been compacted past it, or the next entry cannot be read yet.
-    async fn follow(&self, replica: &mut Replica) -> Result<bool, CatalogError> {
-        let unreadable = |error| self.unknown("read", &error);
-        while let Some(file) = if_present(self.files.read_whole(&entry_path(replica.next)).await)
-            .map_err(unreadable)?
+    async fn follow(&self, log: &mut LogReader) -> Result<bool, CatalogError> {
+        let unreadable = |error| self.io_error("read", &error);
+        while let Some(file) =
+            if_present(self.files.read_whole(&entry_path(log.next)).await).map_err(unreadable)?
         {
             // For a moment after a file is linked, Gluster can show its new name as empty.
             if file.is_empty() {
                 return Ok(false);
             }
             match FolderLogEntry::from_file(&file) {
-                Ok(entry) if entry.number == replica.next => replica.apply(entry),
-                Ok(_) => return Err(self.damaged(replica.next, "it holds another entry")),
-                Err(error) => return Err(self.damaged(replica.next, error)),
+                Ok(entry) if entry.number == log.next => log.apply(entry),
+                Ok(_) => return Err(self.damaged(log.next, "it holds another entry")),
+                Err(error) => return Err(self.damaged(log.next, error)),
             }
         }
-        let Some(&nonce) = replica.staging.first() else { return Ok(false) };
-        let staging = self.files.kind(&staging_dir(replica.next - 1, nonce)).await;
+        let Some(&nonce) = log.staging.first() else { return Ok(false) };
+        let staging = self.files.kind(&staging_dir(log.next - 1, nonce)).await;
         Ok(if_present(staging).map_err(unreadable)?.is_some())
     }
 
-    /// Brings the replica as far as this client can see, starting afresh if it has fallen behind.
-    async fn catch_up(&self, replica: &mut Replica) -> Result<(), CatalogError> {
-        if replica.next > 0 && self.follow(replica).await? {
+    /// Brings the reader as far as this client can see, starting afresh if it has fallen behind.
+    async fn catch_up(&self, log: &mut LogReader) -> Result<(), CatalogError> {
+        if log.next > 0 && self.follow(log).await? {
             return Ok(());
         }
         let (mut backoff, mut stuck) = (Backoff::up_to(LONGEST_PAUSE), None);
         loop {
             let began = self.host.now();
             let names = if_present(self.files.list(CATALOG_DIR).await);
-            let names = names.map_err(|error| self.unknown("list", &error))?.unwrap_or_default();
+            let names = names.map_err(|error| self.io_error("list", &error))?.unwrap_or_default();
             let last = names.iter().filter_map(|name| name.parse::<u64>().ok()).max();
-            // A stale listing must not take the replica back.
-            let Some(last) = last.max(replica.next.checked_sub(1)) else { return Ok(()) };
-            let mut fresh = Replica { next: last - last % GENERATION, ..Replica::default() };
+            // A stale listing must not take the reader back.
+            let Some(last) = last.max(log.next.checked_sub(1)) else { return Ok(()) };
+            let mut fresh = LogReader { next: last - last % GENERATION, ..LogReader::default() };
             if self.follow(&mut fresh).await? && fresh.next > last {
-                *replica = fresh;
+                *log = fresh;
                 return Ok(());
             }
             let (at, now) = ((last, fresh.next), self.host.now());
@@ -189,7 +190,8 @@ impl FolderCatalog {
             if since == now {
                 self.refresh_listing().await.ok();
             }
-            // Only a try that began late enough counts: a client may have hung in the middle of one.
+            // Only a try that began late enough counts: a client may have hung in the middle of
+            // one.
             if began > since + timeouts::FOLDER_LOG_STALE {
                 return Err(self.damaged(
                     fresh.next,
@@ -208,30 +210,30 @@ impl FolderCatalog {
     }
 
     /// Tries to make `swap` the next entry, and says whether that is known to have succeeded.
-    async fn append(&self, replica: &mut Replica, swap: &Swap) -> io::Result<bool> {
-        let prepared = replica.prepared.filter(|(number, _)| *number == replica.next);
-        let entry =
-            replica.entry_for(swap, prepared.map_or(self.host.random(), |(_, nonce)| nonce));
+    async fn append(&self, log: &mut LogReader, swap: &Swap) -> io::Result<bool> {
+        let prepared = log.prepared.filter(|(number, _)| *number == log.next);
+        let entry = log.entry_for(swap, prepared.map_or(self.host.random(), |(_, nonce)| nonce));
         let (number, file) = (entry.number, entry.to_file());
-        // The directory is never made twice: an earlier try may have won, and it been removed since.
+        // The directory is never made twice: an earlier try may have won, and it been removed
+        // since.
         if let (Some(&fresh), None) = (entry.staging.first(), prepared) {
-            self.prepare_generation(replica, fresh).await?;
-            replica.prepared = Some((number, fresh));
+            self.prepare_generation(log, fresh).await?;
+            log.prepared = Some((number, fresh));
         }
-        let staged_in = match replica.staging.first() {
+        let staged_in = match log.staging.first() {
             Some(_) if self.host.has_bug(InjectedBug::ReusedLogNumber) => CATALOG_DIR.to_owned(),
             Some(&nonce) => staging_dir(number - 1, nonce),
             None => staging_dir(0, entry.staging[0]),
         };
-        if replica.durable < number || !entry.staging.is_empty() {
+        if log.durable < number || !entry.staging.is_empty() {
             self.sync_entries().await?;
-            replica.durable = number;
+            log.durable = number;
         }
         if !self.link_new(&staged_in, file, &entry_path(number)).await? {
             return Ok(false);
         }
-        replica.apply(entry);
-        replica.durable = replica.next;
+        log.apply(entry);
+        log.durable = log.next;
         if number.is_multiple_of(GENERATION) {
             self.host.step(Step::Compacting).await;
             self.compact(number).await.ok();
@@ -271,16 +273,16 @@ impl FolderCatalog {
 
     /// Makes the next generation's staging directory, and removes that of the generation whose
     /// entries are about to go. Every entry that starts a generation thus proves that removal.
-    async fn prepare_generation(&self, replica: &Replica, fresh: u64) -> io::Result<()> {
-        if replica.next == 0 {
+    async fn prepare_generation(&self, log: &LogReader, fresh: u64) -> io::Result<()> {
+        if log.next == 0 {
             self.files.make_dirs(DATA_DIR).await?;
             self.files.make_dirs(CATALOG_DIR).await?;
         }
-        if let Some(&old) = replica.staging.get(1) {
-            let dir = staging_dir(replica.next.saturating_sub(2 * GENERATION), old);
+        if let Some(&old) = log.staging.get(1) {
+            let dir = staging_dir(log.next.saturating_sub(2 * GENERATION), old);
             self.files.remove_with_files(&dir).await?;
         }
-        self.files.ensure_dir(&staging_dir(replica.next, fresh)).await
+        self.files.ensure_dir(&staging_dir(log.next, fresh)).await
     }
 
     /// Removes what is older than the generation before the one that `first` has started.
@@ -305,29 +307,29 @@ impl FolderCatalog {
 #[async_trait]
 impl Catalog for FolderCatalog {
     async fn read(&self, selectors: &[Selector]) -> Result<Vec<Item>, CatalogError> {
-        let mut replica = self.replica.lock().await;
-        self.catch_up(&mut replica).await?;
-        Ok(selectors.iter().flat_map(|selector| select(&replica.items, selector)).collect())
+        let mut log = self.log.lock().await;
+        self.catch_up(&mut log).await?;
+        Ok(selectors.iter().flat_map(|selector| select(&log.items, selector)).collect())
     }
 
     async fn swap(&self, swap: &Swap) -> Result<bool, CatalogError> {
-        let (mut replica, mut backoff) = (self.replica.lock().await, Backoff::up_to(LONGEST_PAUSE));
-        // The caller has usually just read, and a replica that is behind only loses the race.
-        if replica.next == 0 || !replica.meets(swap) {
-            self.catch_up(&mut replica).await?;
+        let (mut log, mut backoff) = (self.log.lock().await, Backoff::up_to(LONGEST_PAUSE));
+        // The caller has usually just read, and a reader that is behind only loses the race.
+        if log.next == 0 || !log.meets(swap) {
+            self.catch_up(&mut log).await?;
         }
         let fresh_by = self.host.now() + timeouts::FOLDER_LOG_STALE;
-        while replica.meets(swap) {
-            match self.append(&mut replica, swap).await {
+        while log.meets(swap) {
+            match self.append(&mut log, swap).await {
                 Ok(true) => return Ok(true),
                 Ok(false) => backoff.wait(&self.host).await,
                 Err(error) if is_full(&error) && self.reserve.release().await => {}
                 Err(error) if may_be_stale(&error) && self.host.now() < fresh_by => {
                     backoff.wait(&self.host).await
                 }
-                Err(error) => return Err(self.unknown("write to", &error)),
+                Err(error) => return Err(self.io_error("write to", &error)),
             }
-            self.catch_up(&mut replica).await?;
+            self.catch_up(&mut log).await?;
         }
         Ok(false)
     }
@@ -337,10 +339,10 @@ impl Catalog for FolderCatalog {
     }
 
     async fn check_room(&self) -> Result<(), CatalogError> {
-        self.reserve.check().await.map_err(|error| self.unknown("write to", &error))
+        self.reserve.check().await.map_err(|error| self.io_error("write to", &error))
     }
 
     async fn sync(&self) -> Result<(), CatalogError> {
-        self.sync_entries().await.map_err(|error| self.unknown("sync", &error))
+        self.sync_entries().await.map_err(|error| self.io_error("sync", &error))
     }
 }

@@ -24,17 +24,17 @@ const STEP: u64 = 16 << 10;
 const SPARE_FILES: usize = 96;
 /// Enough for one try at an entry that starts a generation. A try that fails keeps its directory.
 const FILES_A_STEP: usize = 4;
-/// This part of the reserve is only for the runs that have begun, and for removing files.
+/// The last quarter of the reserve is only for the runs that have begun, and for removing files.
 const LAST_PART: u64 = 4;
 
 /// Files that only take up space.
-pub struct Reserve {
+pub struct SpaceReserve {
     files: Arc<dyn FileSystem>,
-    /// Whether this process has taken from it.
+    /// Whether this process has freed some of the reserve.
     is_short: AtomicBool,
 }
 
-impl Reserve {
+impl SpaceReserve {
     pub fn new(files: Arc<dyn FileSystem>) -> Self {
         Self { files, is_short: AtomicBool::new(false) }
     }

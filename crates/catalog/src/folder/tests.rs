@@ -49,14 +49,14 @@ fn a_writer_that_was_paused_does_not_win_a_number_that_has_been_removed() {
             let (paused, other) = (client(), client());
             count_up(&paused, before).await;
             let (_, swap) = next_count(&paused).await;
-            let replica = &mut *paused.replica.lock().await;
-            let private = staging_dir(before - 1, replica.staging[0]) + "/private";
+            let log = &mut *paused.log.lock().await;
+            let private = staging_dir(before - 1, log.staging[0]) + "/private";
             paused.files.write_new(&private, Vec::new()).await.unwrap();
 
             count_up(&other, 4 * GENERATION).await;
             assert!(paused.files.kind(&entry_path(before)).await.is_err());
             // Whether it was paused before it had made its file, or after.
-            assert!(!paused.append(replica, &swap).await.unwrap());
+            assert!(!paused.append(log, &swap).await.unwrap());
             assert!(paused.files.link(&private, &entry_path(before)).await.is_err());
         });
     }
@@ -98,7 +98,7 @@ fn a_damaged_entry_is_reported_and_not_skipped() {
         let mut file = fs::read(&path).unwrap();
         file[10] ^= 1;
         fs::write(&path, file).unwrap();
-        let failure = sheaf_core::SheafError::from(client().read(&[]).await.unwrap_err());
-        assert_eq!(failure.status, Status::Corrupt, "{failure}");
+        let error = sheaf_core::SheafError::from(client().read(&[]).await.unwrap_err());
+        assert_eq!(error.status, Status::Corrupt, "{error}");
     });
 }

@@ -1,20 +1,21 @@
 //! Ending what dead jobs have left in a folder.
 //!
 //! What a caller has read may be stale, and it may have been paused since. So each change here is
-//! made only if the run has shown no life since it was sighted.
+//! made only if the run has shown no life since the caller read its records.
 
 use sheaf_core::last_seen::LastSeen;
 use sheaf_core::records::OpenAttempt;
 use sheaf_core::{RunId, SheafError};
 
 use super::Ledger;
-use super::transaction::{Key, Transaction};
+use super::transaction::Transaction;
 use crate::CatalogError;
+use crate::keys::{Key, keys_of};
 
 /// A run, as one read of the catalog found it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RunActivity {
-    /// Which.
+    /// The run.
     pub run: RunId,
     /// Its last sign of life.
     pub seen: LastSeen,
@@ -26,13 +27,14 @@ pub struct RunActivity {
 impl Ledger {
     /// Every run in a folder's catalog. This may be stale.
     pub async fn run_activity(&self) -> Result<Vec<RunActivity>, CatalogError> {
-        let found = self.look(&[Key::all_runs(), Key::all_open(), Key::all_seen()]).await?;
-        let (seen, mut run_activity) = (found.seen()?, Vec::new());
+        let found =
+            self.read_if_current(&[Key::all_runs(), Key::all_open(), Key::all_seen()]).await?;
+        let (seen, mut all) = (found.seen()?, Vec::new());
         for (run, record) in found.runs()? {
             let (open, job) = (found.get(&Key::open(run))?, record.job);
-            run_activity.extend(seen.get(&run).map(|&seen| RunActivity { run, seen, open, job }));
+            all.extend(seen.get(&run).map(|&seen| RunActivity { run, seen, open, job }));
         }
-        Ok(run_activity)
+        Ok(all)
     }
 
     /// Records that a run looked dead on this `date`.
@@ -66,7 +68,7 @@ impl Ledger {
         RunActivity { run, seen, open, job }: &RunActivity,
         change: impl Fn(&mut Transaction) -> Result<(), CatalogError>,
     ) -> Result<(), CatalogError> {
-        let mut keys = Self::keys_of(*run, None);
+        let mut keys = keys_of(*run, None);
         keys.extend([Key::seen(*run).into(), Key::job(job).into()]);
         self.try_change(&keys, |transaction| {
             let now = (transaction.get(&Key::seen(*run))?, transaction.get(&Key::open(*run))?);

@@ -10,11 +10,13 @@ use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, Checkpoint, FileName, Outcome, RunId, SheafError, Status};
 
-use super::transaction::{Key, Transaction};
-use super::{Ledger, interrupted};
+use super::Ledger;
+use super::outcomes::interrupted;
+use super::transaction::Transaction;
+use crate::keys::{Key, keys_of};
 use crate::{CatalogError, Selector};
 
-/// How a draft begins.
+/// How the application opens a file.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct OpenFlags {
     /// The file need not exist. Otherwise a missing one is [`Status::NotCommitted`].
@@ -25,12 +27,12 @@ pub struct OpenFlags {
     pub truncate: bool,
 }
 
-/// What an attempt has in hand when it starts a draft.
+/// What an attempt knows when it starts a draft.
 pub struct DraftStart<'a> {
     /// The real file.
     pub real: &'a FileName,
     /// What the application asked for.
-    pub opening: OpenFlags,
+    pub flags: OpenFlags,
     /// The real file's newest checkpoint when the attempt was opened.
     pub held: Option<&'a KeptCheckpoint>,
     /// An empty image, if the draft may have to start as one.
@@ -74,14 +76,14 @@ impl DraftStart<'_> {
             return Ok((job.id, shared));
         }
         // Another open of the job may have committed since the attempt was opened.
-        let is_base = |kept: &&KeptCheckpoint| {
-            self.job.is_some() || self.held.is_some_and(|held| held.attempt == kept.attempt)
+        let is_base = |checkpoint: &&KeptCheckpoint| {
+            self.job.is_some() || self.held.is_some_and(|held| held.attempt == checkpoint.attempt)
         };
         let base = real.checkpoints.iter().rfind(is_base).or(self.held);
         let is_synced = current.and(shared.draft.as_ref()).is_some_and(|it| it.is_synced);
         let inherited = shared.checkpoints.last().filter(|_| is_synced).or(base);
         self.check(inherited.is_some())?;
-        let inherited = inherited.filter(|_| !self.opening.truncate);
+        let inherited = inherited.filter(|_| !self.flags.truncate);
         let first = inherited.or(self.blank).expect("a file that may be new has a blank image");
         let record = DraftRecord {
             base: base.map(|base| base.attempt),
@@ -92,13 +94,13 @@ impl DraftStart<'_> {
         };
         let is_free = |job: &JobDraft| shared.draft.as_ref().is_none_or(|it| it.began < job.since);
         let id = self.job.filter(|job| job.writes && is_free(job)).map_or(owner, |job| job.id);
-        let kept = vec![KeptCheckpoint { number: FIRST_REVISION, ..first.clone() }];
-        Ok((id, File { checkpoints: kept, draft: Some(record), ..File::default() }))
+        let checkpoints = vec![KeptCheckpoint { number: FIRST_REVISION, ..first.clone() }];
+        Ok((id, File { checkpoints, draft: Some(record), ..File::default() }))
     }
 
     fn check(&self, exists: bool) -> Result<(), SheafError> {
         let file = self.real;
-        match self.opening {
+        match self.flags {
             OpenFlags { create: false, .. } if !exists => {
                 Err(Status::NotCommitted.because(format!("there is no file {file}")))
             }
@@ -112,11 +114,11 @@ impl DraftStart<'_> {
 
 impl Ledger {
     fn draft_keys(owner: AttemptId, draft: RunId) -> Vec<Selector> {
-        Self::keys_of(owner.run, Some(&FileName::of_draft(draft)))
+        keys_of(owner.run, Some(&FileName::of_draft(draft)))
     }
 
-    /// Makes an open attempt a member of its job's draft, or of a new one. A new draft gets the
-    /// benefit of any repair since its base was held.
+    /// Makes an open attempt a member of its job's draft, or of a new one. A new draft starts from
+    /// its base as it is now, which repair may have changed since the attempt was opened.
     pub async fn start_draft(
         &self,
         owner: AttemptId,
@@ -166,7 +168,7 @@ impl Ledger {
         .await
     }
 
-    /// A draft as it now stands. A member that `syncs` lets the job's readers see it.
+    /// A draft's newest revision. A member that `syncs` lets the job's readers see it.
     pub async fn draft(
         &self,
         owner: AttemptId,
@@ -231,7 +233,8 @@ impl Ledger {
     }
 
     /// As [`Self::draft`], and adds it to what `owner` holds, since a repair may yet replace it.
-    /// The draft is removed instead if a member was given up, for it may have half of its writes.
+    /// The draft is removed instead if a member was given up, because it may have only half of
+    /// that member's writes.
     pub async fn hold_draft(&self, owner: AttemptId, draft: RunId) -> Result<Revision, SheafError> {
         let rule = |transaction: &mut Transaction, file: &mut File| {
             let all = transaction.open()?;
@@ -295,18 +298,18 @@ impl Ledger {
         .await
     }
 
-    /// Takes `owner` out of a draft. If it `spoils` the draft, the other members lose it too.
+    /// Takes `owner` out of a draft. If it `discards` the draft, the other members lose it too.
     pub async fn leave_draft(
         &self,
         owner: RunId,
         draft: RunId,
-        spoils: bool,
+        discards: bool,
     ) -> Result<(), CatalogError> {
         self.try_change(&[key_of(draft).into()], |transaction| {
             let mut record = record_of(transaction, draft)?;
             if record.members().any(|member| member == owner) {
                 record.leave(owner);
-                let left = if spoils { File::default() } else { record };
+                let left = if discards { File::default() } else { record };
                 transaction.put_file(&FileName::of_draft(draft), &left);
             }
             Ok(())
@@ -327,7 +330,8 @@ impl Ledger {
         .await
     }
 
-    /// Whether an attempt is saving to a draft. Only a hint: of two that do, the second conflicts.
+    /// Whether an attempt is saving to a draft. This is only a hint: if two do, the second
+    /// conflicts.
     pub async fn is_draft_busy(&self, draft: RunId) -> bool {
         let name = FileName::of_draft(draft);
         let open = self.retry_forever(|| self.open_attempts()).await;

@@ -8,7 +8,8 @@ use sheaf_core::quorum::Copies;
 use sheaf_core::snapshot::{Snapshot, SnapshotUpdate};
 
 use super::Ledger;
-use super::transaction::{Key, Transaction, file_of, is_replicated};
+use super::transaction::Transaction;
+use crate::keys::{Key, file_of, is_replicated};
 use crate::{CatalogError, Selector, Swap};
 
 /// How many entries past the known end of the log are asked for, in case it has grown.
@@ -26,7 +27,7 @@ pub struct CopyUpdate {
 }
 
 /// One read of the catalog that has every record which changed after some position.
-struct Reading {
+struct ChangedRecords {
     found: Transaction,
     head: Head,
     /// The log's entries after that position or, if `is_whole`, its newest.
@@ -34,7 +35,7 @@ struct Reading {
     is_whole: bool,
 }
 
-impl Reading {
+impl ChangedRecords {
     fn keys(&self) -> BTreeSet<String> {
         self.entries.iter().flat_map(|entry| entry.keys.clone()).collect()
     }
@@ -92,7 +93,7 @@ impl Ledger {
         if self.catalog.is_in_folder() {
             self.catalog.swap(&Swap::default()).await?;
         }
-        let found = self.look(&[Key::all_open(), Key::all_files()]).await?;
+        let found = self.read_if_current(&[Key::all_open(), Key::all_files()]).await?;
         self.catalog.sync().await?;
         let snapshot = Snapshot { head: found.head()?, files: found.files()?, open: found.open()? };
         self.replicate(&snapshot.head, Vec::new(), Copies::Quorum).await.map(|_| snapshot)
@@ -105,7 +106,7 @@ impl Ledger {
         let is_file = |key: &str| file_of(key).is_some();
         let read = |at| self.read_since(at, Vec::new(), (&selectors[0], &selectors[1]), is_file);
         let reading = match read(since).await {
-            // It is the snapshot that is from a catalog which has since been replaced.
+            // The catalog may be in order, and the snapshot from one that it has since replaced.
             Err(CatalogError::Outdated(_)) => read(LogPosition::default()).await?,
             reading => reading?,
         };
@@ -143,14 +144,14 @@ impl Ledger {
         keys: Vec<String>,
         (always, whole): (&[Selector], &[Selector]),
         is_wanted: fn(&str) -> bool,
-    ) -> Result<Reading, CatalogError> {
+    ) -> Result<ChangedRecords, CatalogError> {
         let (mut keys, mut last) = (BTreeSet::from_iter(keys), since.index + READ_AHEAD);
         // Each read names more keys than the last, until one has all that changed before it.
         loop {
             let log = (since.index..=last).map(|index| Key::log(index).into());
             let records = keys.iter().cloned().map(Selector::Key);
             let selectors: Vec<_> = log.chain(records).chain(always.to_vec()).collect();
-            let (found, head) = self.look_beyond(since, &selectors).await?;
+            let (found, head) = self.read_beyond(since, &selectors).await?;
             let LogPosition { generation, index, .. } = head.position;
             if generation != since.generation
                 || since.index <= head.trimmed
@@ -159,7 +160,8 @@ impl Ledger {
                 return self.read_whole(since, &[always, whole].concat()).await;
             }
             let entries = entries(&found, since.index, index.min(last))?;
-            let (reading, known) = (Reading { found, head, entries, is_whole: false }, keys.len());
+            let (reading, known) =
+                (ChangedRecords { found, head, entries, is_whole: false }, keys.len());
             keys.extend(reading.keys().into_iter().filter(|key| is_wanted(key)));
             if index <= last && keys.len() == known {
                 return Ok(reading);
@@ -172,20 +174,20 @@ impl Ledger {
         &self,
         since: LogPosition,
         all: &[Selector],
-    ) -> Result<Reading, CatalogError> {
-        let (found, head) = self.look_beyond(since, &[&[Key::all_log()], all].concat()).await?;
+    ) -> Result<ChangedRecords, CatalogError> {
+        let (found, head) = self.read_beyond(since, &[&[Key::all_log()], all].concat()).await?;
         let index = head.position.index;
         let after = head.trimmed.max(index.saturating_sub(KEPT_CHANGES as u64));
-        Ok(Reading { entries: entries(&found, after, index)?, found, head, is_whole: true })
+        Ok(ChangedRecords { entries: entries(&found, after, index)?, found, head, is_whole: true })
     }
 
     /// Reads from a catalog that continues `since`. The `selectors` include that position's entry.
-    async fn look_beyond(
+    async fn read_beyond(
         &self,
         since: LogPosition,
         selectors: &[Selector],
     ) -> Result<(Transaction, Head), CatalogError> {
-        let found = self.look(selectors).await?;
+        let found = self.read_if_current(selectors).await?;
         if !found.continues(since)? {
             return Err(CatalogError::Outdated(format!("it lacks change {}", since.index)));
         }

@@ -6,8 +6,9 @@
 use sheaf_core::catalog_log::{Head, History, LogEntry, LogPosition, Policy};
 
 use super::Ledger;
-use super::transaction::{Key, Transaction, is_replicated};
+use super::transaction::Transaction;
 use crate::CatalogError;
+use crate::keys::{Key, is_replicated};
 
 /// The most keys that are removed in one swap.
 const BATCH: usize = 4096;

@@ -1,7 +1,7 @@
 //! Having the servers copy a state of the catalog before anyone acts on it.
 //!
 //! This is the only check for a catalog that was lost or rolled back. It comes after the read or
-//! the swap that it vouches for, so a pause in between cannot make it stale.
+//! the swap that it confirms, so a pause in between cannot make it stale.
 //!
 //! A caller that cannot reach a quorum may go by what others have recorded in the catalog's head:
 //! that this incarnation has been verified, and how far the log is durable.
@@ -16,12 +16,13 @@ use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
 use sheaf_net::InjectedBug;
 
-use super::transaction::Key;
-use super::{Ledger, copies_for};
+use super::Ledger;
+use super::outcomes::copies_for;
 use crate::CatalogError;
+use crate::keys::Key;
 
-/// How often a caller that reaches too few servers looks whether the catalog knows of more copies.
-const LOOKS: u32 = 8;
+/// How often a caller that reaches too few servers asks whether the catalog knows of more copies.
+const POLLS: u32 = 8;
 
 /// The servers that keep copies of the catalog.
 #[async_trait]
@@ -29,9 +30,10 @@ pub trait Replicas: Send + Sync {
     /// The id of their cluster.
     fn cluster(&self) -> &str;
 
-    /// Sends `request` to all of them, and waits until it is durable or all that can have answered. Once
-    /// `limit` has passed, the `needed` copies will do. Also says where the copies are that have
-    /// gone further and, if there is no quorum, those whose servers answer but did not vouch.
+    /// Sends `request` to all of them, and waits until it is durable or all that can have answered.
+    /// Once `limit` has passed, the `needed` copies will do. Also says where the copies are that
+    /// have gone further and, if there is no quorum, those whose servers answer but did not
+    /// confirm.
     async fn replicate(
         &self,
         request: Replicate,
@@ -42,7 +44,7 @@ pub trait Replicas: Send + Sync {
 }
 
 impl Ledger {
-    /// The same ledger, checked against `replicas`, whose stragglers it waits `limit` for.
+    /// The same ledger, checked against `replicas`. It waits `limit` for those that are slow.
     pub fn replicated_to(&self, replicas: Arc<dyn Replicas>, limit: Duration) -> Self {
         let replicas = (!self.catalog.is_in_folder()).then_some((replicas, limit));
         Self { replicas, ..self.clone() }
@@ -66,14 +68,14 @@ impl Ledger {
         let awaited = if needed == Copies::Durable { needed } else { Copies::Few };
         let (copies, others) = replicas.replicate(request, parity, awaited, *limit).await;
         if copies >= needed.max(Copies::Quorum) {
-            // A catalog that was left running when a copy took its place is in the servers' past.
+            // If a copy has taken this catalog's place, the servers have changes that it lacks.
             if !is_own_change && !others.is_empty() {
                 self.check_against(position, &others).await?;
             }
             return Ok(copies);
         }
         // This process may be cut off from servers that have their copies all the same.
-        for _ in 0..LOOKS {
+        for _ in 0..POLLS {
             let now = self.check_against(position, &others).await?;
             let is_enough = match needed {
                 Copies::Few => true,
@@ -84,20 +86,20 @@ impl Ledger {
             if is_enough {
                 return Ok(copies);
             }
-            self.host.sleep(*limit / LOOKS).await;
+            self.host.sleep(*limit / POLLS).await;
         }
         Err(CatalogError::NoQuorum)
     }
 
-    /// Checks that the catalog still includes `ours`, and all that the `others` have. A server that
-    /// cannot reach the catalog thus gets a say through this process. One that this process cannot
-    /// reach has its say by marking the catalog.
+    /// Checks that the catalog still includes `ours`, and all that the `others` have. So a server
+    /// that cannot reach the catalog still exposes a rollback, through this process. A server that
+    /// this process cannot reach does so by marking the catalog itself.
     async fn check_against(
         &self,
         ours: LogPosition,
         others: &[LogPosition],
     ) -> Result<Head, CatalogError> {
-        let found = self.look(&Key::log_at(&[&[ours], others].concat())).await?;
+        let found = self.read_if_current(&Key::log_at(&[&[ours], others].concat())).await?;
         if found.head()?.position.generation != ours.generation || !found.continues(ours)? {
             return Err(CatalogError::Unreachable("it was restored or recovered just now".into()));
         }
@@ -115,7 +117,7 @@ impl Ledger {
         if self.replicas.is_none() || self.catalog.is_in_folder() {
             return Ok(false);
         }
-        let mut found = self.look(&[Key::run(id.run).into()]).await?;
+        let mut found = self.read_if_current(&[Key::run(id.run).into()]).await?;
         let (head, outcome) = (found.head()?, found.run(id.run)?.outcomes.outcome(id.call));
         // The entries that a recovery writes name no attempts, and it knows of no copies.
         if copies_for(id, outcome.as_ref()) < Copies::Durable
@@ -125,7 +127,9 @@ impl Ledger {
             return Ok(false);
         }
         let later: Vec<_> = (head.copied + 1..=head.position.index).map(Key::log).collect();
-        let found = self.look(&later.iter().cloned().map(Into::into).collect::<Vec<_>>()).await?;
+        let found = self
+            .read_if_current(&later.iter().cloned().map(Into::into).collect::<Vec<_>>())
+            .await?;
         let is_other = |key| {
             Ok::<_, CatalogError>(
                 found.get(key)?.is_some_and(|entry: LogEntry| entry.ended != Some(id)),
@@ -146,7 +150,7 @@ impl Ledger {
             return Ok(());
         }
         let runs = commits.iter().map(|id| Key::run(id.run).into());
-        let found = self.look(&Vec::from_iter(runs.chain([Key::all_log()]))).await?;
+        let found = self.read_if_current(&Vec::from_iter(runs.chain([Key::all_log()]))).await?;
         if !found.includes(ours)? {
             return Err(CatalogError::Unreachable("it was restored or recovered just now".into()));
         }
@@ -165,7 +169,9 @@ impl Ledger {
 
     /// Succeeds if all that the catalog has now is durable.
     pub async fn require_durable(&self) -> Result<(), CatalogError> {
-        self.replicate(&self.look(&[]).await?.head()?, Vec::new(), Copies::Durable).await.map(drop)
+        self.replicate(&self.read_if_current(&[]).await?.head()?, Vec::new(), Copies::Durable)
+            .await
+            .map(drop)
     }
 
     /// Logs a change that changes nothing, and gives a position that includes it. Only a server
@@ -177,7 +183,7 @@ impl Ledger {
             Ok(())
         })
         .await?;
-        Ok(self.look(&[]).await?.head()?.position)
+        Ok(self.read_if_current(&[]).await?.head()?.position)
     }
 
     /// Stops all use of the catalog of `cluster`, unless a copy at `position` can follow it after
@@ -209,14 +215,14 @@ impl Ledger {
     pub async fn maintain_log(&self) -> Result<(), CatalogError> {
         /// The most entries that are removed at a time.
         const BATCH: u64 = 4096;
-        let (seen, kept) = (self.look(&[]).await?.head()?, KEPT_CHANGES as u64);
+        let (seen, checkpoint) = (self.read_if_current(&[]).await?.head()?, KEPT_CHANGES as u64);
         let (position, mut trim_to) = (seen.position, 0);
         if seen.copied == position.index {
             return Ok(());
         }
         self.replicate(&seen, Vec::new(), Copies::Durable).await?;
-        if position.index >= seen.trimmed + 2 * kept {
-            trim_to = (position.index - kept).min(seen.trimmed + BATCH);
+        if position.index >= seen.trimmed + 2 * checkpoint {
+            trim_to = (position.index - checkpoint).min(seen.trimmed + BATCH);
         }
         let keys = [Key::head().into(), Key::log(position.index).into()];
         self.try_change(&keys, |transaction| {

@@ -1,8 +1,9 @@
 //! Finding out, once for each incarnation of the catalog, whether it has lost a durable change.
 //!
-//! A server that is not heard, or is overruled, may have a change that the catalog has lost, but that never became
-//! durable and now never can. So the log then goes on in a new generation. That server gives its
-//! change up when it returns, and a recovery can tell which of the two histories is the later.
+//! A server that does not answer, or is overruled, may have a change that the catalog has lost.
+//! That change never became durable, and now never can. So the log then goes on in a new
+//! generation. The server drops its change when it returns, and a recovery can tell which history
+//! is the later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,8 +14,9 @@ use sheaf_core::{Cluster, ServerId};
 use sheaf_net::Backoff;
 
 use super::Ledger;
-use super::transaction::{Key, Transaction};
+use super::transaction::Transaction;
 use crate::CatalogError;
+use crate::keys::Key;
 
 impl Ledger {
     /// See [`Catalog::incarnation`](crate::Catalog::incarnation).
@@ -22,13 +24,13 @@ impl Ledger {
         self.catalog.incarnation().await
     }
 
-    /// Succeeds if the catalog is verified, or can now be by what `ask_servers` gives.
+    /// Succeeds if the catalog is verified, or if the answers from `ask_servers` verify it now.
     pub async fn verify<F: Future<Output = BTreeMap<ServerId, CopyPosition>>>(
         &self,
         cluster: &Cluster,
         ask_servers: impl FnOnce() -> F,
     ) -> Result<(), CatalogError> {
-        let found = self.look(&[]).await?;
+        let found = self.read_if_current(&[]).await?;
         let (head, incarnation) = (found.head()?, found.incarnation);
         head.require_cluster(&cluster.id).map_err(CatalogError::Foreign)?;
         if head.verified == Some(incarnation) {
@@ -45,8 +47,10 @@ impl Ledger {
         let quorums = Quorums::new(cluster, parity).with_unlisted(&unlisted);
         let positions = Vec::from_iter(answers.values().map(|answer| answer.position));
         let keys = [Key::log_at(&positions), vec![Key::head().into()]].concat();
-        self.try_change(&keys, |transaction| judge(transaction, incarnation, &quorums, &answers))
-            .await
+        self.try_change(&keys, |transaction| {
+            verify_by(transaction, incarnation, &quorums, &answers)
+        })
+        .await
     }
 
     /// Another server may get its answers sooner, and then a silent one need not be waited for.
@@ -54,14 +58,14 @@ impl Ledger {
         let mut backoff = Backoff::up_to(Duration::from_millis(500));
         loop {
             backoff.wait(&self.host).await;
-            let head = self.look(&[]).await.and_then(|found| found.head());
+            let head = self.read_if_current(&[]).await.and_then(|found| found.head());
             if head.is_ok_and(|head| head.verified == Some(incarnation)) {
                 return;
             }
         }
     }
 
-    /// Verifies an `incarnation` on the word of a recovery, which has not heard some servers.
+    /// Verifies an `incarnation` for a recovery that has checked it, but has not heard all servers.
     pub async fn mark_verified(&self, incarnation: u64) -> Result<(), CatalogError> {
         self.try_change(&[Key::head().into()], |transaction| {
             mark(transaction, incarnation, Some(0))
@@ -71,7 +75,7 @@ impl Ledger {
 }
 
 /// Marks the catalog as verified, if the servers' `answers` show that.
-fn judge(
+fn verify_by(
     transaction: &mut Transaction,
     incarnation: u64,
     quorums: &Quorums,
@@ -81,28 +85,29 @@ fn judge(
     if transaction.incarnation != incarnation {
         return Err(CatalogError::Unreachable("it restarted while it was being verified".into()));
     }
-    let (mut witnesses, mut caught_up) = (BTreeMap::new(), BTreeSet::new());
+    let (mut agreeing, mut caught_up) = (BTreeMap::new(), BTreeSet::new());
     let mut has_objection = false;
     for (&server, &CopyPosition { position, has_caught_up, .. }) in answers {
-        witnesses.extend(transaction.includes(position)?.then_some((server, position)));
+        agreeing.extend(transaction.includes(position)?.then_some((server, position)));
         caught_up.extend(has_caught_up.then_some(server));
         has_objection |= !transaction.continues(position)?;
     }
     let is_enough = match has_objection {
-        true => quorums.overrule(&witnesses),
-        false => quorums.have_heard_enough(&witnesses.keys().copied().collect(), &caught_up),
+        true => quorums.overrule(&agreeing),
+        false => quorums.have_heard_enough(&agreeing.keys().copied().collect(), &caught_up),
     };
     if !is_enough {
         return Err(CatalogError::NoQuorum);
     }
-    let is_unanimous = quorums.servers().all(|server| witnesses.contains_key(&server));
+    let is_unanimous = quorums.servers().all(|server| agreeing.contains_key(&server));
     // If empty servers turn out not to be a new cluster, the others must still be able to object.
-    let must_outrank = !is_unanimous && !quorums.is_new_cluster(&witnesses);
+    let must_outrank = !is_unanimous && !quorums.is_new_cluster(&agreeing);
     let newest = answers.values().map(|answer| answer.position.generation).max();
     mark(transaction, incarnation, newest.filter(|_| must_outrank))
 }
 
-/// If it must `outrank` a generation, the log goes on in a later one than that and its own.
+/// Marks the catalog as verified. If it must `outrank` a generation, the log goes on in a
+/// generation that is later than both that one and its own.
 fn mark(
     transaction: &mut Transaction,
     incarnation: u64,

@@ -24,14 +24,14 @@ pub async fn a_failed_write_ends_the_process(rig: &Rig) {
     rig.eventually(async || rig.has_ended(0).then_some(())).await;
 
     rig.kill(&[0]);
-    rig.revive(&[0]).await;
+    rig.start_and_wait(&[0]).await;
     let catalog = rig.client();
     for key in 0..saved {
         assert!(get(&catalog, &key.to_string()).await.unwrap().unwrap().value == value);
     }
 }
 
-pub async fn a_crowd_may_connect_at_once(rig: &Rig) {
+pub async fn many_clients_may_connect_at_once(rig: &Rig) {
     let clients: Vec<_> = (0..8192).map(|_| rig.client()).collect();
     let arrive = async |(number, catalog): (usize, &Arc<dyn Catalog>)| {
         let swap = set(&number.to_string(), Version::ABSENT, Some(b""));
@@ -45,21 +45,21 @@ pub async fn a_crowd_may_connect_at_once(rig: &Rig) {
 pub async fn an_empty_folder_is_refused(rig: &Rig) {
     rig.kill(&[0]);
     rig.shell("rm 0/catalog.redb");
-    assert!(rig.refusal(0).contains("No such file"));
+    assert!(rig.start_error(0).contains("No such file"));
     rig.shell("rm -r 0");
-    assert!(rig.refusal(0).contains("not formatted"));
+    assert!(rig.start_error(0).contains("not formatted"));
 }
 
 /// The try that the pause fell in fails, and so does the next, on a link from before the pause.
-pub async fn a_pause_does_not_use_up_a_clients_patience(rig: &Rig) {
-    let (host, patience, tries) = (rig.runtime.host(), Duration::from_secs(6), Cell::new(0));
+pub async fn a_pause_does_not_use_up_a_clients_timeout(rig: &Rig) {
+    let (host, timeout, tries) = (rig.runtime.host(), Duration::from_secs(6), Cell::new(0));
     let ask = || async {
         match tries.replace(tries.get() + 1) {
-            0 => host.sleep(patience).await,
+            0 => host.sleep(timeout).await,
             1 => {}
             _ => return Ok(()),
         }
         Err(CatalogError::Unreachable("connection reset".into()))
     };
-    assert_eq!(Ledger::new(&host, rig.client()).retry_for(patience, ask).await, Ok(()));
+    assert_eq!(Ledger::new(&host, rig.client()).retry_for(timeout, ask).await, Ok(()));
 }

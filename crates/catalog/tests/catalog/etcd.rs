@@ -26,7 +26,7 @@ async fn restart_each(rig: &Rig, script: impl Fn(u16) -> String) {
             rig.kill(&[member]);
             load.progress().await;
             rig.shell(&script(member));
-            rig.revive(&[member]).await;
+            rig.start_and_wait(&[member]).await;
         }
     })
     .await;
@@ -75,7 +75,7 @@ pub async fn two_members_may_restart_together(rig: &Rig) {
     Load::during(rig, async |load| {
         for pair in [[0, 1], [1, 2], [2, 0]] {
             rig.kill(&pair);
-            rig.revive(&pair).await;
+            rig.start_and_wait(&pair).await;
             load.progress().await;
         }
     })
@@ -86,7 +86,7 @@ pub async fn two_members_go_on_once_the_third_is_replaced(rig: &Rig) {
     Load::during(rig, async |_| {
         rig.kill(&ALL);
         rig.shell("rm -r 0");
-        rig.revive(&ALL).await;
+        rig.start_and_wait(&ALL).await;
         rig.kill(&[0]);
     })
     .await;
@@ -155,7 +155,7 @@ pub async fn a_whole_catalog_may_be_moved(rig: &Rig) {
     save(rig, "precious").await;
     rig.kill(&ALL);
     rig.shell("mkdir old && mv 0 1 2 old && cp -r old/* .");
-    rig.revive(&ALL).await;
+    rig.start_and_wait(&ALL).await;
     assert!(exists(rig, "precious").await);
 }
 
@@ -195,7 +195,7 @@ pub async fn a_client_that_has_sent_a_swap_twice_can_use_a_new_catalog(rig: &Rig
     rig.kill(&ALL);
     rig.shell("rm -r 0 1 2");
     ALL.into_iter().for_each(|member| format(&rig.site, member).unwrap());
-    rig.revive(&ALL).await;
+    rig.start_and_wait(&ALL).await;
     let swap = set("new", Version::ABSENT, Some(b""));
     rig.eventually(async || catalog.swap(&swap).await.ok()).await;
     assert!(exists(rig, "new").await);
@@ -206,8 +206,8 @@ pub async fn reads_go_through_the_log(rig: &Rig) {
     rig.shell("grep -rq 'a key that was only ever read' */etcd/member/wal");
 }
 
-pub async fn no_port_serves_a_stranger(rig: &Rig) {
-    let (ours, theirs) = (rig.site.secret_dir(), rig.stranger().secret_dir());
+pub async fn no_port_serves_a_client_without_the_key(rig: &Rig) {
+    let (ours, theirs) = (rig.site.secret_dir(), rig.site_with_another_key().secret_dir());
     let curl = |url: &str, secret: Option<&std::path::Path>| {
         let mut command = Command::new("curl");
         command.args(["--silent", "--insecure", "--noproxy", "*", "--max-time", "60", url]);

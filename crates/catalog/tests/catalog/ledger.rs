@@ -71,8 +71,8 @@ pub async fn an_open_call_does_not_hide_a_rollback(rig: &Rig) {
             }
             () = server.times_asked.wait_until(|times| *times >= 3) => {
                 assert_eq!(changes_lost, 1, "a catalog that lacks nothing is refused");
-                let refusal = ledger.snapshot().await.unwrap_err();
-                assert!(refusal.to_string().contains("ROLLED BACK"), "{refusal}");
+                let start_error = ledger.snapshot().await.unwrap_err();
+                assert!(start_error.to_string().contains("ROLLED BACK"), "{start_error}");
             }
         }
     }
@@ -84,15 +84,15 @@ pub async fn a_catalog_that_is_marked_as_outdated_decides_nothing(rig: &Rig) {
     assert_eq!(ledger.mark_outdated("cluster", here, "why").await, Ok(false));
     let further = LogPosition { index: here.index + 1, ..here };
     assert_eq!(ledger.mark_outdated("cluster", further, "why").await, Ok(true));
-    let refusal = ledger.give_up(AttemptId { run: RUN, call: Call(1) }, "").await.unwrap_err();
-    assert!(refusal.to_string().contains("ROLLED BACK"), "{refusal}");
+    let start_error = ledger.give_up(AttemptId { run: RUN, call: Call(1) }, "").await.unwrap_err();
+    assert!(start_error.to_string().contains("ROLLED BACK"), "{start_error}");
     assert!(open(&ledger, 1, Purpose::Save(Checkpoint(1))).now_or_never().is_none());
 }
 
 pub async fn a_call_never_takes_over_what_an_earlier_one_holds(rig: &Rig) {
     let ledger = with_the_first_call_open(rig).await;
-    let refusal = open(&ledger, 2, Purpose::Load(None)).await.unwrap_err();
-    assert_eq!(refusal.status, Status::NotCommitted);
+    let start_error = open(&ledger, 2, Purpose::Load(None)).await.unwrap_err();
+    assert_eq!(start_error.status, Status::NotCommitted);
 }
 
 /// Servers that a caller cannot reach.
@@ -186,7 +186,7 @@ pub async fn a_late_copy_of_a_recovery_step_removes_nothing_that_was_restored(ri
     assert_eq!(catalog.read(&runs).await.unwrap().len(), 1);
 }
 
-pub async fn a_missing_run_is_lost_only_once_the_servers_vouch_for_the_catalog(rig: &Rig) {
+pub async fn a_missing_run_is_lost_only_once_the_servers_confirm_the_catalog(rig: &Rig) {
     let (ledger, id) = (
         Ledger::new(&rig.host, Arc::new(MemoryCatalog::default())),
         AttemptId { run: RUN, call: Call(1) },

@@ -70,7 +70,7 @@ pub async fn a_crash_of_everything_loses_nothing(rig: &Rig) {
         for _ in 0..3 {
             rig.kill(&members);
             members.rotate_left(1);
-            rig.revive(&members).await;
+            rig.start_and_wait(&members).await;
             load.progress().await;
         }
     })

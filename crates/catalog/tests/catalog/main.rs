@@ -38,13 +38,13 @@ fn main() {
         ledger::a_catalog_that_is_marked_as_outdated_decides_nothing,
         ledger::a_rank_that_reaches_no_server_learns_of_the_copies_from_the_catalog,
         ledger::a_commit_that_may_not_be_durable_is_not_read_without_a_quorum,
-        ledger::a_missing_run_is_lost_only_once_the_servers_vouch_for_the_catalog,
+        ledger::a_missing_run_is_lost_only_once_the_servers_confirm_the_catalog,
         ledger::a_call_never_takes_over_what_an_earlier_one_holds,
         ledger::a_late_copy_of_a_recovery_step_removes_nothing_that_was_restored,
         embedded::a_failed_write_ends_the_process,
-        embedded::a_crowd_may_connect_at_once,
+        embedded::many_clients_may_connect_at_once,
         embedded::an_empty_folder_is_refused,
-        embedded::a_pause_does_not_use_up_a_clients_patience,
+        embedded::a_pause_does_not_use_up_a_clients_timeout,
         meaning::a_folder_that_is_not_ours_is_refused,
         meaning::a_wrong_key_is_denied,
         meaning::a_catalog_that_is_put_back_is_another_incarnation,
@@ -69,7 +69,7 @@ fn main() {
         etcd::a_swap_inside_a_paused_member_is_void,
         etcd::a_client_that_has_sent_a_swap_twice_can_use_a_new_catalog,
         etcd::reads_go_through_the_log,
-        etcd::no_port_serves_a_stranger,
+        etcd::no_port_serves_a_client_without_the_key,
     );
     let trials = everywhere.into_iter().flatten().chain(embedded).chain(etcd).collect();
     libtest_mimic::run(&Arguments::from_args(), trials).exit();

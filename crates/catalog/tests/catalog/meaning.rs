@@ -137,8 +137,11 @@ pub async fn racing_increments_are_never_lost(catalog: &Arc<dyn Catalog>) {
 
 pub async fn a_folder_that_is_not_ours_is_refused(rig: &Rig) {
     assert!(format(&rig.site, 0).unwrap_err().message.contains("already formatted"));
-    let refusal = rig.refusal(0);
-    assert!(refusal.contains("in use") || refusal.contains("already open"), "{refusal}");
+    let start_error = rig.start_error(0);
+    assert!(
+        start_error.contains("in use") || start_error.contains("already open"),
+        "{start_error}"
+    );
     rig.until_serving(&[0]).await;
 
     rig.kill(&[0]);
@@ -147,13 +150,13 @@ pub async fn a_folder_that_is_not_ours_is_refused(rig: &Rig) {
         [("format [0-9]*", "format 999"), ("test-", "other-"), ("member 0", "member 1")]
     {
         rig.shell(&format!("sed 's/{ours}/{theirs}/' stamp > 0/stamp"));
-        assert!(rig.refusal(0).contains(theirs));
+        assert!(rig.start_error(0).contains(theirs));
         assert!(format(&rig.site, 0).is_err());
     }
 }
 
 pub async fn a_wrong_key_is_denied(rig: &Rig) {
-    let site = rig.stranger();
+    let site = rig.site_with_another_key();
     let intrude = move || {
         let runtime = Runtime::new(&site, 1).unwrap();
         let catalog = connect(&runtime.host(), &site);
@@ -171,7 +174,7 @@ pub async fn a_catalog_that_is_put_back_is_another_incarnation(rig: &Rig) {
     rig.kill(&members);
     rig.shell("mkdir old && cp -a [0-2] old");
     for _ in 0..2 {
-        rig.revive(&members).await;
+        rig.start_and_wait(&members).await;
         assert_ne!(incarnation().await, before);
         rig.kill(&members);
         rig.shell("rm -r [0-2] && cp -a old/* .");

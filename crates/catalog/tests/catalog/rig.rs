@@ -29,9 +29,9 @@ pub fn become_member_if_asked() {
     {
         let site = Site::load(Path::new(path)).unwrap();
         let runtime = Runtime::new(&site, 4).unwrap();
-        let Err(failure) =
+        let Err(error) =
             runtime.block_on(run_member(&runtime.host(), &site, member.parse().unwrap()));
-        eprintln!("{failure}");
+        eprintln!("{error}");
         std::process::exit(1);
     }
 }
@@ -73,7 +73,7 @@ impl Rig {
         let rig = Self::bare(kind);
         let members = rig.members();
         members.iter().for_each(|&member| format(&rig.site, member).unwrap());
-        rig.runtime.block_on(rig.revive(&members));
+        rig.runtime.block_on(rig.start_and_wait(&members));
         rig
     }
 
@@ -86,7 +86,7 @@ impl Rig {
     }
 
     /// The same cluster file, with another key beside it.
-    pub fn stranger(&self) -> Site {
+    pub fn site_with_another_key(&self) -> Site {
         found_site(&self.path("stranger"), &self.site.cluster)
     }
 
@@ -106,7 +106,7 @@ impl Rig {
     }
 
     /// What a member that must not start has to say.
-    pub fn refusal(&self, member: u16) -> String {
+    pub fn start_error(&self, member: u16) -> String {
         // One that starts after all must fail the test, and not hang it.
         let watchdog =
             "(for _ in $(seq 600); do sleep 0.1; kill -0 $$ || exit; done; kill -9 $$) 2>&- &";
@@ -132,7 +132,7 @@ impl Rig {
     }
 
     /// Starts members, and waits until they all serve.
-    pub async fn revive(&self, members: &[u16]) {
+    pub async fn start_and_wait(&self, members: &[u16]) {
         members.iter().for_each(|&member| self.start(member));
         self.until_serving(members).await;
     }

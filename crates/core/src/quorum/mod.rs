@@ -1,6 +1,6 @@
-//! Which sets of servers are enough to hold a change of the catalog, or to vouch for a catalog.
+//! Which sets of servers are enough to hold a change of the catalog, or to verify a catalog.
 //!
-//! There is one rule: **every set that may vouch shares a server with every set that may hold.** A
+//! There is one rule: **every set that may verify shares a server with every set that may hold.** A
 //! server follows only its own history, so that server exposes a catalog which has lost the change.
 //!
 //! - Failure domains are counted, and a domain counts if most of its servers do. So a rack that
@@ -19,12 +19,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::catalog_log::{History, LogPosition};
 use crate::{Cluster, ServerId};
 
-/// What the servers that have followed the catalog to some position come to.
+/// How safe a position of the catalog is, given the servers that have copied it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Copies {
-    /// The others could have a change that these lack.
+    /// The other servers could have a change that these lack.
     Few,
-    /// They include a holder of every durable change.
+    /// The servers include a holder of every durable change.
     Quorum,
     /// A quorum, in more failure domains than parity covers. Only in a cluster without a domain to
     /// spare for each parity stripe is that more than any quorum.
@@ -43,7 +43,7 @@ pub struct Quorums {
 }
 
 impl Quorums {
-    /// Those of the servers that `cluster` has in service, with the catalog's `parity`.
+    /// The quorums of the servers that `cluster` has in service, with the catalog's `parity`.
     pub fn new(cluster: &Cluster, parity: u8) -> Self {
         let mut domains = BTreeMap::<_, Vec<_>>::new();
         cluster.in_service().for_each(|one| domains.entry(one.domain()).or_default().push(one.id));
@@ -72,7 +72,7 @@ impl Quorums {
         ((all + losses) / 2 + 1).min(all - losses).max(1)
     }
 
-    /// How many make a change durable.
+    /// How many failure domains make a change durable.
     fn durable(&self) -> usize {
         self.quorum().max(self.losses() + 1)
     }
@@ -82,7 +82,7 @@ impl Quorums {
         self.domains.iter().filter(|domain| 2 * members(domain) > domain.len()).count()
     }
 
-    /// What the `holders` of a copy come to.
+    /// How safe a position is that these `holders` have copied.
     pub fn copies(&self, holders: &BTreeSet<ServerId>) -> Copies {
         // This is asked after every reply, so the common answer is kept cheap.
         if holders.len() < self.quorum() {
@@ -100,8 +100,9 @@ impl Quorums {
         self.quorum() + self.durable() > self.domains.len() + self.losses()
     }
 
-    /// Whether every durable change is on one of the servers that have `answered`. Those that have not
-    /// `caught_up` may have lost changes that they once held, in as many domains as parity covers.
+    /// Whether every durable change is on one of the servers that have `answered`. Those that have
+    /// not `caught_up` may have lost changes that they once held, in as many domains as parity
+    /// covers.
     pub fn have_heard_enough(
         &self,
         answered: &BTreeSet<ServerId>,
@@ -113,22 +114,23 @@ impl Quorums {
         answered >= self.quorum() && reliable + self.durable() > self.domains.len()
     }
 
-    /// Whether the copies at these `positions` have every durable change even if some disks are old.
-    /// Only then may a server that has more be overruled.
+    /// Whether the copies at these `positions` have every durable change even if some disks are
+    /// old. Only then may a server that has more be overruled.
     pub fn overrule(&self, positions: &BTreeMap<ServerId, LogPosition>) -> bool {
         let with_copies =
             self.count(|server| positions.get(&server).is_some_and(|at| at.index > 0));
         with_copies + self.durable() > self.domains.len() + self.losses()
     }
 
-    /// Whether a quorum answers and has no copy. That is so in a new cluster, but proves nothing.
+    /// Whether a quorum answers and has no copy. That is so in a new cluster, but also after
+    /// many disks were lost.
     pub fn is_new_cluster(&self, positions: &BTreeMap<ServerId, LogPosition>) -> bool {
         self.count(|server| positions.get(&server).is_some_and(|at| at.index == 0))
             >= self.durable()
     }
 
-    /// A server that has forked from `best` within one generation, with a change that was durable
-    /// if some of the servers that have not `caught_up` have lost it with an old disk.
+    /// A server whose history has forked from `best` in the same generation, with a change that may
+    /// have been durable. Servers that have not `caught_up` may have lost it with an old disk.
     fn rival_of(
         &self,
         best: &History,
@@ -187,18 +189,18 @@ impl Quorums {
         }
         changes.retain(|&change, _| may_be_durable(&|history| history.may_include(change)));
         let holder_of_more = |history: &History| {
-            // A recovery that was acted on has already judged the earlier generations.
+            // A recovery that was acted on has already chosen among the earlier generations.
             let is_settled = may_be_durable(&|other| other.generation >= history.generation);
             let lacks = |(change, (generation, _)): &(&_, &(u64, _))| {
                 !(history.may_include(**change) || is_settled && *generation < history.generation)
             };
             changes.iter().find(lacks).map(|(_, (_, holder))| *holder)
         };
-        let verdict = |(server, history): (&ServerId, &History)| {
+        let rank = |(server, history): (&ServerId, &History)| {
             let other = holder_of_more(history);
             (other.is_none(), history.generation, history.index, *server, other)
         };
-        let (.., best, other) = histories.iter().map(verdict).max().expect("a server has answered");
+        let (.., best, other) = histories.iter().map(rank).max().expect("a server has answered");
         let rival = |history| self.rival_of(history, histories, absent, caught_up);
         let Some(other) = other.or_else(|| rival(&histories[&best])) else { return Ok(best) };
         // A shorter side of the fork will do if only that one can have been durable.

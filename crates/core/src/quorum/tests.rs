@@ -49,10 +49,10 @@ fn every_quorum_includes_a_holder_of_every_durable_change() {
         let has_slack = quorums.domains.len() > 3 * quorums.losses();
         assert_eq!(quorums.has_slack(), has_slack);
         let old_disks = if has_slack { tolerable_losses(&quorums) } else { vec![Set::new()] };
-        let vouchers = with_copies(&quorums, Copies::Quorum);
+        let verifiers = with_copies(&quorums, Copies::Quorum);
         for holders in with_copies(&quorums, Copies::Durable) {
             for remaining in old_disks.iter().map(|lost| &holders - lost) {
-                assert!(vouchers.iter().all(|set| !set.is_disjoint(&remaining)), "{holders:?}");
+                assert!(verifiers.iter().all(|set| !set.is_disjoint(&remaining)), "{holders:?}");
             }
         }
     }

@@ -22,7 +22,7 @@ pub use self::durability::Remedy;
 use self::durability::{Durability, Next};
 pub use self::grants::GrantState;
 use self::grants::{A_WHILE, Aggregator, Grants, Input};
-use crate::catalog::Store;
+use crate::catalog::CatalogState;
 use crate::server::{SERVERS, Server};
 use crate::world::Observation;
 use crate::{Bug, Scenario};
@@ -85,7 +85,7 @@ pub struct Job {
 /// All that a job acts on.
 pub struct JobContext<'a> {
     pub scenario: &'a Scenario,
-    pub catalog: &'a mut Store,
+    pub catalog: &'a mut CatalogState,
     pub servers: &'a mut [Server; SERVERS],
     pub observation: &'a mut Option<Observation>,
     /// Whether the call to the catalog gets no answer.
@@ -98,7 +98,7 @@ fn file() -> FileName {
 
 impl Job {
     /// A job that has joined, and is about to save checkpoint `number`.
-    pub fn new(catalog: &mut Store, number: u64, inherits: bool, epochs: u32) -> Self {
+    pub fn new(catalog: &mut CatalogState, number: u64, inherits: bool, epochs: u32) -> Self {
         let id = AttemptId { run: RunId(number), call: Call(1) };
         catalog.call(false, async |ledger| ledger.start_run("j", id.run, None).await);
         let (base, inherited, grants, durability, broke_invariant, told) = Default::default();

@@ -1,0 +1,64 @@
+//! The errors of the catalog.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use sheaf_core::{SheafError, Status};
+use sheaf_net::LinkError;
+
+/// The catalog gave no answer that may be used. A swap may have happened all the same, and may even
+/// happen later, so this error is never the outcome of a call.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CatalogError {
+    /// It does not accept this process's key.
+    #[error("the catalog does not accept this key")]
+    Denied,
+    /// It could not be reached, had no quorum, or ran out of time.
+    #[error("the catalog does not answer: {0}")]
+    Unreachable(String),
+    /// It has lost changes, and so its answers mean nothing.
+    #[error(
+        "THE CATALOG HAS BEEN LOST OR ROLLED BACK: {0}. Nothing is read, written or reclaimed \
+         until `sheaf recover` has rebuilt it"
+    )]
+    Outdated(String),
+    /// It answers, but the servers that must confirm the answer do not.
+    #[error(
+        "too few servers confirm what the catalog says: a quorum must be up, with room to copy it. \
+         A small cluster that has just started may need more, which `sheaf recover` names"
+    )]
+    NoQuorum,
+    /// It belongs to another cluster than the cluster file says.
+    #[error("{0}")]
+    Foreign(String),
+    /// Its folder is full, read-only or damaged. That will not pass by itself.
+    #[error(transparent)]
+    Refused(SheafError),
+}
+
+impl From<LinkError> for CatalogError {
+    fn from(error: LinkError) -> Self {
+        match error {
+            LinkError::Denied => Self::Denied,
+            other => Self::Unreachable(other.to_string()),
+        }
+    }
+}
+
+impl From<CatalogError> for SheafError {
+    /// Only for a caller that has no outcome to get wrong: a job that has not joined yet, or a
+    /// command.
+    fn from(error: CatalogError) -> Self {
+        let status = match error {
+            CatalogError::Denied => Status::Denied,
+            CatalogError::Foreign(_) => Status::Invalid,
+            CatalogError::Refused(error) => return error,
+            _ => Status::Unavailable,
+        };
+        status.because(error.to_string())
+    }
+}
+
+pub(crate) fn cannot_listen(address: &str, error: &io::Error) -> SheafError {
+    Status::Unavailable.because(format!("cannot listen at {address}: {error}"))
+}

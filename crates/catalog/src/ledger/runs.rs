@@ -1,0 +1,78 @@
+//! The records of runs, and where their ranks gather.
+
+use sheaf_core::RunId;
+use sheaf_core::quorum::Copies;
+use sheaf_core::records::{Rendezvous, Run};
+
+use super::Ledger;
+use super::transaction::Transaction;
+use crate::CatalogError;
+use crate::keys::Key;
+
+impl Ledger {
+    /// Records a new run, and where its ranks can find it if they need to. Gives the generation of
+    /// the catalog that has them.
+    pub async fn start_run(
+        &self,
+        job: &str,
+        run: RunId,
+        address: Option<&str>,
+    ) -> Result<u64, CatalogError> {
+        let record = Run::new(job);
+        self.try_change(&[Key::run(run).into(), Key::job(job).into()], |transaction| {
+            let known = transaction.get(&Key::run(run))?;
+            if known.is_none() {
+                transaction.put(&Key::run(run), &record);
+            }
+            // A lost run must not take its job's name back from a later run.
+            if let Some(address) =
+                address.filter(|_| known.is_none_or(|r| r.outcomes.lost.is_none()))
+            {
+                transaction.put(&Key::job(job), &Rendezvous { run, address: address.to_owned() });
+            }
+            transaction.needs = Some(Copies::Few);
+            Ok(transaction.head()?.position.generation)
+        })
+        .await
+    }
+
+    /// Whether the catalog may have lost the rendezvous of a run that was started in `generation`.
+    /// One that another run has replaced is not lost.
+    pub async fn may_lack_rendezvous(
+        &self,
+        run: RunId,
+        generation: u64,
+    ) -> Result<bool, CatalogError> {
+        let found = self.read_if_current(&[Key::run(run).into()]).await?;
+        Ok(found.head()?.position.generation != generation || found.get(&Key::run(run))?.is_none())
+    }
+
+    /// Where the last run of `job` gathered.
+    pub async fn rendezvous(&self, job: &str) -> Result<Option<Rendezvous>, CatalogError> {
+        self.read_if_current(&[Key::job(job).into()]).await?.get(&Key::job(job))
+    }
+
+    /// Forgets a run. None of its ranks may ask for an outcome again.
+    pub async fn forget_run(&self, job: &str, run: RunId) -> Result<(), CatalogError> {
+        let keys = [Key::run(run).into(), Key::open(run).into(), Key::job(job).into()];
+        self.try_change(&keys, |transaction| Self::forget(transaction, job, run)).await
+    }
+
+    pub(super) fn forget(
+        transaction: &mut Transaction,
+        job: &str,
+        run: RunId,
+    ) -> Result<(), CatalogError> {
+        transaction.remove(&Key::run(run));
+        transaction.close_attempt(run)?;
+        if transaction.get(&Key::job(job))?.is_some_and(|found| found.run == run) {
+            transaction.remove(&Key::job(job));
+        }
+        Ok(())
+    }
+
+    /// Every run on record.
+    pub async fn runs(&self) -> Result<Vec<(RunId, Run)>, CatalogError> {
+        self.read_if_current(&[Key::all_runs()]).await?.runs()
+    }
+}
