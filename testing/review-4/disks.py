@@ -10,9 +10,9 @@ def on_own_disks(r, names, kind, megabytes, **shape):
     r.up()
 
 
-def keeper(r):
+def maintenance_server(r):
     logs = [(line[:30], log.stem) for log in r.dir.glob("log/server-*.log")
-            for line in log.read_text().splitlines() if "now the keeper" in line]
+            for line in log.read_text().splitlines() if "now the maintenance server" in line]
     return max(logs)[1]
 
 
@@ -41,11 +41,11 @@ def frozen(r, servers, parity):
 
 
 def frozen_keeper(r):
-    """The keeper's own disk freezes. Reclaiming must go on everywhere else."""
+    """The maintenance server's own disk freezes. Reclaiming must go on everywhere else."""
     on_own_disks(r, ["server-0"], "ext4", 200)
     r.kill(*r.servers[1:]), sleep(9), r.up()
     job = Job(r, 3)
-    job.write("a", 1, 10 * MB), r.note(f"the keeper is {keeper(r)}"), r.freeze(r.folder("server-0"))
+    job.write("a", 1, 10 * MB), r.note(f"the maintenance server is {maintenance_server(r)}"), r.freeze(r.folder("server-0"))
     for number in range(2, 20):
         job.write("a", number)
     took = eventually(lambda: r.stored() < 36 * MB, 60)

@@ -7,7 +7,7 @@ def without(text, numbers):
 
 
 def renumbered(r):
-    """Two retired servers' addresses come back under new numbers. A keeper and a host keep the old file."""
+    """Two retired servers' addresses come back under new numbers. The maintenance server and a host keep the old file."""
     r.create()
     text = r.file.read_text()
     old, job = r.other_file("old", text), Job(r, 3)

@@ -72,15 +72,15 @@ impl RunOutcomes {
     }
 }
 
-/// One life of a job.
+/// One run of a job, from its joining until it leaves or is lost.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     /// The job's name.
     pub job: String,
     /// The outcomes that a rank could still ask for.
     pub outcomes: RunOutcomes,
-    /// Whether its coordinator has found it lost, with no commit in doubt. Then `outcomes` is right even
-    /// if the catalog has lost changes.
+    /// Whether its coordinator has found it lost, with no commit in doubt. Then `outcomes` is right
+    /// even if the catalog has lost changes.
     pub ended_by_coordinator: bool,
 }
 
@@ -107,16 +107,16 @@ pub struct OpenAttempt {
     pub fenced: BTreeSet<Epoch>,
     /// If the record stays unchanged for this long, the run is declared lost.
     pub lease: Duration,
-    /// Raised to show life.
+    /// Raised by each renewal of the lease.
     pub renewals: u64,
 }
 
-/// Which server looks after the cluster. Only a hint: two keepers at once do no harm.
+/// Which server does the cluster's maintenance. This is only a hint: two at once do no harm.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MaintenanceOwner {
     /// The server.
     pub server: ServerId,
-    /// Raised to show life.
+    /// Raised by the server to show that it is alive.
     pub renewals: u64,
 }
 
@@ -144,9 +144,9 @@ pub struct KeptCheckpoint {
     pub size: u64,
     /// How many bytes its ranks declared.
     pub declared: u64,
-    /// When it was committed, in seconds since 1970. Only ever shown.
+    /// When it was committed, in seconds since 1970. No decision rests on it.
     pub time: u64,
-    /// Where the time of its save went. Only ever shown.
+    /// Where the time of its save went. No decision rests on it.
     pub report: Report,
     /// Its manifest. Repair replaces this with one that describes the same bytes.
     pub root: Root,
@@ -154,11 +154,21 @@ pub struct KeptCheckpoint {
     pub arrays: Contents,
 }
 
+/// The number that follows the `newest` checkpoint of `file`, for a save that gives none itself.
+pub fn next_number(
+    newest: Option<&KeptCheckpoint>,
+    file: &FileName,
+) -> Result<Checkpoint, SheafError> {
+    newest.map_or(0, |newest| newest.number.0).checked_add(1).map(Checkpoint).ok_or_else(|| {
+        Status::Conflict.because(format!("{file} has used the highest checkpoint number"))
+    })
+}
+
 /// A file's checkpoints. The default is a file that does not exist.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct File {
-    /// Oldest first.
+    /// The checkpoints that are kept, oldest first.
     #[serde(deserialize_with = "at_most::<MAX_KEPT, _, _>")]
     pub checkpoints: Vec<KeptCheckpoint>,
     /// The numbers that were committed and have since been reclaimed, oldest first.
@@ -174,7 +184,7 @@ checked! {
     /// Its numbers rise, from those that have expired to the newest.
     file: File => {
         let expired = file.expired.iter().map(|series| (series.first, series.last));
-        let spans = expired.chain(file.checkpoints.iter().map(|kept| (kept.number.0, kept.number.0)));
+        let spans = expired.chain(file.checkpoints.iter().map(|it| (it.number.0, it.number.0)));
         spans.clone().all(|(first, last)| first <= last) && spans.is_sorted_by(|a, b| a.1 < b.0)
     }
 }
@@ -222,21 +232,21 @@ impl File {
     }
 
     fn find(&self, name: &FileName, number: Checkpoint) -> Result<&KeptCheckpoint, SheafError> {
-        self.checkpoints.iter().find(|kept| kept.number == number).ok_or_else(|| {
+        self.checkpoints.iter().find(|checkpoint| checkpoint.number == number).ok_or_else(|| {
             let has = |series: &ExpiredSeries| {
                 (series.first..=series.last).contains(&number.0)
                     && (number.0 - series.first).is_multiple_of(series.step)
             };
-            let (status, story) = match self.expired.iter().any(has) {
+            let (status, what_happened) = match self.expired.iter().any(has) {
                 true => (Status::Expired, "has been reclaimed"),
                 false => (Status::NotCommitted, "was never committed"),
             };
-            status.because(format!("checkpoint {number} of {name} {story}"))
+            status.because(format!("checkpoint {number} of {name} {what_happened}"))
         })
     }
 
-    /// Adds `new` if the newest checkpoint is still `base`, and keeps the last `keep`. After a
-    /// failure the record is to be discarded. `stored_size` measures it as the catalog stores it.
+    /// Adds `new` if the newest checkpoint is still `base`, and keeps the last `keep`. After an
+    /// error the record must be discarded. `stored_size` measures it as the catalog stores it.
     pub fn commit(
         &mut self,
         name: &FileName,
@@ -281,8 +291,10 @@ impl File {
 
     /// Points a checkpoint at its repaired manifest, if it is still kept and still has the old one.
     pub fn repair(&mut self, before: &KeptCheckpoint, root: &Root) {
-        if let Some(kept) = self.checkpoints.iter_mut().find(|kept| *kept == before) {
-            kept.root = root.clone();
+        if let Some(checkpoint) =
+            self.checkpoints.iter_mut().find(|checkpoint| *checkpoint == before)
+        {
+            checkpoint.root = root.clone();
         }
     }
 }
@@ -296,19 +308,8 @@ mod tests {
         100 * file.checkpoints.len()
     }
 
-    fn kept(number: u64) -> KeptCheckpoint {
-        let attempt = AttemptId { run: RunId(1), call: Call(number) };
-        let (report, root, arrays) = Default::default();
-        KeptCheckpoint {
-            number: Checkpoint(number),
-            attempt,
-            size: 0,
-            declared: 0,
-            time: 0,
-            report,
-            root,
-            arrays,
-        }
+    fn checkpoint(number: u64) -> KeptCheckpoint {
+        crate::testing::checkpoint(number, &[])
     }
 
     #[test]
@@ -331,7 +332,7 @@ mod tests {
         let numbers = [10, 20, 30, 31, 33, 50, 51];
         for number in numbers {
             let base = file.checkpoints.last().map(|newest| newest.attempt);
-            file.commit(&name, base, kept(number), 2, stored_size).unwrap();
+            file.commit(&name, base, checkpoint(number), 2, stored_size).unwrap();
         }
         for number in 1..60 {
             let found = file.begin(&name, Purpose::Load(Some(Checkpoint(number))));
@@ -340,7 +341,7 @@ mod tests {
                 _ if numbers.contains(&number) => Some(Status::Expired),
                 _ => Some(Status::NotCommitted),
             };
-            assert_eq!(found.err().map(|failure| failure.status), expected, "{number}");
+            assert_eq!(found.err().map(|error| error.status), expected, "{number}");
         }
     }
 
@@ -360,9 +361,15 @@ mod tests {
     #[test]
     fn a_record_that_outgrows_the_catalog_is_refused_until_fewer_are_kept() {
         let (name, next) = (FileName::new("f").unwrap(), MAX_KEPT as u64);
-        let full = File { checkpoints: (1..next).map(kept).collect(), ..File::default() };
+        let full = File { checkpoints: (1..next).map(checkpoint).collect(), ..File::default() };
         let commit = |keep| {
-            full.clone().commit(&name, Some(kept(next - 1).attempt), kept(next), keep, stored_size)
+            full.clone().commit(
+                &name,
+                Some(checkpoint(next - 1).attempt),
+                checkpoint(next),
+                keep,
+                stored_size,
+            )
         };
         assert_eq!(commit(u32::MAX).unwrap_err().status, Status::NoSpace);
         assert_eq!(commit(2), Ok(()));
@@ -371,11 +378,11 @@ mod tests {
     #[test]
     fn of_two_saves_from_one_base_the_second_conflicts() {
         let (name, mut file) = (FileName::new("f").unwrap(), File::default());
-        file.commit(&name, None, kept(1), 2, stored_size).unwrap();
+        file.commit(&name, None, checkpoint(1), 2, stored_size).unwrap();
         assert_eq!(
-            file.commit(&name, None, kept(2), 2, stored_size).unwrap_err().status,
+            file.commit(&name, None, checkpoint(2), 2, stored_size).unwrap_err().status,
             Status::Conflict
         );
-        assert_eq!(file.checkpoints, [kept(1)]);
+        assert_eq!(file.checkpoints, [checkpoint(1)]);
     }
 }

@@ -96,7 +96,7 @@ impl OpenFiles {
             Err(error) if error.status == Status::Expired => return Ok(None),
             opened => opened?,
         };
-        let node = InodeTarget::File(ShownCheckpoint::new(&file, &checkpoint.kept()));
+        let node = InodeTarget::File(ShownCheckpoint::new(&file, &checkpoint.record()));
         let (inode, files) = (self.inodes.remember(node.clone()), self.clone());
         self.add(inode, checkpoint);
         let release = async move {

@@ -2,11 +2,11 @@
 //!
 //! A *draft* is an ordinary file under a reserved name, which starts as a reference to the real
 //! file's newest checkpoint. Jobs save to it and load from it, ranks add segments to it through a
-//! [`DraftAccess`], and the keeper repairs it.
+//! [`DraftAccess`], and maintenance repairs it.
 //!
 //! Each open of the file is one long attempt on the real file. That attempt keeps a lease, and
-//! ends like any save: it secures a manifest, which is the draft's, and commits it if the draft's
-//! base is still the newest. If the lease lapses instead, the real file has never been touched.
+//! ends like any save: it makes the draft's manifest durable, and commits it if the draft's base
+//! is still the newest. If the lease lapses instead, the real file has never been touched.
 
 use futures::FutureExt;
 use sheaf_catalog::{DraftStart, OpenFlags};
@@ -14,8 +14,8 @@ use sheaf_core::catalog_log::Policy;
 use sheaf_core::draft::{FIRST_REVISION, JobDraft, Revision};
 use sheaf_core::folder::FilePolicy;
 use sheaf_core::image::{Manifest, Root};
-use sheaf_core::records::{File, KeptCheckpoint, Purpose};
-use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Report, RunId, SheafError, Status};
+use sheaf_core::records::{File, KeptCheckpoint, Purpose, next_number};
+use sheaf_core::{AttemptId, Checkpoint, Epoch, FileName, Report, RunId, SheafError};
 use sheaf_format::Stored;
 use sheaf_net::JoinHandle;
 
@@ -26,7 +26,8 @@ use crate::attempt::Attempt;
 use crate::events;
 use crate::hold::Hold;
 
-/// One open's membership of a draft. Dropping it is like dying: it ends when its lease lapses.
+/// One open's membership of a draft. If it is dropped, it ends when its lease lapses, as after a
+/// crash.
 pub struct Draft {
     client: StoreClient,
     id: AttemptId,
@@ -41,26 +42,22 @@ pub struct Draft {
 
 impl StoreClient {
     /// Begins a draft of the next checkpoint of `file`, which no other open shares.
-    pub async fn draft(&self, file: &FileName, opening: OpenFlags) -> Result<Draft, SheafError> {
-        Ok(self.draft_in(None, file, opening).await?.0)
+    pub async fn draft(&self, file: &FileName, flags: OpenFlags) -> Result<Draft, SheafError> {
+        Ok(self.draft_in(None, file, flags).await?.0)
     }
 
-    /// Joins the draft that the other opens of a `job` have of `file`, or begins one. If it joins,
-    /// it is for the caller to truncate the draft.
+    /// Joins the draft that the other opens of a `job` have of `file`, or begins one. A draft that
+    /// is joined is not truncated: the caller must do that.
     pub async fn draft_in(
         &self,
         job: Option<JobDraft>,
         file: &FileName,
-        opening: OpenFlags,
+        flags: OpenFlags,
     ) -> Result<(Draft, DraftTicket), SheafError> {
         let (Attempt { id, policy, file_policy, .. }, mut holds) =
-            self.begin(file, Purpose::Draft).await?;
+            self.begin_attempt(file, Purpose::Draft).await?;
         let client = self.clone();
-        let keep_lease = async move {
-            let lease = client.resume(id).lease();
-            let by_proxy = client.context.renew_by_proxy(id, lease.every, None);
-            lease.during(by_proxy.map(|never| match never {})).await
-        };
+        let keep_lease = async move { client.keep_lease(id).await };
         let mut draft = Draft {
             client: self.clone(),
             id,
@@ -72,55 +69,60 @@ impl StoreClient {
             last_epoch: Epoch::default(),
             _lease: self.context.host.task(keep_lease),
         };
-        match draft.start(job, opening).await {
+        match draft.start(job, flags).await {
             Ok(revision) => {
                 draft.draft = revision.draft;
                 let ticket = DraftTicket { owner: id, parity: draft.policy.parity, revision };
                 Ok((draft, ticket))
             }
-            Err(failure) => self.end(id, Err(failure)).await,
+            Err(error) => self.end_attempt(id, Err(error)).await,
         }
     }
 }
 
 impl Draft {
-    /// What the open is known by. A draft that is not a job's has the same name.
+    /// The run that stands for this open. A draft that no other open shares is named after it.
     pub fn owner(&self) -> RunId {
         self.id.run
     }
 
     fn attempt(&self) -> Attempt<'_> {
         let (policy, last_epoch) = (self.policy.clone(), self.last_epoch);
-        Attempt { policy, file_policy: self.file_policy, last_epoch, ..self.client.resume(self.id) }
+        Attempt {
+            policy,
+            file_policy: self.file_policy,
+            last_epoch,
+            ..self.client.resume_attempt(self.id)
+        }
     }
 
     async fn start(
         &mut self,
         job: Option<JobDraft>,
-        opening: OpenFlags,
+        flags: OpenFlags,
     ) -> Result<Revision, SheafError> {
-        let blank = match opening.truncate || (opening.create && self.base.is_none()) {
+        let blank = match flags.truncate || (flags.create && self.base.is_none()) {
             true => Some(self.blank().await?),
             false => None,
         };
-        // Each commit of a flat file has an image of its own to publish, so no close can rely on another's.
+        // Opens of a flat file share no draft, because each commit publishes an image of its own.
         let job = job.filter(|_| self.attempt().flat_folder().is_none());
         let (real, held, blank) = (&self.file, self.base.as_ref(), blank.as_ref());
-        let start = DraftStart { real, opening, held, blank, job };
+        let start = DraftStart { real, flags, held, blank, job };
         self.client.context.ledger.start_draft(self.id, &start).await
     }
 
     async fn blank(&mut self) -> Result<KeptCheckpoint, SheafError> {
         let mut attempt = self.attempt();
         let lease = attempt.lease();
-        let root = lease.throughout(secure(&mut attempt, Manifest::default())).await?;
+        let root = lease.throughout(attempt.make_durable(Manifest::default(), &[])).await?;
         self.last_epoch = attempt.last_epoch;
         let (number, (size, declared, time, report, arrays)) = (FIRST_REVISION, <_>::default());
         Ok(KeptCheckpoint { number, attempt: self.id, size, declared, time, report, root, arrays })
     }
 
     /// Commits the draft as the file's next checkpoint, unless the file has its bytes already. The
-    /// caller vouches that all its writes are in the draft, and that they `declared` so many bytes.
+    /// caller must have put all its writes in the draft. They `declared` so many bytes.
     pub async fn commit(mut self, declared: u64) -> Result<(), SheafError> {
         let outcome = self.commit_and_leave(declared).await;
         self.clear_up().await;
@@ -131,12 +133,12 @@ impl Draft {
     pub async fn commit_and_leave(&mut self, declared: u64) -> Result<(), SheafError> {
         // The saves may have used servers that were added after the draft began.
         self.client = self.client.up_to_date().await;
-        let outcome = self.secure_and_commit(self.attempt(), declared).await;
+        let outcome = self.make_durable_and_commit(self.attempt(), declared).await;
         self.leave(outcome.is_err()).await;
         outcome
     }
 
-    async fn secure_and_commit(
+    async fn make_durable_and_commit(
         &self,
         mut attempt: Attempt<'_>,
         declared: u64,
@@ -151,9 +153,10 @@ impl Draft {
         lease.during(attempt.create_image(file, *size, self.base.as_ref(), arrays)).await?;
         let mut hold =
             Hold::new(&attempt, &FileName::of_draft(self.draft), revision.checkpoint.clone());
-        let secured = hold
-            .with_checkpoint(&mut attempt, |attempt, newest| secure_as(attempt, newest).boxed());
-        let root = lease.throughout(secured).await?;
+        let durable = hold.with_checkpoint(&mut attempt, |attempt, newest| {
+            make_durable_copy(attempt, newest).boxed()
+        });
+        let root = lease.throughout(durable).await?;
         let (time, report) = (context.host.date(), attempt.report.clone());
         let new = KeptCheckpoint {
             attempt: self.id,
@@ -183,10 +186,7 @@ impl Draft {
         keep: u32,
     ) -> Result<Report, SheafError> {
         let file = &self.file;
-        let number = record.checkpoints.last().map_or(0, |newest| newest.number.0).checked_add(1);
-        let number = number.map(Checkpoint).ok_or_else(|| {
-            Status::Conflict.because(format!("{file} has used the highest checkpoint number"))
-        })?;
+        let number = next_number(record.checkpoints.last(), file)?;
         let report = Report { checkpoint: number, ..new.report.clone() };
         let keep = self.file_policy.map_or(keep, |policy| policy.keep.get());
         record.policy = self.file_policy;
@@ -200,32 +200,31 @@ impl Draft {
         self.clear_up().await
     }
 
-    /// Stops being a member of the draft. One that may have left only some of its writes there
-    /// `spoils` it for the others.
-    pub async fn leave(&self, spoils: bool) {
-        let leave = || self.client.context.ledger.leave_draft(self.id.run, self.draft, spoils);
+    /// Stops being a member of the draft. A member that may have left only some of its writes there
+    /// `discards` the draft for the other members too.
+    pub async fn leave(&self, discards: bool) {
+        let leave = || self.client.context.ledger.leave_draft(self.id.run, self.draft, discards);
         self.client.context.retry_catalog(leave).await.ok();
     }
 
-    /// Ends the attempt of an open that has left, and frees what it no longer needs. Whatever the
-    /// catalog does not take now, the keeper clears up later.
+    /// Ends the attempt of an open that has left, and frees what it no longer needs. If the catalog
+    /// does not answer now, maintenance does this later.
     pub async fn clear_up(self) {
         let Self { client, id, .. } = &self;
-        client.end(*id, Ok(())).await.ok();
+        client.end_attempt(*id, Ok(())).await.ok();
         client.context.reclaim_folder([self.file.clone()]).await.ok();
     }
 }
 
-/// Secures a manifest of the same bytes as `kept`, in the attempt's format.
-async fn secure_as(attempt: &mut Attempt<'_>, kept: &KeptCheckpoint) -> Result<Root, SheafError> {
-    let mut manifest = attempt.manifest(&kept.root).await?;
+/// Stores a durable manifest of the same bytes as `checkpoint`, in the attempt's format.
+async fn make_durable_copy(
+    attempt: &mut Attempt<'_>,
+    checkpoint: &KeptCheckpoint,
+) -> Result<Root, SheafError> {
+    let mut manifest = attempt.manifest(&checkpoint.root).await?;
     if let Some(folder) = attempt.flat_folder().cloned() {
-        manifest = attempt.flatten(&folder, manifest, kept.size).await?;
+        manifest = attempt.flatten(&folder, manifest, checkpoint.size).await?;
     }
-    secure(attempt, manifest).await
-}
-
-/// No rank has a draft's bytes any more, so what cannot be mended cannot be made again.
-async fn secure(attempt: &mut Attempt<'_>, manifest: Manifest) -> Result<Root, SheafError> {
+    // No rank has a draft's bytes any more, so a segment that cannot be rebuilt cannot be redone.
     attempt.make_durable(manifest, &[]).await
 }

@@ -39,7 +39,7 @@ pub struct DraftTicket {
     pub revision: Revision,
 }
 
-/// One rank's way to a draft. Clones share their numbering of objects.
+/// One rank's access to a draft. Clones share their numbering of objects.
 #[derive(Clone)]
 pub struct DraftAccess {
     client: StoreClient,
@@ -49,24 +49,24 @@ pub struct DraftAccess {
     serials: Arc<AtomicU32>,
 }
 
-/// What is to become of a draft, in this order.
+/// A change to a draft. Its fields are applied in the order in which they are listed.
 #[derive(Debug, Default)]
 pub struct DraftChange {
-    /// A generation of the open's overlay, with its least size and its segments. They are left out if
-    /// the draft has that generation.
+    /// A generation of the open's overlay, with its least size and its segments. They are left out
+    /// if the draft has that generation.
     pub overlay: Option<(u64, u64, Vec<Arc<Segment>>)>,
-    /// Each lies over those before it.
+    /// New segments. Where they overlap, the later one counts.
     pub segments: Vec<Arc<Segment>>,
     /// The file becomes at least this long.
     pub least_size: u64,
     /// The file becomes just this long.
     pub size: Option<u64>,
-    /// Whether it is for a sync.
+    /// Whether the change is for a sync, which lets the job's read-only opens see the draft.
     pub syncs: bool,
 }
 
 impl DraftChange {
-    /// Whether nothing is left of it that `revision` lacks.
+    /// Whether `revision` already has all that is left of this change.
     pub fn is_done_on(&self, revision: &Revision) -> bool {
         let is_long_enough = self.least_size <= revision.checkpoint.size && self.size.is_none();
         self.overlay.is_none() && self.segments.is_empty() && is_long_enough
@@ -109,25 +109,25 @@ impl DraftAccess {
         }
     }
 
-    /// Does `step`, and again for as long as its failure may pass.
+    /// Does `step`, and again for as long as its error may pass.
     pub async fn retrying<T, F: Future<Output = Result<T, SheafError>>>(
         &self,
         mut step: impl FnMut() -> F,
     ) -> Result<T, SheafError> {
-        let mut tries = self.client.resume(self.owner).retry.start(1);
+        let mut retries = self.client.resume_attempt(self.owner).retry.start(1);
         loop {
-            let failure = match step().await {
+            let error = match step().await {
                 Ok(done) => return Ok(done),
-                Err(failure) => self.client.context.servers.explain(failure),
+                Err(error) => self.client.context.servers.explain(error),
             };
-            if failure.status == Status::NoSpace {
+            if error.status == Status::NoSpace {
                 self.client.context.make_room(self.owner, &BTreeSet::new(), true).await.ok();
             }
-            tries.wait_or_fail(failure).await?;
+            retries.wait_or_fail(error).await?;
         }
     }
 
-    /// Stores a window. A writer never again uses a server that has refused it, so after a failure
+    /// Stores a window. A writer never again uses a server that has refused it, so after an error
     /// the window goes in an object of its own, whose parts are given too.
     pub async fn put(
         &self,
@@ -156,7 +156,7 @@ impl DraftAccess {
         let mut segment = match writer.finish(&entries, &parts.concat()).await {
             Ok(segment) => segment,
             // A sync that has failed may have dropped the bytes, and must not be tried again.
-            Err(failure) if self.client.context.folder.is_some() => return Err(failure),
+            Err(error) if self.client.context.folder.is_some() => return Err(error),
             Err(_) => {
                 let parts = [parts.concat(), writer.close().await?].concat();
                 let apart = async || self.writer().finish(&entries, &parts).await;
@@ -167,7 +167,7 @@ impl DraftAccess {
         Ok(segment)
     }
 
-    /// In a folder, closing the writer has synced them.
+    /// Has the servers seal `parts`. In a folder, closing the writer has already synced them.
     async fn seal(&self, parts: &mut [Part]) {
         if self.client.context.folder.is_none() {
             let lacking = self.client.context.servers.seal(parts.iter().copied()).await;
@@ -186,8 +186,8 @@ impl DraftAccess {
         self.client.context.ledger.follow_draft(self.owner, file, job).await
     }
 
-    /// Makes one revision after `known`, or after a newer one, and takes what that has out of
-    /// `change`. Also gives its [`Self::excess`].
+    /// Applies as much of `change` as fits in one revision, on top of `known` or a newer revision.
+    /// Takes what was applied out of `change`. Gives the new revision and its [`Self::excess`].
     pub async fn revise(
         &self,
         mut known: Revision,
@@ -203,8 +203,8 @@ impl DraftAccess {
             let (new, count, excess) = match self.next_revision(&known, change).await {
                 Ok(next) => next,
                 // The revision may have been replaced, and then reclaimed.
-                Err(failure) => match self.newest(known.draft, false).await? {
-                    newest if newest.checkpoint == known.checkpoint => return Err(failure),
+                Err(error) => match self.newest(known.draft, false).await? {
+                    newest if newest.checkpoint == known.checkpoint => return Err(error),
                     newest => {
                         known = newest;
                         continue;
@@ -222,7 +222,8 @@ impl DraftAccess {
         }
     }
 
-    /// Stores the manifest that `change` makes of `old`. Also says how many of its segments that has.
+    /// Stores the manifest that `change` makes of `old`. Gives the revision, how many of the
+    /// change's segments it has, and its [`Self::excess`].
     async fn next_revision(
         &self,
         old: &Revision,
@@ -240,12 +241,13 @@ impl DraftAccess {
         let number = Checkpoint(old.checkpoint.number.0 + 1);
         let attempt = AttemptId { call: Call(number.0), ..self.owner };
         let (root, arrays) = (self.store(&image).await?, Default::default());
-        let kept = KeptCheckpoint { number, attempt, size, root, arrays, ..old.checkpoint.clone() };
+        let checkpoint =
+            KeptCheckpoint { number, attempt, size, root, arrays, ..old.checkpoint.clone() };
         let excess = image.excess(&self.client.context.cluster, size);
-        Ok((Revision { checkpoint: kept, overlay, ..old.clone() }, count - small.len(), excess))
+        Ok((Revision { checkpoint, overlay, ..old.clone() }, count - small.len(), excess))
     }
 
-    /// Zero unless `revision` should be folded before more is added. Folding makes it less.
+    /// Zero unless `revision` should be compacted before more is added. Compaction lowers it.
     pub async fn excess(&self, revision: &Revision) -> Result<u64, SheafError> {
         let image = self.manifest(&revision.checkpoint.root).await?;
         Ok(image.excess(&self.client.context.cluster, revision.checkpoint.size))
@@ -253,10 +255,11 @@ impl DraftAccess {
 
     /// Reads a manifest, waiting a while for servers to return if that is what it takes.
     pub async fn manifest(&self, root: &Root) -> Result<Manifest, SheafError> {
-        self.client.resume(self.owner).manifest(root).await
+        self.client.resume_attempt(self.owner).manifest(root).await
     }
 
-    /// The long ranges of which `new` has every byte, if `old` may have enough there to matter.
+    /// The ranges of a stripe or more in which `new` has every byte. They are looked for only if
+    /// `old` may have enough bytes there to be worth dropping.
     async fn hidden_by(
         &self,
         new: &Manifest,

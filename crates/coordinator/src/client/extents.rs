@@ -21,15 +21,17 @@ impl StoreClient {
         number: Option<Checkpoint>,
         mut visit: impl AsyncFnMut(ByteRange) -> Result<(), SheafError>,
     ) -> Result<(), SheafError> {
-        let (attempt, mut holds) = self.begin(file, Purpose::Load(number)).await?;
+        let (attempt, mut holds) = self.begin_attempt(file, Purpose::Load(number)).await?;
         let list = async {
-            let kept = holds.remove(0);
-            let rest = ByteRange::new(0, kept.size);
-            let mut walk = Walk { attempt: &attempt, image: None, rest };
-            let (mut hold, mut growing) = (Hold::new(&attempt, file, kept), None::<ByteRange>);
+            let checkpoint = holds.remove(0);
+            let rest = ByteRange::new(0, checkpoint.size);
+            let mut walk = ExtentListing { attempt: &attempt, image: None, rest };
+            let (mut hold, mut growing) =
+                (Hold::new(&attempt, file, checkpoint), None::<ByteRange>);
             while !walk.rest.is_empty() {
-                for range in
-                    hold.with_checkpoint(&mut walk, |walk, kept| walk.step(kept).boxed()).await?
+                for range in hold
+                    .with_checkpoint(&mut walk, |walk, checkpoint| walk.step(checkpoint).boxed())
+                    .await?
                 {
                     if let Some(last) = growing.as_mut().filter(|last| range.start <= last.end) {
                         last.end = last.end.max(range.end);
@@ -43,25 +45,27 @@ impl StoreClient {
                 None => Ok(()),
             }
         };
-        self.end(attempt.id, attempt.lease().throughout(list).await).await
+        self.end_attempt(attempt.id, attempt.lease().throughout(list).await).await
     }
 }
 
 /// How far a listing has come.
-struct Walk<'a> {
+struct ExtentListing<'a> {
     attempt: &'a Attempt<'a>,
-    /// Kept from step to step, until one fails.
+    /// Used again from step to step. After an error it is read afresh, since repair may have moved
+    /// it.
     image: Option<Image>,
     rest: ByteRange,
 }
 
-impl Walk<'_> {
-    /// What all the layers hold of the start of the rest, sorted. Moves on unless it fails.
-    async fn step(&mut self, kept: &KeptCheckpoint) -> Result<Vec<ByteRange>, SheafError> {
+impl ExtentListing<'_> {
+    /// The next ranges that any layer holds, sorted. After an error the same step may be made
+    /// again.
+    async fn step(&mut self, checkpoint: &KeptCheckpoint) -> Result<Vec<ByteRange>, SheafError> {
         let Self { attempt, image: last, rest } = self;
         let image = match last.take() {
             Some(image) => image,
-            None => Image::new(attempt.context.reader(), attempt.manifest(&kept.root).await?),
+            None => Image::new(attempt.context.reader(), attempt.manifest(&checkpoint.root).await?),
         };
         let (until, ranges) = image.list_all(*rest, BATCH).await?;
         (*last, rest.start) = (Some(image), until);

@@ -1,4 +1,5 @@
-//! A flat checkpoint whose image the application's ranks have written themselves, as an ordinary file.
+//! A flat checkpoint whose image the application's ranks have written themselves, as an ordinary
+//! file.
 //!
 //! The attempt holds the base, and keeps a lease. At the close the finished file is linked to the
 //! name of the attempt's image, ranks store its checksums, and the attempt ends like any flat save.
@@ -6,11 +7,12 @@
 use std::sync::Arc;
 
 use sheaf_core::codec::encode;
+use sheaf_core::durable::FIRST_RANK_EPOCH;
 use sheaf_core::extents::Extents;
 use sheaf_core::folder::{FilePolicy, Format, flat_image, object_path};
 use sheaf_core::image::{Entry, Manifest, Part, Root, Segment, Slice};
-use sheaf_core::records::{KeptCheckpoint, Purpose};
-use sheaf_core::{AttemptId, ByteRange, Checkpoint, Epoch, FileName, ObjectId, SheafError, Status};
+use sheaf_core::records::{KeptCheckpoint, Purpose, next_number};
+use sheaf_core::{AttemptId, ByteRange, Epoch, FileName, ObjectId, SheafError, Status};
 use sheaf_net::{Budget, JoinHandle};
 use sheaf_store::{Folder, Image};
 
@@ -20,7 +22,7 @@ use crate::attempt::Attempt;
 /// Extents of an image that are listed at a time.
 const BATCH: usize = 16;
 
-/// One open of a flat file for writing. Dropping it is like dying.
+/// One open of a flat file for writing. If it is dropped, it ends as after a crash.
 pub struct FlatAttempt {
     client: StoreClient,
     id: AttemptId,
@@ -47,14 +49,14 @@ impl StoreClient {
 
     /// Begins the next checkpoint of the flat `file`.
     pub async fn begin_flat(&self, file: &FileName) -> Result<FlatAttempt, SheafError> {
-        let (attempt, mut holds) = self.begin(file, Purpose::Draft).await?;
+        let (attempt, mut holds) = self.begin_attempt(file, Purpose::Draft).await?;
         let (id, client) = (attempt.id, self.clone());
         if attempt.flat_folder().is_none() {
             let changed = Status::Conflict.because(format!("{file} has just changed its format"));
-            return self.end(id, Err(changed)).await;
+            return self.end_attempt(id, Err(changed)).await;
         }
         let keep_lease =
-            async move { client.resume(id).lease().during(std::future::pending()).await };
+            async move { client.resume_attempt(id).lease().during(std::future::pending()).await };
         Ok(FlatAttempt {
             client: self.clone(),
             id,
@@ -82,15 +84,15 @@ impl StoreClient {
         Entry { extents, data: self.flat_store().blob(flat_image(attempt), None, bytes) }
     }
 
-    /// Stores the index of `entries`. No two calls for an attempt have the same `rank` and `serial`.
+    /// Stores the index of `entries`. No two calls for an attempt have the same `rank` and
+    /// `serial`.
     pub async fn flat_segment(
         &self,
         attempt: AttemptId,
         (rank, serial): (u32, u32),
         entries: &[Entry],
     ) -> Result<Arc<Segment>, SheafError> {
-        // The attempt's own objects have the first few epochs.
-        let object = ObjectId { attempt, epoch: Epoch((1 << 31) + rank), serial };
+        let object = ObjectId { attempt, epoch: Epoch(FIRST_RANK_EPOCH.0 + rank), serial };
         let bytes = entries.iter().map(|entry| entry.extents.bytes()).sum();
         let image = Part::in_folder(flat_image(attempt), bytes);
         self.flat_store().writer(object, Format::Segments).finish(entries, &[image]).await
@@ -119,7 +121,7 @@ impl FlatAttempt {
     }
 
     /// Commits the image, unless the base is no longer the newest. It has `size` bytes, which the
-    /// `segments` describe in order. The caller vouches that nobody will write to it again.
+    /// `segments` describe in order. Nobody may write to the image again.
     pub async fn commit(
         &self,
         size: u64,
@@ -127,12 +129,11 @@ impl FlatAttempt {
         segments: Vec<Arc<Segment>>,
     ) -> Result<(), SheafError> {
         let (file, base, arrays) = (&self.file, self.base.as_ref(), Default::default());
-        let number = base.map_or(0, |base| base.number.0).checked_add(1).ok_or_else(|| {
-            Status::Conflict.because(format!("{file} has used the highest checkpoint number"))
-        })?;
-        let mut attempt = Attempt { file_policy: self.file_policy, ..self.client.resume(self.id) };
+        let number = next_number(base, file)?;
+        let mut attempt =
+            Attempt { file_policy: self.file_policy, ..self.client.resume_attempt(self.id) };
         let report = &mut attempt.report;
-        (report.checkpoint, report.file_size, report.bytes) = (Checkpoint(number), size, declared);
+        (report.checkpoint, report.file_size, report.bytes) = (number, size, declared);
         let slices: Vec<_> = segments.into_iter().map(Slice::whole).collect();
         let manifest = Manifest { layers: Vec::from_iter((!slices.is_empty()).then_some(slices)) };
         attempt.create_image(file, size, base, &arrays).await?;
@@ -142,7 +143,7 @@ impl FlatAttempt {
 
     /// Ends the attempt, and frees what it or its file no longer needs.
     pub async fn end(self) {
-        self.client.end(self.id, Ok(())).await.ok();
+        self.client.end_attempt(self.id, Ok(())).await.ok();
         self.client.context.reclaim_folder([self.file]).await.ok();
     }
 }

@@ -19,9 +19,10 @@ use std::sync::Arc;
 pub use draft::Draft;
 pub use draft_access::{DraftAccess, DraftChange, DraftTicket};
 pub use flat_attempt::{CheckedImage, FlatAttempt};
+use futures::FutureExt;
 pub use open_checkpoint::OpenCheckpoint;
 pub use recover::RecoveryReport;
-pub(crate) use redundancy::Degraded;
+pub(crate) use redundancy::DegradedFile;
 use sheaf_catalog::Ledger;
 use sheaf_core::catalog_log::Policy;
 use sheaf_core::folder::Format;
@@ -35,8 +36,9 @@ use crate::Context;
 use crate::attempt::Attempt;
 use crate::pool::AggregatorPool;
 
-/// The job name under which a client's own attempts are recorded.
-const JOB: &str = "(keeper)";
+/// The job name under which a client's own attempts are recorded. Catalogs have stored it, so it
+/// keeps an earlier word for maintenance.
+const JOB_NAME: &str = "(keeper)";
 
 /// A client of a cluster or of a folder. Clones share their links.
 #[derive(Clone)]
@@ -96,14 +98,15 @@ impl StoreClient {
         self.context.reclaim_removed(&file).await
     }
 
-    /// The ordinary file goes first. If a save gets in between, its checkpoint is removed as well.
+    /// Removes a file from a folder. A flat file's ordinary name goes before its record. If a save
+    /// commits in between, its checkpoint is removed as well.
     async fn remove_from(
         &self,
         folder: &Folder,
         name: &FileName,
         mut file: File,
     ) -> Result<(), SheafError> {
-        while let Some(newest) = file.checkpoints.last().map(|kept| kept.attempt) {
+        while let Some(newest) = file.checkpoints.last().map(|checkpoint| checkpoint.attempt) {
             if file.format() == Format::Flat {
                 folder.unpublish(newest, name).await?;
                 self.context.host.step(Step::Unpublished).await;
@@ -131,25 +134,26 @@ impl StoreClient {
         policy.ok_or_else(|| Status::Unavailable.because("no server has started yet"))
     }
 
-    /// Starts a run of one attempt, and opens that. Gives it, and the checkpoints that it holds.
-    pub(crate) async fn begin(
+    /// Starts a run that will have only one attempt, and opens the attempt. Also gives the
+    /// checkpoints that the attempt holds.
+    pub(crate) async fn begin_attempt(
         &self,
         file: &FileName,
         purpose: Purpose,
     ) -> Result<(Attempt<'_>, Vec<KeptCheckpoint>), SheafError> {
         let id = AttemptId { run: RunId(self.context.host.random()), call: Call(1) };
-        let (mut attempt, ledger) = (self.resume(id), &self.context.ledger);
-        // This stands for a job's joining, and so outwaits a hiccup as that does.
-        let patience = attempt.retry.timeout(Status::Unavailable);
-        ledger.retry_for(patience, || ledger.start_run(JOB, id.run, None)).await?;
+        let (mut attempt, ledger) = (self.resume_attempt(id), &self.context.ledger);
+        // This takes the place of a job's joining, so it waits as long for the catalog.
+        let timeout = attempt.retry.timeout(Status::Unavailable);
+        ledger.retry_for(timeout, || ledger.start_run(JOB_NAME, id.run, None)).await?;
         match attempt.open(file, purpose).await {
             Ok(holds) => Ok((attempt, holds)),
-            Err(failure) => self.end(id, Err(failure)).await,
+            Err(error) => self.end_attempt(id, Err(error)).await,
         }
     }
 
-    /// The attempt of such a run.
-    fn resume(&self, id: AttemptId) -> Attempt<'_> {
+    /// An attempt that [`Self::begin_attempt`] has opened, perhaps in another process.
+    fn resume_attempt(&self, id: AttemptId) -> Attempt<'_> {
         Attempt::new(
             &self.context,
             &self.pool,
@@ -158,14 +162,23 @@ impl StoreClient {
         )
     }
 
-    /// Ends such a run. Nobody else will ask for its outcome, so its record can go.
-    pub(crate) async fn end<T>(
+    /// Renews the attempt's lease, through a server if need be. Returns only if the attempt is
+    /// over.
+    async fn keep_lease(&self, id: AttemptId) -> Result<(), SheafError> {
+        let lease = self.resume_attempt(id).lease();
+        let by_proxy = self.context.renew_by_proxy(id, lease.every, None);
+        lease.during(by_proxy.map(|never| match never {})).await
+    }
+
+    /// Ends an attempt and its run, and passes `result` on. Nobody else will ask for the outcome,
+    /// so the run's record can go.
+    pub(crate) async fn end_attempt<T>(
         &self,
         id: AttemptId,
         result: Result<T, SheafError>,
     ) -> Result<T, SheafError> {
         // If this fails, the attempt's lease will lapse instead.
-        self.context.ledger.forget_run(JOB, id.run).await.ok();
+        self.context.ledger.forget_run(JOB_NAME, id.run).await.ok();
         result
     }
 }

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use sheaf_core::records::{KeptCheckpoint, Purpose};
 use sheaf_core::{AttemptId, ByteRange, Checkpoint, FileName, SheafError, Status, timeouts};
@@ -20,16 +19,16 @@ use crate::retry::{Retries, RetryPolicy};
 
 /// A checkpoint that is held until it is closed. If it is dropped instead, its lease lapses.
 pub struct OpenCheckpoint {
-    current: Arc<Mutex<Arc<Held>>>,
+    current: Arc<Mutex<Arc<HeldCheckpoint>>>,
     lease: Mutex<Option<JoinHandle<()>>>,
 }
 
 /// The checkpoint as it is stored now. This is replaced after a repair, or a lapse of the lease.
-struct Held {
+struct HeldCheckpoint {
     client: StoreClient,
     holder: AttemptId,
     file: FileName,
-    kept: KeptCheckpoint,
+    checkpoint: KeptCheckpoint,
     image: OnceCell<Image>,
 }
 
@@ -48,7 +47,7 @@ impl StoreClient {
         Ok(OpenCheckpoint { current, lease: Mutex::new(Some(lease)) })
     }
 
-    /// The same keeper if the folder can be written now, and otherwise one that can still read it.
+    /// The same client if the folder can be written now, and otherwise one that can still read it.
     pub async fn or_read_only(&self) -> Self {
         let ledger = self.context.ledger.or_read_only().await;
         Self { context: Context { ledger, ..self.context.clone() }, ..self.clone() }
@@ -58,47 +57,52 @@ impl StoreClient {
         &self,
         file: &FileName,
         wanted: Option<(Checkpoint, AttemptId)>,
-    ) -> Result<Held, SheafError> {
+    ) -> Result<HeldCheckpoint, SheafError> {
         let (number, saved_by) = wanted.unzip();
         let gone = || Status::Expired.because(format!("the file {file} was removed"));
-        let (holder, kept) = match self.begin(file, Purpose::Load(number)).await {
+        let (holder, checkpoint) = match self.begin_attempt(file, Purpose::Load(number)).await {
             Ok((attempt, mut holds)) => (attempt.id, holds.remove(0)),
-            Err(failure) if failure.status == Status::NotCommitted => return Err(gone()),
-            Err(failure) => return Err(failure),
+            Err(error) if error.status == Status::NotCommitted => return Err(gone()),
+            Err(error) => return Err(error),
         };
-        if saved_by.is_some_and(|saved_by| saved_by != kept.attempt) {
-            return self.end(holder, Err(gone())).await;
+        if saved_by.is_some_and(|saved_by| saved_by != checkpoint.attempt) {
+            return self.end_attempt(holder, Err(gone())).await;
         }
-        Ok(Held { client: self.clone(), holder, file: file.clone(), kept, image: OnceCell::new() })
+        Ok(HeldCheckpoint {
+            client: self.clone(),
+            holder,
+            file: file.clone(),
+            checkpoint,
+            image: OnceCell::new(),
+        })
     }
 }
 
-/// Renews the lease. If it has lapsed, as after a long pause, takes a new hold while that is possible.
-async fn keep_holding(current: Arc<Mutex<Arc<Held>>>) {
+/// Renews the lease. If it has lapsed, as after a long pause, takes a new hold while that is
+/// possible.
+async fn keep_holding(current: Arc<Mutex<Arc<HeldCheckpoint>>>) {
     loop {
-        let (client, holder, file, kept) = {
+        let (client, holder, file, checkpoint) = {
             let held = current.lock();
-            (held.client.clone(), held.holder, held.file.clone(), held.kept.clone())
+            (held.client.clone(), held.holder, held.file.clone(), held.checkpoint.clone())
         };
-        let lease = client.resume(holder).lease();
-        let by_proxy = client.context.renew_by_proxy(holder, lease.every, None);
-        let lapsed: Result<(), _> = lease.during(by_proxy.map(|never| match never {})).await;
-        client.end(holder, lapsed).await.ok();
-        match client.hold(&file, Some((kept.number, kept.attempt))).await {
+        let lapsed = client.keep_lease(holder).await;
+        client.end_attempt(holder, lapsed).await.ok();
+        match client.hold(&file, Some((checkpoint.number, checkpoint.attempt))).await {
             Ok(held) => *current.lock() = Arc::new(held),
-            Err(failure) if failure.status == Status::Expired => {
-                return tracing::warn!("the hold on an open file has lapsed, and {failure}");
+            Err(error) if error.status == Status::Expired => {
+                return tracing::warn!("the hold on an open file has lapsed, and {error}");
             }
-            Err(failure) => tracing::warn!("cannot hold {file} again yet: {failure}"),
+            Err(error) => tracing::warn!("cannot hold {file} again yet: {error}"),
         }
     }
 }
 
-impl Held {
+impl HeldCheckpoint {
     async fn image(&self) -> Result<&Image, SheafError> {
         let read = async {
             let reader = self.client.context.reader();
-            let manifest = reader.manifest(&self.kept.root).await?;
+            let manifest = reader.manifest(&self.checkpoint.root).await?;
             Ok(Image::new(reader, manifest))
         };
         self.image.get_or_try_init(|| read).await
@@ -118,40 +122,47 @@ impl Held {
     }
 
     /// The checkpoint as the catalog has it now, if it is still kept.
-    async fn as_kept_now(&self) -> Result<Option<KeptCheckpoint>, SheafError> {
+    async fn current_record(&self) -> Result<Option<KeptCheckpoint>, SheafError> {
         let kept = self.client.file(&self.file).await?.checkpoints;
-        Ok(kept.into_iter().find(|kept| kept.attempt == self.kept.attempt))
+        Ok(kept.into_iter().find(|checkpoint| checkpoint.attempt == self.checkpoint.attempt))
     }
 
-    /// The same checkpoint, if it has been repaired or the cluster file has changed.
+    /// A fresh hold on the same checkpoint, if it has been repaired or the cluster file has
+    /// changed.
     async fn renewed(&self) -> Option<Self> {
-        let Self { client, holder, file, kept, .. } = self;
+        let Self { client, holder, file, checkpoint, .. } = self;
         let context = client.context.renewed().await;
-        let kept = match self.as_kept_now().await {
-            Ok(Some(now)) if now.root != kept.root => {
-                client.context.ledger.refresh_hold(*holder, file, kept).await.unwrap_or(now)
+        let checkpoint = match self.current_record().await {
+            Ok(Some(now)) if now.root != checkpoint.root => {
+                client.context.ledger.refresh_hold(*holder, file, checkpoint).await.unwrap_or(now)
             }
-            _ if context.is_some() => kept.clone(),
+            _ if context.is_some() => checkpoint.clone(),
             _ => return None,
         };
         let client = context.map_or_else(|| client.clone(), StoreClient::within);
-        Some(Self { client, holder: *holder, file: file.clone(), kept, image: OnceCell::new() })
+        Some(Self {
+            client,
+            holder: *holder,
+            file: file.clone(),
+            checkpoint,
+            image: OnceCell::new(),
+        })
     }
 }
 
 impl OpenCheckpoint {
-    fn held(&self) -> Arc<Held> {
+    fn held(&self) -> Arc<HeldCheckpoint> {
         self.current.lock().clone()
     }
 
-    /// Its record.
-    pub fn kept(&self) -> KeptCheckpoint {
-        self.held().kept.clone()
+    /// The checkpoint's record.
+    pub fn record(&self) -> KeptCheckpoint {
+        self.held().checkpoint.clone()
     }
 
-    /// The size of the file in it.
+    /// The size of the file in this checkpoint.
     pub fn size(&self) -> u64 {
-        self.held().kept.size
+        self.held().checkpoint.size
     }
 
     /// As [`Self::read`], but fails at once if too few servers answer.
@@ -172,39 +183,40 @@ impl OpenCheckpoint {
         memory: &Budget,
     ) -> Result<(), SheafError> {
         let client = self.held().client.clone();
-        let mut tries = tries(&client.context);
+        let mut retries = retries(&client.context);
         loop {
             let held = self.held();
             match held.read(offset, into, memory).await {
                 Ok(()) => return Ok(()),
-                Err(failure) => self.prepare_retry(&held, failure, &mut tries).await?,
+                Err(error) => self.prepare_retry(&held, error, &mut retries).await?,
             }
         }
     }
 
-    /// About the first `limit` ranges within `range` that hold data, and up to where that is all.
+    /// About the first `limit` ranges within `range` that hold data, after the offset up to which
+    /// that list is complete.
     pub async fn list(
         &self,
         range: ByteRange,
         limit: usize,
     ) -> Result<(u64, Vec<ByteRange>), SheafError> {
         let client = self.held().client.clone();
-        let mut tries = tries(&client.context);
+        let mut retries = retries(&client.context);
         loop {
             let held = self.held();
             match held.list(range, limit).await {
                 Ok(listed) => return Ok(listed),
-                Err(failure) => self.prepare_retry(&held, failure, &mut tries).await?,
+                Err(error) => self.prepare_retry(&held, error, &mut retries).await?,
             }
         }
     }
 
-    /// Follows a repair, or waits for servers. Gives `failure` back if another try is pointless.
+    /// Follows a repair, or waits for servers. Gives `error` back if another try is pointless.
     async fn prepare_retry(
         &self,
-        failed: &Arc<Held>,
-        failure: SheafError,
-        tries: &mut Retries<'_>,
+        failed: &Arc<HeldCheckpoint>,
+        error: SheafError,
+        retries: &mut Retries<'_>,
     ) -> Result<(), SheafError> {
         let renewed = failed.renewed().await;
         {
@@ -216,24 +228,24 @@ impl OpenCheckpoint {
                 return Ok(());
             }
         }
-        let Held { client, file, kept, .. } = &**failed;
-        let SheafError { status, message } = client.context.servers.explain(failure);
-        tries
+        let HeldCheckpoint { client, file, checkpoint, .. } = &**failed;
+        let SheafError { status, message } = client.context.servers.explain(error);
+        retries
             .wait_or_fail(
-                status.because(format!("checkpoint {} of {file}: {message}", kept.number)),
+                status.because(format!("checkpoint {} of {file}: {message}", checkpoint.number)),
             )
             .await
     }
 
-    /// Ends the hold. In a folder, frees the checkpoint's space if only the hold has kept it.
+    /// Ends the hold. In a folder, frees the checkpoint's space if nothing else needs it.
     pub async fn close(&self) {
         self.lease.lock().take();
         let held = self.held();
         let context = &held.client.context;
-        held.client.end(held.holder, Ok(())).await.ok();
+        held.client.end_attempt(held.holder, Ok(())).await.ok();
         if context.folder.is_some()
             && context.ledger.read_only_reason().is_none()
-            && held.as_kept_now().await == Ok(None)
+            && held.current_record().await == Ok(None)
         {
             context.reclaim_folder([held.file.clone()]).await.ok();
         }
@@ -241,6 +253,6 @@ impl OpenCheckpoint {
 }
 
 /// A read waits for servers as long as a job's does.
-fn tries(context: &Context) -> Retries<'_> {
+fn retries(context: &Context) -> Retries<'_> {
     RetryPolicy::new(context, timeouts::silence_without_job(&context.cluster)).start(1)
 }

@@ -24,11 +24,11 @@ pub struct RecoveryReport {
 }
 
 /// The servers' copies of the catalog, as far as a recovery can see them.
-struct Survey {
+struct CopySurvey {
     quorums: Quorums,
-    /// Those of the servers that answer, but for the ones that the operator has given up.
+    /// The copies of the servers that answer, except for servers that the operator has given up.
     histories: BTreeMap<ServerId, History>,
-    /// Those of them whose copies cannot be old.
+    /// The servers whose copies cannot come from an old disk.
     caught_up: BTreeSet<ServerId>,
     /// The servers in service that do not answer, and have not been given up.
     absent: BTreeSet<ServerId>,
@@ -36,7 +36,7 @@ struct Survey {
     generation: u64,
 }
 
-impl Survey {
+impl CopySurvey {
     /// Whether some copy is sure to have every reported commit, leaving aside servers `given_up`.
     fn is_complete(&self, given_up: &BTreeSet<ServerId>) -> bool {
         let answered = self.histories.keys().chain(given_up).copied().collect();
@@ -82,7 +82,7 @@ impl StoreClient {
             return Ok(RecoveryReport { source: None, missing: survey.absent });
         }
         let recovery = self.context.retry_catalog(|| ledger.begin_recovery()).await?;
-        // No copy can move any more, so these are final.
+        // No server follows a catalog that is being recovered, so these copies are final.
         let survey = self.survey(given_up, Some(recovery.mark())).await?;
         let source = survey.best_copy()?;
         let history = &survey.histories[&source];
@@ -91,16 +91,16 @@ impl StoreClient {
         let finish = || recovery.finish(history, policy.clone(), survey.generation, incarnation);
         self.context.retry_catalog(finish).await?;
         tracing::warn!(event = "recovery", server = source.0, "rebuilt the catalog from a copy");
-        // Reading it has the servers take in the new generation.
+        // Reading the catalog makes the servers copy the new generation.
         self.context
             .snapshot()
             .await
             .map(|_| RecoveryReport { source: Some(source), missing: survey.absent })
     }
 
-    /// Waits until the cluster could lose a server and see its catalog restart, and still go on. Only
-    /// in a cluster without slack does that take until the servers have caught up. Does not wait if
-    /// they cannot, because one does not answer or the catalog is outdated.
+    /// Waits until the cluster could lose a server and see its catalog restart, and still go on.
+    /// Only in a cluster without slack does that take until the servers have caught up. Does not
+    /// wait if they cannot, because one does not answer or the catalog is outdated.
     pub async fn until_servers_have_caught_up(&self) {
         let Context { host, cluster, ledger, servers, .. } = &self.context;
         let quorums = Quorums::new(cluster, cluster.parity);
@@ -116,13 +116,14 @@ impl StoreClient {
         }
     }
 
-    /// Asks every server for its copy's history, and fails unless enough answer. Most of those must
-    /// find `mark` in their own catalog.
+    /// Asks every server for its copy's history, and fails unless enough answer. If there is a
+    /// `mark`, most of those servers must find it in the catalog that they use, which shows that it
+    /// is ours.
     async fn survey(
         &self,
         given_up: &BTreeSet<ServerId>,
         mark: Option<&str>,
-    ) -> Result<Survey, SheafError> {
+    ) -> Result<CopySurvey, SheafError> {
         let Context { cluster, servers, .. } = &self.context;
         let describe = async |id| Some((id, servers.ask(id, DescribeCopy).await?.ok()?));
         let answers = join_all(cluster.servers.iter().map(|server| describe(server.id))).await;
@@ -138,7 +139,7 @@ impl StoreClient {
         let caught_up = answers.iter().filter(|(_, one)| one.has_caught_up).map(|(id, _)| *id);
         let caught_up = caught_up.collect();
         let histories = answers.into_iter().map(|(id, answer)| (id, answer.history)).collect();
-        let survey = Survey { quorums, histories, caught_up, absent, generation };
+        let survey = CopySurvey { quorums, histories, caught_up, absent, generation };
         if !survey.is_complete(given_up) {
             return Err(servers.explain(too_few(&survey, unlisted.first())));
         }
@@ -174,7 +175,7 @@ impl StoreClient {
 }
 
 /// Says which servers a recovery needs. `unlisted` is one that the cluster file lacks.
-fn too_few(survey: &Survey, unlisted: Option<&ServerId>) -> SheafError {
+fn too_few(survey: &CopySurvey, unlisted: Option<&ServerId>) -> SheafError {
     let absent: Vec<_> = survey.absent.iter().map(ServerId::to_string).collect();
     let remedy = match unlisted {
         Some(id) => format!("This cluster file is out of date: it lacks server {id}"),

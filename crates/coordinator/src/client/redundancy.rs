@@ -15,24 +15,24 @@ use super::StoreClient;
 /// Parts that are gathered before the servers are asked to confirm them.
 const PARTS_AT_ONCE: usize = 1 << 16;
 
-/// What a file lacks of its full redundancy.
+/// The parts of a file's checkpoints.
 #[derive(Default)]
-struct Damage {
+struct FileParts {
     parts: BTreeSet<Part>,
     /// The size of checkpoints whose manifests cannot be read, so that nothing is known of them.
     unknown_bytes: u64,
 }
 
-impl Damage {
+impl FileParts {
     fn bytes(&self) -> u64 {
         self.parts.iter().map(|part| part.bytes).sum::<u64>() + self.unknown_bytes
     }
 }
 
-/// What is remembered of a file that lacks redundancy.
-pub(crate) struct Degraded {
+/// A file that lacks redundancy.
+pub(crate) struct DegradedFile {
     pub bytes: u64,
-    /// The servers that do not vouch for their parts.
+    /// The servers that do not confirm their parts.
     pub servers: BTreeSet<ServerId>,
 }
 
@@ -42,13 +42,14 @@ impl StoreClient {
         self.context.servers.health().await
     }
 
-    /// How many stored bytes of kept checkpoints no server in service can vouch for just now.
+    /// How many stored bytes of kept checkpoints no server in service confirms just now.
     pub async fn degraded_bytes(&self) -> Result<u64, SheafError> {
-        // The catalog may move on, and the reclaiming with it, while the servers are asked.
+        // A checkpoint may expire and be reclaimed while the servers are asked, which looks like a
+        // loss. So a degraded file that has changed meanwhile is checked again.
         const TRIES: usize = 3;
         let mut snapshot = self.context.snapshot().await?;
         let mut degraded =
-            self.check_files(&snapshot, snapshot.files.keys().cloned().collect()).await;
+            self.degraded_files(&snapshot, &snapshot.files.keys().cloned().collect()).await;
         for _ in 1..TRIES {
             if degraded.is_empty() {
                 break;
@@ -57,27 +58,30 @@ impl StoreClient {
             let is_stale = |name: &&FileName| update.is_whole || update.files.contains_key(*name);
             let stale: BTreeSet<_> = degraded.keys().filter(is_stale).cloned().collect();
             stale.iter().for_each(|name| _ = degraded.remove(name));
-            degraded.extend(self.check_files(&snapshot, stale).await);
+            degraded.extend(self.degraded_files(&snapshot, &stale).await);
         }
         Ok(degraded.values().map(|file| file.bytes).sum())
     }
 
     /// Those of the files `names` that lack redundancy.
-    pub(crate) async fn check_files(
+    pub(crate) async fn degraded_files(
         &self,
         snapshot: &Snapshot,
-        names: BTreeSet<FileName>,
-    ) -> BTreeMap<FileName, Degraded> {
+        names: &BTreeSet<FileName>,
+    ) -> BTreeMap<FileName, DegradedFile> {
         let files = names.iter().filter_map(|name| snapshot.files.get_key_value(name));
         let weighed = files.map(|(name, file)| {
-            ((name, file), file.checkpoints.iter().map(|kept| kept.root.blob.length()).sum())
+            (
+                (name, file),
+                file.checkpoints.iter().map(|checkpoint| checkpoint.root.blob.length()).sum(),
+            )
         });
         let (mut degraded, mut unconfirmed, mut parts) = (BTreeMap::new(), Vec::new(), 0);
         for batch in manifest_batches(weighed) {
             let reads = batch.into_iter().map(|(name, file)| self.parts_of(name, file));
-            for (name, damage) in join_all(reads).await {
-                parts += damage.parts.len();
-                unconfirmed.push((name, damage));
+            for (name, found) in join_all(reads).await {
+                parts += found.parts.len();
+                unconfirmed.push((name, found));
             }
             if parts >= PARTS_AT_ONCE {
                 degraded.append(&mut self.confirm(std::mem::take(&mut unconfirmed)).await);
@@ -89,29 +93,29 @@ impl StoreClient {
     }
 
     /// All the parts of a file, none of them confirmed yet.
-    async fn parts_of(&self, name: &FileName, file: &File) -> (FileName, Damage) {
-        let mut damage = Damage::default();
+    async fn parts_of(&self, name: &FileName, file: &File) -> (FileName, FileParts) {
+        let mut found = FileParts::default();
         for KeptCheckpoint { root, declared, .. } in &file.checkpoints {
-            damage.parts.extend(&root.parts);
+            found.parts.extend(&root.parts);
             match self.context.manifest_parts(root).await {
-                Some(parts) => damage.parts.extend(parts),
-                None => damage.unknown_bytes += declared.max(&1),
+                Some(parts) => found.parts.extend(parts),
+                None => found.unknown_bytes += declared.max(&1),
             }
         }
-        (name.clone(), damage)
+        (name.clone(), found)
     }
 
     /// Asks the servers for the parts of all these files at once, and gives those that lack any.
-    async fn confirm(&self, files: Vec<(FileName, Damage)>) -> BTreeMap<FileName, Degraded> {
-        let parts: Vec<_> = files.iter().flat_map(|(_, damage)| damage.parts.clone()).collect();
+    async fn confirm(&self, files: Vec<(FileName, FileParts)>) -> BTreeMap<FileName, DegradedFile> {
+        let parts: Vec<_> = files.iter().flat_map(|(_, found)| found.parts.clone()).collect();
         let lacking = self.context.servers.confirm(parts.into_iter()).await;
-        let summarise = |(name, mut damage): (FileName, Damage)| {
-            damage.parts.retain(|part| {
+        let summarise = |(name, mut found): (FileName, FileParts)| {
+            found.parts.retain(|part| {
                 self.context.is_retired(part.server)
                     || lacking.contains_key(&(part.server, part.object))
             });
-            let (bytes, servers) = (damage.bytes(), damage.parts.iter().map(|part| part.server));
-            (bytes > 0).then(|| (name, Degraded { bytes, servers: servers.collect() }))
+            let (bytes, servers) = (found.bytes(), found.parts.iter().map(|part| part.server));
+            (bytes > 0).then(|| (name, DegradedFile { bytes, servers: servers.collect() }))
         };
         files.into_iter().filter_map(summarise).collect()
     }

@@ -22,9 +22,9 @@ pub struct VerifyReport {
     pub checkpoint: Checkpoint,
     /// Bytes that it takes on the servers, parity included.
     pub stored_bytes: u64,
-    /// Those in objects that are missing, damaged or out of reach.
+    /// The bytes in objects that are missing, damaged or out of reach.
     pub damaged_bytes: u64,
-    /// The servers that those are on.
+    /// The servers that those objects are on.
     pub damaged_servers: BTreeSet<ServerId>,
     /// Why some of it cannot be read even from parity, if that is so.
     pub unreadable: Option<SheafError>,
@@ -50,13 +50,13 @@ impl VerifyReport {
 /// Verifies a checkpoint that has no redundancy, by reading it.
 async fn read_through(
     reader: &dyn SegmentReader,
-    kept: &KeptCheckpoint,
+    checkpoint: &KeptCheckpoint,
     progress: &mut impl FnMut(u64, u64),
 ) -> VerifyReport {
-    let mut verdict = VerifyReport { checkpoint: kept.number, ..VerifyReport::default() };
-    let manifest = reader.manifest(&kept.root).await;
+    let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
+    let manifest = reader.manifest(&checkpoint.root).await;
     let segments = manifest.as_ref().map(Manifest::segments).unwrap_or_default();
-    verdict.unreadable = manifest.err();
+    report.unreadable = manifest.err();
     let read = async |segment: &Arc<Segment>| {
         for entry in reader.entries(segment).await? {
             reader.read_entry(&entry, ByteRange::at(0, entry.data.length()), None).await?;
@@ -67,58 +67,60 @@ async fn read_through(
     let mut reads = futures::stream::iter(reads.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
     let total = segments.values().map(|segment| segment.bytes).sum();
     while let Some((bytes, read)) = reads.next().await {
-        verdict.stored_bytes += bytes;
-        if let Err(failure) = read {
-            verdict.damaged_bytes += bytes;
-            verdict.unreadable.get_or_insert(failure);
+        report.stored_bytes += bytes;
+        if let Err(error) = read {
+            report.damaged_bytes += bytes;
+            report.unreadable.get_or_insert(error);
         }
-        progress(verdict.stored_bytes, total);
+        progress(report.stored_bytes, total);
     }
-    verdict
+    report
 }
 
 impl StoreClient {
     /// Has every stripe of every kept checkpoint of `file` read against its checksums.
-    /// `progress` is given the bytes done and the bytes in all, of the checkpoint at hand.
+    /// `progress` is given the bytes done and the bytes in all, of the current checkpoint.
     pub async fn verify(
         &self,
         file: &FileName,
         mut progress: impl FnMut(u64, u64),
     ) -> Result<Vec<VerifyReport>, SheafError> {
-        let (attempt, holds) = self.begin(file, Purpose::Repair).await?;
+        let (attempt, holds) = self.begin_attempt(file, Purpose::Repair).await?;
         let verify_all = async {
-            let mut verdicts = Vec::new();
-            for kept in holds {
-                let verdict = match &self.context.folder {
-                    Some(folder) => read_through(&*folder.reader(), &kept, &mut progress).await,
-                    None => self.verify_checkpoint(&kept, &mut progress).await,
+            let mut reports = Vec::new();
+            for checkpoint in holds {
+                let report = match &self.context.folder {
+                    Some(folder) => {
+                        read_through(&*folder.reader(), &checkpoint, &mut progress).await
+                    }
+                    None => self.verify_checkpoint(&checkpoint, &mut progress).await,
                 };
-                if !verdict.is_intact() && self.context.ledger.read_only_reason().is_some() {
-                    let now = self.context.ledger.refresh_hold(attempt.id, file, &kept).await;
-                    now.ok_or_else(|| reclaimed_under_reader(file, &kept))?;
+                if !report.is_intact() && self.context.ledger.read_only_reason().is_some() {
+                    let now = self.context.ledger.refresh_hold(attempt.id, file, &checkpoint).await;
+                    now.ok_or_else(|| reclaimed_under_reader(file, &checkpoint))?;
                 }
-                verdicts.push(verdict);
+                reports.push(report);
             }
-            Ok(verdicts)
+            Ok(reports)
         };
-        self.end(attempt.id, attempt.lease().throughout(verify_all).await).await
+        self.end_attempt(attempt.id, attempt.lease().throughout(verify_all).await).await
     }
 
     async fn verify_checkpoint(
         &self,
-        kept: &KeptCheckpoint,
+        checkpoint: &KeptCheckpoint,
         progress: &mut impl FnMut(u64, u64),
     ) -> VerifyReport {
-        let (reader, root) = (self.context.server_reader(), &kept.root);
-        let mut verdict = VerifyReport { checkpoint: kept.number, ..VerifyReport::default() };
+        let (reader, root) = (self.context.server_reader(), &checkpoint.root);
+        let mut report = VerifyReport { checkpoint: checkpoint.number, ..VerifyReport::default() };
         let (bad, _) = self.check(&reader, &root.parts, &[&root.blob]).await;
-        verdict.add(&root.parts, &bad);
-        let manifest = reader.manifest(root).await.unwrap_or_else(|failure| {
-            verdict.unreadable = Some(failure);
+        report.add(&root.parts, &bad);
+        let manifest = reader.manifest(root).await.unwrap_or_else(|error| {
+            report.unreadable = Some(error);
             Manifest::default()
         });
         let total =
-            verdict.stored_bytes + manifest.parts().iter().map(|part| part.bytes).sum::<u64>();
+            report.stored_bytes + manifest.parts().iter().map(|part| part.bytes).sum::<u64>();
         let segments = manifest.segments();
         let checks = segments
             .values()
@@ -126,11 +128,11 @@ impl StoreClient {
         let mut checks =
             futures::stream::iter(checks.collect::<Vec<_>>()).buffer_unordered(AT_ONCE);
         while let Some((parts, (bad, unreadable))) = checks.next().await {
-            verdict.add(parts, &bad);
-            verdict.unreadable = verdict.unreadable.or(unreadable);
-            progress(verdict.stored_bytes, total);
+            report.add(parts, &bad);
+            report.unreadable = report.unreadable.or(unreadable);
+            progress(report.stored_bytes, total);
         }
-        verdict
+        report
     }
 
     async fn check_segment(

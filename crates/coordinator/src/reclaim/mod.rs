@@ -92,7 +92,8 @@ impl Context {
         Ok(())
     }
 
-    /// In a folder, frees in the background what `file` no longer needs and what dead jobs have left.
+    /// In a folder, frees in the background what `file` no longer needs and what dead jobs have
+    /// left.
     pub(crate) fn reclaim_soon(&self, file: FileName) {
         let may_write = self.folder.is_some() && self.ledger.read_only_reason().is_none();
         if may_write && self.backlog.add(file) {
