@@ -43,6 +43,7 @@ Older entries use words that the code has since dropped:
 | [catalog](catalog.md) | One compare-and-swap decides each outcome, in etcd or an embedded store |
 | [recovery](recovery.md) | Servers keep copies of the catalog, and nothing is reported until a quorum has it |
 | [maintenance](maintenance.md) | Reclaiming and repair follow the catalog's log, so they cost only what has changed |
+| [reclaiming-state-machine](reclaiming-state-machine.md) | What may be deleted is one state machine for both backends, which the model runs too |
 
 ## Surviving faults
 
