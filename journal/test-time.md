@@ -11,7 +11,7 @@ Everything ran in one line. These times are from one run, which other work on th
 | lint, and then the build | 27 and 114, with the dependencies built | the chain of crates. Most cores are idle at its end |
 | end-to-end tests | 260 | timeouts that the tests wait out, and syncs |
 | the other crates' tests | 70 | the same |
-| the simulator | about 200 on an idle machine | processors |
+| the simulator | 950, most of it under that other load | processors |
 | MPI-IO, four files at a time | 446 for the longest file alone | that file's classes run one after another |
 | the Python package | not timed | it compiles the library again, with other features |
 | the bindings' tests | 159 | one test at a time |
@@ -41,3 +41,4 @@ second round, 300 s were the timeout of a test that hung on [a real bug](#a-hang
 
 In an ordinary path, a rank copies inherited bytes under a lock, which is a file. If removing that file failed, a rank that was waiting
 for the lock waited for ever. The test that fails each call in turn showed it only when the failing rank took the lock first.
+The holder now says so in the draft's state file, and those who wait fail too. If that write fails as well, they still wait.

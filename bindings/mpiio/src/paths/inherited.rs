@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use super::data::DataFile;
 use super::names;
 use super::old::Old;
-use super::state::State;
+use super::state::{Flag, State};
 use super::{Pause, share_of};
 use crate::mpi::Comm;
 
@@ -101,11 +101,19 @@ impl Inherited {
             while self.group(number)?.meeting(hull.clone()).next().is_some() {
                 let lock = self.dir.join(format!("lock.{number}"));
                 match names::create_file(&lock) {
-                    Err(error) if error.kind() == ErrorKind::AlreadyExists => pause.wait(),
+                    Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                        if self.state.has(Flag::LockStuck)? {
+                            return Err(io::Error::other("another rank could not release a lock"));
+                        }
+                        pause.wait();
+                    }
                     locked => {
                         locked?;
                         let copied = self.copy_chunks(new, number, &hull, &overwritten);
-                        names::remove_file(&lock).and(copied)?;
+                        let unlocked = names::remove_file(&lock);
+                        unlocked
+                            .inspect_err(|_| _ = self.state.raise(Flag::LockStuck))
+                            .and(copied)?;
                         break;
                     }
                 }

@@ -21,6 +21,8 @@ pub enum Flag {
     Deleted,
     /// The last open has left. It reports what becomes of the draft.
     Ending,
+    /// A handle could not remove a lock that it held, so nobody may wait for a lock any more.
+    LockStuck,
 }
 
 pub struct State(DataFile);
