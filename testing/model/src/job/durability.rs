@@ -149,9 +149,7 @@ impl Durability {
                 return Next::Fail(broken);
             }
             event = Some(match machine.action() {
-                Action::Store(manifests) => {
-                    Event::Stored(manifests.iter().map(root_of).collect())
-                }
+                Action::Store(manifests) => Event::Stored(manifests.iter().map(root_of).collect()),
                 Action::Seal { .. } if skips_sync => answer(true, UnconfirmedParts::new()),
                 Action::Confirm(_) if skips_sync => answer(false, UnconfirmedParts::new()),
                 Action::Seal { .. } => return Next::Seal(0),
