@@ -35,7 +35,7 @@ pub struct JobFile {
     /// The secret by which its leaders authenticate each other.
     pub secret: Secret,
     /// Why the catalog has no record of the run, if it has none.
-    pub refusal: Option<SheafError>,
+    pub catalog_error: Option<SheafError>,
 }
 
 /// The files of the jobs that have one name.

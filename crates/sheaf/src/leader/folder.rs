@@ -36,8 +36,7 @@ impl Leader {
         }
         files.remove_old().await;
         if self.settings.size > 1 {
-            let file =
-                JobFile { run, address: self.tree_address.clone(), secret, refusal: catalog_error };
+            let file = JobFile { run, address: self.tree_address.clone(), secret, catalog_error };
             self.state.update(|state| state.job_file.contents = Some(file));
             self.publish_in(files).await.ok();
         }
@@ -139,7 +138,7 @@ impl Leader {
         let error = answer.as_ref().err().map(|error| format!("{}: {error}", file.address));
         self.state.update(|state| state.job_file.dial_error = error);
         let position = answer.ok()??;
-        if let Some(error) = file.refusal.clone() {
+        if let Some(error) = file.catalog_error.clone() {
             ledger.run_in_memory(&self.settings.job, file.run, error).await;
         }
         Some(position)
