@@ -52,10 +52,14 @@ was 15. The promise that they break is written in the model by itself, and share
 The model makes one round on a cluster. It has no folder, no unreadable manifest and no catalog that is replaced, so it
 does not check invariants 4 to 6. The unit tests check those steps, and the simulator runs them under faults.
 
+Eight bugs were put into the state machine by hand, one at a time, such as not reading the catalog again after a listing,
+and not sparing for an unreadable manifest. Each made at least one unit test fail.
+
 ## That nothing else changed
 
 The simulator gives a digest of a run: every turn of every task, with its time, and the head of every frame. Builds from
 before and after were compared on seeds 0 to 499 of eight scenarios, with both backends. All 4,000 digests are equal.
+Splitting maintenance and the ledger into smaller files was checked in the same way, on 2,400.
 
 The first version was not. Two of 1,600 differed, although their logs were the same line for line. My first guess was a
 message that somebody had reworded. In fact a save that had run out of space named a later position of the log when it
