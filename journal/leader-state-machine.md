@@ -60,8 +60,11 @@ or a lateness that expires. The root's proposal may land after the root has died
 | a root and two children, a rank each | 2 | 1 | 590,776 | |
 | two nodes, three ranks | 2 | 2 | 1,394,798 | |
 | three levels, a rank each | 2 | 2 | 9,281,010 | |
+| two nodes, three ranks | 2 | 3 | 10,291,273 | |
 
-Two larger scenarios did not end in 400 s on a busy machine. The model found no bug. Progress is checked as a property of each state: if nothing more is certain to happen, a rank may be waiting
+A root and two children with two calls and two faults did not end in 400 s on a busy machine.
+
+The model found no bug. Progress is checked as a property of each state: if nothing more is certain to happen, a rank may be waiting
 only for another to enter, and only if no fault has struck. So the check fails if a death is noticed only by the ten
 minutes of lateness.
 
