@@ -56,6 +56,13 @@ fn record_of(transaction: &Transaction, draft: RunId) -> Result<File, CatalogErr
     Ok(transaction.get(&key_of(draft))?.unwrap_or_default())
 }
 
+/// Notes that the caller will read `revision`. If that is a checkpoint of the real file, its commit
+/// must be durable first.
+fn show(transaction: &mut Transaction, revision: Revision) -> Revision {
+    transaction.shown_commits.extend(revision.is_committed.then_some(revision.checkpoint.attempt));
+    revision
+}
+
 impl DraftStart<'_> {
     /// The draft that `owner` is to be a member of, and its record.
     fn choose(
@@ -135,14 +142,15 @@ impl Ledger {
             }
             for id in [shared, owner.run] {
                 if let Some(made_before) = record_of(transaction, id)?.revision(id, owner.run) {
-                    return Ok(Ok(made_before));
+                    return Ok(Ok(show(transaction, made_before)));
                 }
             }
             let real = transaction.get(&Key::file(start.real))?.unwrap_or_default();
             let chosen = start.choose(owner.run, &real, record_of(transaction, shared)?, now);
             Ok(chosen.map(|(id, record)| {
                 transaction.put(&key_of(id), &record);
-                record.revision(id, owner.run).expect("it has just become a member")
+                let revision = record.revision(id, owner.run).expect("it has just become a member");
+                show(transaction, revision)
             }))
         })
         .await
@@ -163,7 +171,8 @@ impl Ledger {
             }
             rule(transaction, &mut record)?;
             transaction.put_file(&FileName::of_draft(draft), &record);
-            Ok(record.revision(draft, owner.run).ok_or_else(|| given_up(owner)))
+            let revision = record.revision(draft, owner.run).ok_or_else(|| given_up(owner));
+            Ok(revision.map(|revision| show(transaction, revision)))
         })
         .await
     }

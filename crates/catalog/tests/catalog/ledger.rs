@@ -5,8 +5,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use sheaf_catalog::{Catalog, CatalogError, Item, Ledger, MemoryCatalog, Replicas, Selector, Swap};
+use sheaf_catalog::{
+    Catalog, CatalogError, DraftStart, Item, Ledger, MemoryCatalog, OpenFlags, Replicas, Selector,
+    Swap,
+};
 use sheaf_core::catalog_log::LogPosition;
+use sheaf_core::draft::JobDraft;
 use sheaf_core::message::server::Replicate;
 use sheaf_core::quorum::Copies;
 use sheaf_core::records::{File, KeptCheckpoint, Purpose};
@@ -144,6 +148,42 @@ pub async fn a_commit_that_may_not_be_durable_is_not_read_without_a_quorum(rig: 
     }
     ledger.maintain_log().await.unwrap();
     assert_eq!(read().await.unwrap().holds, [kept]);
+}
+
+pub async fn nor_is_such_a_commit_read_through_a_draft(rig: &Rig) {
+    let (ledger, id) = (with_the_first_call_open(rig).await, AttemptId { run: RUN, call: Call(1) });
+    let (name, kept) = (FileName::new("f").unwrap(), first_checkpoint(id));
+    let job = JobDraft { id: RunId(9), since: 0, writes: false };
+    let [early, late] = [2, 3].map(|run| AttemptId { run: RunId(run), call: Call(1) });
+    for owner in [early, late] {
+        ledger.start_run("reader", owner.run, None).await.unwrap();
+        ledger.open(owner, &name, Purpose::Draft, Duration::from_secs(30)).await.unwrap();
+    }
+    let mut blank = first_checkpoint(early);
+    blank.root.attempts = [early].into_iter().collect();
+    let opening = OpenFlags { create: true, ..OpenFlags::default() };
+    let start =
+        DraftStart { real: &name, opening, held: None, blank: Some(&blank), job: Some(job) };
+    ledger.start_draft(early, &start).await.unwrap();
+    let add = |file: &mut File, _| {
+        file.commit(&name, None, kept.clone(), 1, |_| 0).map(|()| kept.report.clone())
+    };
+    ledger.commit(id, &name, add).await.unwrap();
+
+    // One open syncs, and the other has only now got as far as making its draft.
+    let cut_off = ledger.replicated_to(Arc::new(Unreachable), Duration::from_millis(8));
+    let follow = || cut_off.follow_draft(early, &name, job);
+    let begin = || cut_off.start_draft(late, &start);
+    tokio::select! {
+        biased;
+        followed = follow() => panic!("a sync gave {followed:?}"),
+        begun = begin() => panic!("an open gave {begun:?}"),
+        () = rig.host.sleep(Duration::from_millis(500)) => {}
+    }
+    ledger.maintain_log().await.unwrap();
+    for revision in [follow().await, begin().await] {
+        assert_eq!(revision.unwrap().checkpoint.attempt, id);
+    }
 }
 
 fn first_checkpoint(attempt: AttemptId) -> KeptCheckpoint {
