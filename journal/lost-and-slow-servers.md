@@ -68,6 +68,9 @@ With 16 GB to 16 servers, where a healthy save takes 5.3 s ([every call](results
 
 No save had to rebuild any more. A disk that turns slow in the very last second was not tried. It should cost up to 2 s.
 
+**A wrong guess: that a slow write means a slow disk.** [A reviewer](review-5.md) saw that writes are also slow behind another job's restart, whose reads
+wait in the same queue. The depth would have fallen to four, against some hundred reads. Writes now always get as many places as reads have. That has a unit test, and was not measured.
+
 ## Options that were not built
 
 | option | why not |

@@ -149,6 +149,7 @@ impl Server {
         access: DiskAccess,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
+        let _read = (access == DiskAccess::Read).then(|| self.write_queue.count_read());
         let (turn, server) = (self.disk_turns.reserve(1).await, self.clone());
         let operation = self.stall_timer.begin();
         let work = move || {

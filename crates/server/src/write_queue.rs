@@ -6,6 +6,9 @@
 //!
 //! So the depth grows by a stripe when it was used up and a write was quick, and shrinks by one when
 //! a write was slow. While a write is overdue, only the least depth applies.
+//!
+//! Reads make writes slow too, and share one queue with them. So that a restart cannot crowd out a
+//! save, there may always be as many writes as there are reads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,6 +44,8 @@ struct State {
     running: BTreeMap<u64, Duration>,
     running_bytes: u64,
     quickest: Option<Duration>,
+    /// Those that wait for the disk, and those that it has been given.
+    reads: u64,
 }
 
 /// A write that counts as in progress until this is dropped.
@@ -50,6 +55,9 @@ pub struct Admitted {
     bytes: u64,
     is_written: bool,
 }
+
+/// A read that counts as in progress until this is dropped.
+pub struct CountedRead(Arc<WriteQueue>);
 
 impl WriteQueue {
     pub fn new(host: &Host, stripe: u64) -> Arc<Self> {
@@ -62,6 +70,17 @@ impl WriteQueue {
         let _first = self.first_in_line.lock().await;
         let number = self.state.wait_for(|state| state.begin(bytes, self.host.now())).await;
         Admitted { queue: self.clone(), number, bytes, is_written: false }
+    }
+
+    pub fn count_read(self: &Arc<Self>) -> CountedRead {
+        self.state.update(|state| state.reads += 1);
+        CountedRead(self.clone())
+    }
+}
+
+impl Drop for CountedRead {
+    fn drop(&mut self) {
+        self.0.state.update(|state| state.reads -= 1);
     }
 }
 
@@ -82,7 +101,7 @@ impl Drop for Admitted {
 impl State {
     fn new(stripe: u64) -> Self {
         let (depth, running) = (LEAST_DEPTH, BTreeMap::new());
-        Self { stripe, depth, writes_begun: 0, running, running_bytes: 0, quickest: None }
+        Self { stripe, depth, writes_begun: 0, running, running_bytes: 0, quickest: None, reads: 0 }
     }
 
     fn is_slow(&self, elapsed: Duration) -> bool {
@@ -92,7 +111,7 @@ impl State {
     fn begin(&mut self, bytes: u64, now: Duration) -> Option<u64> {
         let is_overdue = self.running.values().next().is_some_and(|at| self.is_slow(now - *at));
         let depth = if is_overdue { LEAST_DEPTH } else { self.depth };
-        if self.running_bytes >= depth * self.stripe {
+        if self.running_bytes >= depth.max(self.reads) * self.stripe {
             return None;
         }
         self.writes_begun += 1;
@@ -154,6 +173,13 @@ mod tests {
     fn a_fast_or_distant_disk_is_given_all_that_it_can_take() {
         assert_eq!(settled_depth(MS / 4, Duration::ZERO), DISK_DEPTH);
         assert_eq!(settled_depth(MS, 50 * MS), DISK_DEPTH);
+    }
+
+    #[test]
+    fn writes_that_are_slow_behind_reads_get_as_many_places_as_those() {
+        let mut state = State { reads: 96, ..State::new(1) };
+        let given = (0..200).filter_map(|turn| state.begin(1, turn * 5 * MS));
+        assert_eq!(given.count(), 96);
     }
 
     #[test]
