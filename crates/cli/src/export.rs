@@ -22,6 +22,8 @@ use crate::files::file_name;
 use crate::output::Output;
 use crate::show::{self, Size};
 
+/// How often to start again with the newest checkpoint, if later saves make it expire meanwhile.
+const TRIES: u32 = 4;
 const BATCH_BYTES: u64 = 128 << 20;
 const BATCH_PIECES: usize = 1 << 16;
 /// A file system cannot make a hole of less than this, so a smaller gap is read with its neighbours.
@@ -69,14 +71,26 @@ impl Args {
     pub fn run(self) -> Result<()> {
         let client = self.location.connect()?.or_read_only();
         let wanted = self.checkpoint.filter(|number| *number != 0).map(Checkpoint);
-        let kept = self.find(&client, wanted)?;
+        let mut tries = 1;
+        loop {
+            match self.export(&client, wanted) {
+                Err(error) if wanted.is_none() && has_expired(&error) && tries < TRIES => {
+                    tries += 1
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn export(&self, client: &CommandClient, wanted: Option<Checkpoint>) -> Result<()> {
+        let kept = self.find(client, wanted)?;
         let data_bytes = replace(&self.out, |out| {
             out.set_len(kept.size).with_context(|| {
                 format!("its file system cannot have a file of {}", Size(kept.size))
             })?;
-            let bytes = self.copy(&client, &kept, out)?;
+            let bytes = self.copy(client, &kept, out)?;
             // A number is used again if its file is removed and written anew. An attempt never is.
-            let now = self.find(&client, Some(kept.number))?;
+            let now = self.find(client, Some(kept.number))?;
             ensure!(now.attempt == kept.attempt, "{} was replaced while it was read", self.file);
             Ok(bytes)
         })
@@ -109,6 +123,10 @@ impl Args {
         copier.lock().copy(&batch)?;
         Ok(bytes)
     }
+}
+
+fn has_expired(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<SheafError>().is_some_and(|error| error.status == Status::Expired)
 }
 
 /// Has `fill` write a file in the folder of `path`, which takes that name only if all goes well.
