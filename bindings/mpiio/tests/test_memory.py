@@ -133,7 +133,8 @@ class Memory(Rig):
         self.stays_within_the_limit(32, 64, "pairs")
 
     def test_collective_calls_that_need_places_on_the_same_nodes_all_end(self):
-        job, _ = self.gather(24, 4, "pairs", nodes=3)
+        # A call of less than 16 MiB a rank is not a save, and needs no place.
+        job, _ = self.gather(24, 16, "pairs", nodes=3)
         self.finish(job)
         self.assertEqual(self.checkpoints(), {f"pair-{pair}": [1] for pair in range(12)})
 
