@@ -151,7 +151,7 @@ fn a_job_carries_on_after_other_clients_have_compacted_the_log() {
             image = image.updated(number, MIB, &layout);
         };
         save(&mut idle, 1);
-        (2..60).for_each(|number| save(&mut busy[number as usize / 20], number));
+        (2..60).for_each(|number| save(&mut busy[number as usize % 3], number));
         assert!(!rig.store().join(".sheaf/catalog/000000000010").exists());
         save(&mut idle, 60);
         busy.into_iter().chain([idle]).for_each(Job::leave);
