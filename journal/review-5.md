@@ -32,13 +32,13 @@ Not tried: memory, power loss, network cuts, `sheaf mount`, Fortran, `external32
 | 1 | high | On a cluster or in segments, with no fault, a write was undone by an older one, and the close succeeded (`overwritten_after_barrier`). After a barrier at `MPI_THREAD_MULTIPLE`, all ranks read older bytes (`hidden_after_barrier`) | fixed. After a barrier of only some ranks, reads are still old, which the guide now allows |
 | 2 | medium | `cp` onto an open ordinary file gave a mixture of both, since the inode stays (`copied_over`) | fixed |
 | 3 | low | In a folder, a draft's save that has lost a race tries eight epochs, for 4 s, before it learns that | not checked again |
-| 4 | low | `sheaf export` of the newest checkpoint fails if a job closes twice meanwhile. Promise 3 allows that | open |
+| 4 | low | `sheaf export` of the newest checkpoint fails if a job closes twice meanwhile. Promise 3 allows that | fixed, says its author |
 | 5 | high | If one open failed while another closed, every close succeeded and the writes were dropped (`failed_open`) | fixed |
 | 6 | medium | A dead job's draft that filled the disk was freed only for a lone writer of large blocks | fixed |
 | 7 | low | Later closes fail only once the open that lost a write has been closed (`lost_write`) | the guides now say so |
 | 8 | low | With no descriptor left, a close on an ordinary path never returned | fixed, says its author |
-| 9 | low | By the code: without a quorum, `follow_draft` and `start_draft` can show a commit that is not durable. 212c450 covers only `Ledger::open` | open |
-| 10 | low | By the code: `write_queue.rs` times a write's wait behind reads too, so another job's restart cuts its depth to four | open |
+| 9 | low | By the code: without a quorum, `follow_draft` and `start_draft` can show a commit that is not durable. 212c450 covers only `Ledger::open` | fixed, says its author |
+| 10 | low | By the code: `write_queue.rs` times a write's wait behind reads too, so another job's restart cuts its depth to four | fixed, says its author |
 | 15 | high | On ceph-fuse, a short read of a draft that has shrunk leaves zeros in one client's page cache. Later opens read them, and the next update copies them into the committed file (`stale_pages`). A direct read there is right | fixed |
 
 After most of the fixes 38 runs were made, and after the last 17 of those again. Only `stale_pages`, before its fix, and
