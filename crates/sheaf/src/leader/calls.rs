@@ -90,7 +90,9 @@ impl Leader {
             host.sleep(timeouts::late_leader_delay(cluster)).await;
         }
         // In joining, the late ranks are nobody's children yet, and only the root knows of them.
-        let missing = self.state.read(|state| state.arrivals.as_ref().map(|it| it.missing_ranks()));
+        let missing = self.state.read(|state| {
+            state.arrivals.as_ref().filter(|_| call == Call(0)).map(|it| it.missing_ranks())
+        });
         self.report(match missing.and_then(|names| describe_late(&names, lateness)) {
             Some(late) => LeaderEvent::CannotContinue(late + &self.advice()),
             None => LeaderEvent::LatenessExpired(call, lateness),

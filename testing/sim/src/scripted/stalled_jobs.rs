@@ -61,7 +61,7 @@ async fn within(world: &World, allowed: Duration, job: impl Future<Output = ()>)
     let began = world.now();
     job.await;
     let took = world.now() - began;
-    world.count(format!("healthy_job jobs of {} s", took.as_secs()));
+    world.count(format!("healthy jobs of {} s", took.as_secs()));
     if took > allowed {
         world.violate(Promise::Progress, format!("other jobs held up a job for {took:?}"));
     }
