@@ -91,7 +91,7 @@ impl Scenario {
         self.bug == Some(bug)
     }
 
-    fn is_flawed(&self, flaw: InjectedBug) -> bool {
-        self.has(Bug::InjectedBug(flaw))
+    fn has_injected(&self, bug: InjectedBug) -> bool {
+        self.has(Bug::InjectedBug(bug))
     }
 }

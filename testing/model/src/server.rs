@@ -44,7 +44,7 @@ impl Server {
         catalog: &CatalogState,
         scenario: &Scenario,
     ) -> Option<Boot> {
-        if !scenario.is_flawed(InjectedBug::NoFence) {
+        if !scenario.has_injected(InjectedBug::NoFence) {
             let ask = || catalog.read(async |ledger| ledger.fences(id.attempt).await);
             let fenced = self.leases.remove(&id.attempt).or_else(ask)?;
             if self.leases.entry(id.attempt).or_insert(fenced).contains(&id.epoch) {
@@ -64,8 +64,8 @@ impl Server {
         let is_open = |object: &&mut Object| !object.sealed && part.boot == self.boot;
         if let Some(object) = self.objects.get_mut(&part.object).filter(is_open) {
             object.sealed = true;
-            object.bytes_synced = !scenario.is_flawed(InjectedBug::NoDataSync);
-            object.name_synced = !scenario.is_flawed(InjectedBug::NoFolderSync);
+            object.bytes_synced = !scenario.has_injected(InjectedBug::NoDataSync);
+            object.name_synced = !scenario.has_injected(InjectedBug::NoFolderSync);
         }
     }
 

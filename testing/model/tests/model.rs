@@ -59,8 +59,8 @@ fn promises_hold_under_one_of_each_fault() {
 
 #[test]
 fn every_flaw_of_the_real_code_is_caught() {
-    for flaw in InjectedBug::ALL {
-        let (scenario, promise) = match flaw {
+    for bug in InjectedBug::ALL {
+        let (scenario, promise) = match bug {
             InjectedBug::NoFence => (STORAGE, FENCED_WRITES),
             InjectedBug::NoDataSync | InjectedBug::NoFolderSync => (STORAGE, DURABLE),
             InjectedBug::CommitBeforeSync | InjectedBug::NoRewrite => (STORAGE, DURABLE),
@@ -69,9 +69,9 @@ fn every_flaw_of_the_real_code_is_caught() {
             InjectedBug::NoReplication => continue,
             // The model has no windows. The simulator catches this too.
             InjectedBug::EarlySlotReuse => continue,
-            _ => unreachable!("only a folder shows {flaw:?}"),
+            _ => unreachable!("only a folder shows {bug:?}"),
         };
-        breaks(Bug::InjectedBug(flaw), scenario, promise);
+        breaks(Bug::InjectedBug(bug), scenario, promise);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Who may write. The lease is two seconds, and the server's patience four.
+//! Who may write. The lease is two seconds, and the server waits four for the catalog.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;

@@ -94,7 +94,7 @@ impl Durability {
             if is_seal {
                 server.seal(part, scenario);
             }
-            if !server.confirms(part) && !scenario.is_flawed(InjectedBug::NoRewrite) {
+            if !server.confirms(part) && !scenario.has_injected(InjectedBug::NoRewrite) {
                 self.lacking.insert((part.server, part.object), Some(ServerError::Missing));
             }
         }
@@ -142,7 +142,7 @@ impl Durability {
 
     /// Hands over `event`, and then answers the actions that no other process could come between.
     fn advance(&mut self, mut event: Option<Event>, written: &[Part], scenario: &Scenario) -> Next {
-        let skips_sync = scenario.is_flawed(InjectedBug::CommitBeforeSync);
+        let skips_sync = scenario.has_injected(InjectedBug::CommitBeforeSync);
         let machine = Arc::make_mut(&mut self.machine);
         loop {
             if let Some(Err(broken)) = event.map(|event| machine.handle(event)) {

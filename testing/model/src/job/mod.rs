@@ -346,7 +346,7 @@ impl Job {
     }
 
     fn give_up(&mut self, context: &mut JobContext<'_>) {
-        if context.scenario.is_flawed(InjectedBug::RankGuesses) {
+        if context.scenario.has_injected(InjectedBug::RankGuesses) {
             return self.tell(&Err(Status::PeerLost.because("")));
         }
         let id = self.id;
