@@ -58,7 +58,7 @@ After most of the fixes 38 runs were made, and after the last 17 of those again.
 | probe links and `private.*` | Looser, and within the contract. Undone, 7 and 54 seeds fail. A private link takes no space. A `.sheaf-probe` keeps a dead job's whole image until the next save in that directory |
 | 600 s of lateness | It is the contract's figure. Undone, 33 seeds fail |
 | the other changes to `check/folder.rs` and `harm/folder.rs` | Sound. f444f7c lets a full folder and a death excuse `SHEAF_UNAVAILABLE`, which the contract allows. Undone, no seed fails |
-| `Harm::FileSystemClient` | **Looser than need be** (14). A client that is only paused, on any node, excuses `SHEAF_INVALID` and `SHEAF_UNAVAILABLE` from a join |
+| `Harm::FileSystemClient` | **Looser than need be** (14). A client that is only paused, on any node, excuses `SHEAF_INVALID` and `SHEAF_UNAVAILABLE` from a join. A pause has since been made to excuse nothing |
 | `SHEAF_INTERFACE=lo` | Sound. `interfaces.rs` tests the default choice, in namespaces of its own |
 | 2.5 s on Gluster | Sound: it comes before a plain read only. The guide did not mention that cache (11), and now does |
 | the same commit's test of a compacted log | It changed clients twice in place of 57 times, with no reason given. **Restored**, and it passes on Gluster and CephFS |

@@ -143,7 +143,7 @@ pub enum Effect {
     ShortCatalogOutage,
     /// Hold up every call or have a join fail, since the catalog is away for longer.
     LongCatalogOutage,
-    /// Hold up every call or have a join fail, since a client of the folder is paused or unmounted.
+    /// Hold up every call or have a join fail, since a client of the folder is unmounted.
     FileSystemClient,
 }
 

@@ -81,7 +81,9 @@ impl FolderCampaign {
             pause(pid, LONGEST_PAUSE.mul_f64(random.f64()));
         }
         let what = format!("client {}", if is_lethal { "killed" } else { "paused" });
-        let (victim, effect) = (format!("n{client}"), Effect::FileSystemClient);
+        // The catalog is in the folder, so a pause is a short outage of it, which excuses no error.
+        let effect = if is_lethal { Effect::FileSystemClient } else { Effect::ShortCatalogOutage };
+        let victim = format!("n{client}");
         self.note(Fault { what, victim, since, run: None, effect })?;
         self.clients.faults_left.fetch_sub(1, Relaxed);
         Ok(())
