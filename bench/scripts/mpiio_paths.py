@@ -1,4 +1,4 @@
-"""Compares SHEAF_PATHS with ROMIO, in turn, on the cases of mpiio_cases.c. Prints seconds.
+"""Compares the MPI-IO library with ROMIO, in turn, on the cases of mpiio_cases.c. Prints seconds.
 
 python3 bench/scripts/mpiio_paths.py target/release DIR[,DIR...] [--cases REGEX] [--ranks 8] [--mib 256]
 
@@ -30,10 +30,15 @@ LAUNCH = "mpiexec.openmpi --allow-run-as-root --oversubscribe --bind-to none --m
 
 
 def empty_caches(dirs):
-    for file in (file for dir in dirs for file in dir.glob("file")):
+    for file in (file for dir in dirs for file in [*dir.glob("file"), *dir.glob(".sheaf/data/*/*")]):
         with file.open("rb") as opened:
             os.fsync(opened)
             os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def control_cluster(options, method, verb, dir):
+    if method == "cluster":
+        subprocess.run([options.build / "sheaf", verb, dir], check=True, stdout=subprocess.DEVNULL)
 
 
 def run_case(options, program, method, steps):
@@ -45,18 +50,23 @@ def run_case(options, program, method, steps):
         settings = [f"LD_PRELOAD={options.build.resolve()}/libsheaf_mpiio_openmpi.so"]
     if method == "paths":
         settings.append("SHEAF_PATHS=" + ":".join(map(str, dirs)))
-    if method == "flat":
-        settings += [f"SHEAF_STORE={dirs[0]}", "SHEAF_FORMAT=flat", "SHEAF_INTERFACE=lo"]
+    if method in ["flat", "segments"]:
+        settings += [f"SHEAF_STORE={dirs[0]}", f"SHEAF_FORMAT={method}", "SHEAF_INTERFACE=lo"]
+    if method == "cluster":
+        settings.append(f"SHEAF_CLUSTER={dirs[0]}/cluster.toml")
+    if method not in ["romio", "paths"]:
         paths = "sheaf:file"
     launch = [*LAUNCH.split(), "-n", str(options.ranks), "env", *settings, program]
     dirs[0].mkdir()
     try:
+        control_cluster(options, method, "up", dirs[0])
         for label, name, verb in steps:
             empty_caches(dirs)
             seconds = float(subprocess.check_output([*launch, name, verb, str(options.mib), paths]))
             if label:
                 yield label, seconds
     finally:
+        control_cluster(options, method, "down", dirs[0])
         shutil.rmtree(dirs[0])
         subprocess.run(["sync", "-f", dirs[0].parent], check=True)
 
@@ -66,7 +76,7 @@ def main():
     parser.add_argument("build", type=Path)
     parser.add_argument("dirs")
     parser.add_argument("--cases", default="")
-    parser.add_argument("--methods", default="romio,paths", help="of romio, paths and flat")
+    parser.add_argument("--methods", default="romio,paths", help="of romio, paths, flat, segments and cluster")
     parser.add_argument("--ranks", type=int, default=8)
     parser.add_argument("--mib", type=int, default=256, help="for each rank")
     parser.add_argument("--runs", type=int, default=3)

@@ -107,7 +107,7 @@ fn run(comm: Comm, state: &State, messages: mpsc::Receiver<Message>) {
                 let start = Request::Start { call: number, has_bytes };
                 let made = caught(|| match lock_together(comm, state, start) {
                     Some(mut share) => {
-                        let needs_peers = share.contents.as_ordinary().is_some();
+                        let needs_peers = share.contents.is_ordinary();
                         if needs_peers && !std::mem::replace(&mut has_sought_peers, true) {
                             PEERS.set(with_hub(Peers::new).inspect_err(warn).ok().flatten());
                         }

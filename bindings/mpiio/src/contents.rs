@@ -86,12 +86,12 @@ pub trait Contents: Send {
     /// Sets the size or, if the file `only_grows`, the least size. All ranks give the same.
     fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()>;
 
-    /// Writes `runs`, and makes the file as long as that needs. Where the runs of several ranks
+    /// Writes the runs of `access`, and makes the file as long as that needs. Where the runs of several ranks
     /// overlap, each byte is that of one of them.
-    fn write(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<()>;
+    fn write(&mut self, comm: Comm, access: &Access, memory: Arc<dyn RankMemory>) -> Result<()>;
 
-    /// Reads `runs` up to the end of the file, and says how many bytes that was.
-    fn read(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<u64>;
+    /// Reads the runs of `access` up to the end of the file, and says how many bytes that was.
+    fn read(&mut self, comm: Comm, access: &Access, memory: Arc<dyn RankMemory>) -> Result<u64>;
 
     /// Lets other processes see what the ranks of `comm` have written, and lets those ranks see
     /// what others have published. It need not be durable. Without this call a read may be stale.
@@ -115,10 +115,9 @@ pub trait Contents: Send {
     /// Drops whatever is kept for `comm`, since its handle is being closed. It is not collective.
     fn release(&mut self, _comm: Comm) {}
 
-    /// The ordinary file that has the bytes, if one has. It is given each access whole and at once,
-    /// in place of [`Self::write`] and [`Self::read`], and nothing may be buffered for it.
-    fn as_ordinary(&mut self) -> Option<&mut PathFile> {
-        None
+    /// Whether the bytes are in an ordinary file, which all ranks write directly.
+    fn is_ordinary(&self) -> bool {
+        false
     }
 
     /// Sets how many bytes of writes may be buffered, if `wanted`, and says how many may.

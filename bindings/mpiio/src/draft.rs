@@ -15,6 +15,7 @@
 
 mod ahead;
 mod buffer;
+mod exchanged;
 mod order;
 mod overlay;
 mod pending;
@@ -37,6 +38,7 @@ use crate::error::{Class, Error, Result};
 use crate::file::Mode;
 use crate::mpi::Comm;
 use crate::session;
+use crate::view::Access;
 
 /// A collective call in which some rank moves this much is a save or a load, by the aggregators.
 const BULK: u64 = 16 << 20;
@@ -130,13 +132,18 @@ impl DraftContents {
     fn write_collective(
         &mut self,
         comm: Comm,
-        runs: &dyn Runs,
+        runs: &Access,
         memory: Arc<dyn RankMemory>,
     ) -> Result<()> {
         let is_large = runs.length() >= BULK || is_fine_grained(runs);
         // No rank can have more than this without being large.
         let total = comm.sum(if is_large { BULK << 20 } else { overlay::cost_of(runs) });
         let fits_overlay = total <= overlay::MOST_AT_ONCE;
+        if total >= BULK << 20 && exchanged::is_suitable(comm, runs) {
+            self.publish_all(comm, Goal::Visible)?;
+            comm.agree(self.exchange(comm, runs, &*memory, true))?;
+            return self.publish_all(comm, Goal::Visible);
+        }
         if total >= BULK << 20 || !(fits_overlay || Self::may_interleave(comm)) {
             self.publish_all(comm, Goal::Stored)?;
             return self.stored.save(comm, runs, memory);
@@ -217,12 +224,15 @@ impl DraftContents {
     fn read_stored(
         &mut self,
         comm: Comm,
-        runs: &dyn Runs,
+        runs: &Access,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let ready = self.stored.prepare_read(runs).and_then(|()| self.needs_load(comm, runs));
         if comm.max(comm.agree(ready)?.into()) == 0 {
             return comm.agree(self.stored.read_directly(runs, &*memory));
+        }
+        if exchanged::is_suitable(comm, runs) && self.can_all_read_directly(comm, runs)? {
+            return comm.agree(self.exchange(comm, runs, &*memory, false)).map(|()| runs.length);
         }
         let whole = runs.spans().next().filter(|(piece, _)| piece.length == runs.length());
         match whole.filter(|_| comm.size == 1 && !self.mode.writes) {
@@ -266,7 +276,7 @@ impl Contents for DraftContents {
         self.stored.resize(comm, size, only_grows)
     }
 
-    fn write(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<()> {
+    fn write(&mut self, comm: Comm, runs: &Access, memory: Arc<dyn RankMemory>) -> Result<()> {
         self.unless_ended()?;
         self.has_changed |= runs.length() > 0;
         if comm.size == 1 {
@@ -280,7 +290,7 @@ impl Contents for DraftContents {
         self.publish_to(comm, Goal::Visible)
     }
 
-    fn read(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<u64> {
+    fn read(&mut self, comm: Comm, runs: &Access, memory: Arc<dyn RankMemory>) -> Result<u64> {
         self.unless_ended()?;
         if comm.size > 1 && self.mode.writes {
             self.publish_to(comm, Goal::Visible)?;

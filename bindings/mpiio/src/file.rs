@@ -273,9 +273,9 @@ impl Drop for File {
 }
 
 impl Common {
-    fn new(mut contents: Box<dyn Contents>, name: Name, mode: Mode) -> Arc<Self> {
+    fn new(contents: Box<dyn Contents>, name: Name, mode: Mode) -> Arc<Self> {
         // The opens of an ordinary file find each other through the file system.
-        let may_be_shared = mode.writes && contents.as_ordinary().is_none();
+        let may_be_shared = mode.writes && !contents.is_ordinary();
         let draft = contents.id();
         let state = Arc::new(Mutex::new(Share::new(contents, mode)));
         budget::open(draft, Arc::downgrade(&state));

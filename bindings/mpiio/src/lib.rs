@@ -11,6 +11,7 @@
 //! collective calls to the [`background`], and agrees with other ranks through the [`hub`].
 //!
 //! Files under `SHEAF_PATHS` are ordinary files, and need no buffer: see [`paths`].
+//! Both kinds of file use an [`exchange`] between the ranks for collective calls of tiny pieces.
 
 mod background;
 mod budget;
@@ -19,6 +20,7 @@ mod contents;
 mod datatype;
 mod draft;
 mod error;
+mod exchange;
 mod external;
 mod ffi;
 mod file;
@@ -26,6 +28,7 @@ mod handle;
 mod hub;
 mod layout;
 mod mapped;
+mod memory;
 mod mpi;
 mod paths;
 mod share;

@@ -76,33 +76,17 @@ impl Share {
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let access = comm.agree(self.check().and(access))?;
-        if writes { self.write(comm, &access, memory) } else { self.read(comm, &access, memory) }
-    }
-
-    pub fn read(
-        &mut self,
-        comm: Comm,
-        access: &Access,
-        memory: Arc<dyn RankMemory>,
-    ) -> Result<u64> {
-        if let Some(file) = self.contents.as_ordinary() {
-            return file.read_access(comm, access, &*memory);
+        if writes {
+            self.write(comm, &access, memory)
+        } else {
+            self.contents.read(comm, &access, memory)
         }
-        self.contents.read(comm, access, memory)
     }
 
-    pub fn write(
-        &mut self,
-        comm: Comm,
-        access: &Access,
-        memory: Arc<dyn RankMemory>,
-    ) -> Result<u64> {
+    fn write(&mut self, comm: Comm, access: &Access, memory: Arc<dyn RankMemory>) -> Result<u64> {
         self.declared += access.length;
         self.is_unsynced |= access.length > 0;
-        let written = match self.contents.as_ordinary() {
-            Some(file) => file.write_access(comm, access, &*memory),
-            None => self.contents.write(comm, access, memory),
-        };
+        let written = self.contents.write(comm, access, memory);
         self.or_lose(written).map(|()| access.length)
     }
 

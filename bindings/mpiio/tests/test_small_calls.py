@@ -8,8 +8,8 @@ from rig import CLIENTS, MPIS, PATIENCE, Rig
 
 
 class SmallCalls(Rig):
-    def shuffle(self, seed, threads):
-        self.job("openmpi", 4, sys.executable, CLIENTS / "shuffle.py", seed, 120, threads)
+    def shuffle(self, seed, threads, *more):
+        self.job("openmpi", 4, sys.executable, CLIENTS / "shuffle.py", seed, 120, threads, *more)
         self.assert_same_bytes("shuffled", "expected")
         self.sheaf("verify", "shuffled")
 
@@ -18,6 +18,17 @@ class SmallCalls(Rig):
 
     def test_random_calls_when_barriers_cannot_be_collective(self):
         self.shuffle(2, "multiple")
+
+    def test_random_calls_among_columns_of_tiny_pieces(self):
+        self.shuffle(3, "single", "columns")
+
+    def test_columns_of_tiny_pieces_are_not_saves(self):
+        self.env["SHEAF_LOG"] = "info"
+        client = self.compile("mpicc.openmpi", "columns.c")
+        job = self.launch("openmpi", 5, client, "sheaf:columns", 300000, "blocking")
+        log = job.communicate(timeout=PATIENCE)[1]
+        self.assertEqual((job.returncode, re.findall(r"event\W+draft", log)), (0, []), log)
+        self.assertTrue(self.export("columns").read_bytes() == array("q", range(1500000)).tobytes())
 
     def test_separate_opens_in_one_job_share_their_writes(self):
         expected = {"selves": b"dabc", "halves": b"dabc", "raced": b"abcdefghijkl"}

@@ -14,6 +14,7 @@ use super::stored::Stored;
 use crate::budget;
 use crate::error::Result;
 use crate::mapped::Mapped;
+use crate::memory::Destination;
 use crate::mpi::Comm;
 
 /// How many bytes are read at a time. With many files open it is less, so that each keeps a block.
@@ -78,23 +79,10 @@ impl Ahead {
 }
 
 fn fetch(stored: &mut Stored, piece: Piece) -> Result<Mapped> {
-    let landing = Arc::new(Landing(Mutex::default()));
-    landing.0.lock().resize(piece.length as usize);
-    let length = stored.load(Comm::ALONE, &(piece, 0), landing.clone())?;
-    let mut bytes = std::mem::take(&mut *landing.0.lock());
+    let block = Arc::new(Destination(Mutex::new(Mapped::default())));
+    block.0.lock().resize(piece.length as usize);
+    let length = stored.load(Comm::ALONE, &(piece, 0), block.clone())?;
+    let mut bytes = std::mem::take(&mut *block.0.lock());
     bytes.resize(length as usize);
     Ok(bytes)
-}
-
-/// A block while it arrives.
-struct Landing(Mutex<Mapped>);
-
-impl RankMemory for Landing {
-    fn read(&self, _: u64, _: &mut [u8]) {
-        unreachable!("one piece is never read twice")
-    }
-
-    fn write(&self, position: u64, from: &[u8]) {
-        self.0.lock()[position as usize..][..from.len()].copy_from_slice(from);
-    }
 }

@@ -2,7 +2,7 @@
 //!
 //! The file itself is the only record: there is no catalog, and no copy. While a job writes it, the
 //! bytes go to a *draft*, which is a [`hidden`] file beside it. Ranks write the draft at the same
-//! time, each by itself ([`direct`]) or through an [`exchange`], and the close renames it over the
+//! time, each by itself ([`direct`]) or through an [`Exchange`], and the close renames it over the
 //! file ([`draft`]). What was not overwritten is copied as late as possible ([`inherited`]).
 //!
 //! A [`flat`] file in a store is written in the same way, and committed through the catalog.
@@ -13,9 +13,7 @@
 mod bytes;
 mod closing;
 mod data;
-mod direct;
 mod draft;
-mod exchange;
 mod file_system;
 mod flat;
 mod hidden;
@@ -27,7 +25,6 @@ mod old;
 mod opening;
 mod state;
 mod sys;
-mod window;
 
 use std::fmt;
 use std::io::{self, ErrorKind};
@@ -37,18 +34,17 @@ use std::time::Duration;
 
 use sheaf::RankMemory;
 use sheaf::drafts::RunId;
+use sheaf_core::timeouts;
 
 use self::draft::{Slot, inode_at};
-use self::exchange::Exchange;
 pub use self::flat::flat_location;
 use self::hidden::HiddenDir;
 pub use self::location::Location;
 use self::opening::Opened;
 use self::state::{Flag, State};
-use sheaf_core::timeouts;
-
-use crate::contents::{Contents, Runs};
+use crate::contents::Contents;
 use crate::error::{Class, Error, Result};
+use crate::exchange::{Exchange, direct};
 use crate::file::Mode;
 use crate::mpi::Comm;
 use crate::view::Access;
@@ -82,26 +78,6 @@ impl PathFile {
         Ok(file)
     }
 
-    pub fn write_access(
-        &mut self,
-        comm: Comm,
-        access: &Access,
-        memory: &dyn RankMemory,
-    ) -> Result<()> {
-        self.has_changed |= access.length > 0;
-        self.needs_flush |= access.length > 0;
-        let is_exchanged = self.is_exchanged(comm, access);
-        let written = if is_exchanged { Ok(()) } else { self.write_alone(access, memory) };
-        let Some(written) = self.after_direct(comm, is_exchanged, written, "write")? else {
-            return Ok(());
-        };
-        (self.has_changed, self.needs_flush) = (true, true);
-        let exchanged = (access, if is_exchanged { access.length } else { 0 });
-        let stored =
-            Exchange::run((comm, self.stripe), &mut self.opened.bytes, exchanged, memory, true);
-        comm.agree(written.and(stored).map_err(self.location.failure("write")))
-    }
-
     /// A write that finds the file system full is made again, once dead jobs' drafts are gone.
     fn write_alone(&mut self, access: &Access, memory: &dyn RankMemory) -> io::Result<()> {
         let mut write = || direct::write(&mut self.opened.bytes, access, 0..access.length, memory);
@@ -120,31 +96,8 @@ impl PathFile {
         }
     }
 
-    /// Reads up to the end of the file, and says how many bytes that was.
-    pub fn read_access(
-        &mut self,
-        comm: Comm,
-        access: &Access,
-        memory: &dyn RankMemory,
-    ) -> Result<u64> {
-        let (is_exchanged, all) = (self.is_exchanged(comm, access), 0..access.length);
-        let bytes = &mut self.opened.bytes;
-        let found = match is_exchanged {
-            true => bytes.data.size().map(|size| access.position_of(size, all)),
-            false => direct::read(bytes, access, all, memory),
-        };
-        let length = *found.as_ref().unwrap_or(&0);
-        let Some(found) = self.after_direct(comm, is_exchanged, found.map(drop), "read")? else {
-            return Ok(length);
-        };
-        let exchanged = (access, if is_exchanged { length } else { 0 });
-        let loaded =
-            Exchange::run((comm, self.stripe), &mut self.opened.bytes, exchanged, memory, false);
-        comm.agree(found.and(loaded).map_err(self.location.failure("read"))).map(|()| length)
-    }
-
     fn is_exchanged(&self, comm: Comm, access: &Access) -> bool {
-        comm.can_exchange() && exchange::is_worth_it(access, self.opened.bytes.data.is_local())
+        comm.can_exchange() && has_many_short_runs(access, self.opened.bytes.data.is_local())
     }
 
     /// Ends a call with one reduction, if no rank has failed and none needs an exchange. If one
@@ -175,16 +128,42 @@ impl Contents for PathFile {
         RunId(self.id)
     }
 
-    fn as_ordinary(&mut self) -> Option<&mut PathFile> {
-        Some(self)
+    fn is_ordinary(&self) -> bool {
+        true
     }
 
-    fn write(&mut self, _: Comm, _: &dyn Runs, _: Arc<dyn RankMemory>) -> Result<()> {
-        unreachable!("an ordinary file is given whole accesses")
+    fn write(&mut self, comm: Comm, access: &Access, memory: Arc<dyn RankMemory>) -> Result<()> {
+        let memory = &*memory;
+        self.has_changed |= access.length > 0;
+        self.needs_flush |= access.length > 0;
+        let is_exchanged = self.is_exchanged(comm, access);
+        let written = if is_exchanged { Ok(()) } else { self.write_alone(access, memory) };
+        let Some(written) = self.after_direct(comm, is_exchanged, written, "write")? else {
+            return Ok(());
+        };
+        (self.has_changed, self.needs_flush) = (true, true);
+        let exchanged = (access, if is_exchanged { access.length } else { 0 });
+        let stored =
+            Exchange::run((comm, self.stripe), &mut self.opened.bytes, exchanged, memory, true);
+        comm.agree(written.and(stored).map_err(self.location.failure("write")))
     }
 
-    fn read(&mut self, _: Comm, _: &dyn Runs, _: Arc<dyn RankMemory>) -> Result<u64> {
-        unreachable!("an ordinary file is given whole accesses")
+    fn read(&mut self, comm: Comm, access: &Access, memory: Arc<dyn RankMemory>) -> Result<u64> {
+        let memory = &*memory;
+        let (is_exchanged, all) = (self.is_exchanged(comm, access), 0..access.length);
+        let bytes = &mut self.opened.bytes;
+        let found = match is_exchanged {
+            true => bytes.data.size().map(|size| access.position_of(size, all)),
+            false => direct::read(bytes, access, all, memory),
+        };
+        let length = *found.as_ref().unwrap_or(&0);
+        let Some(found) = self.after_direct(comm, is_exchanged, found.map(drop), "read")? else {
+            return Ok(length);
+        };
+        let exchanged = (access, if is_exchanged { length } else { 0 });
+        let loaded =
+            Exchange::run((comm, self.stripe), &mut self.opened.bytes, exchanged, memory, false);
+        comm.agree(found.and(loaded).map_err(self.location.failure("read"))).map(|()| length)
     }
 
     fn size(&mut self) -> Result<u64> {
@@ -239,6 +218,18 @@ impl Contents for PathFile {
         self.opened.abandon();
         comm.max(0);
     }
+}
+
+/// Whether an access has so many short runs that an exchange is likely to pay.
+fn has_many_short_runs(access: &Access, is_local: bool) -> bool {
+    // On a shared file system, writers of one stripe also take its lock from each other.
+    let (runs, within) = if is_local { (64, 1 << 20) } else { (8, 4 << 20) };
+    let mut position = 0;
+    (0..runs).all(|_| {
+        let is_inside = position < access.length.min(within);
+        position += if is_inside { access.run_at(position).1 } else { 0 };
+        is_inside
+    })
 }
 
 fn warn_unless_coherent(location: &Location) {

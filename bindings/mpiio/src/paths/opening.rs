@@ -17,9 +17,9 @@ use super::inherited::Inherited;
 use super::location::Location;
 use super::old::Old;
 use super::state::State;
-use super::window::WINDOW;
 use super::{Pause, is_absence, job};
 use crate::error::{Class, Result};
+use crate::exchange::WINDOW;
 use crate::file::Mode;
 use crate::mpi::Comm;
 

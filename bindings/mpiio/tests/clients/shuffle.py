@@ -1,4 +1,4 @@
-"""shuffle.py SEED STEPS THREADS: random calls on one file, checked against a copy in every rank.
+"""shuffle.py SEED STEPS THREADS [columns]: random calls on one file, checked against a copy in every rank.
 
 Ranks are kept in order by an allreduce, of which the layer knows nothing. A barrier or a sync comes
 only where the guide says that one is needed. The copy is left in the local file `expected`.
@@ -113,6 +113,25 @@ class Steps:
         for offset in range(dice.randrange(SPACE // 2) + world.rank, SPACE, length + gap):
             check(self.own, self.own.Read_at, (offset, length, 1))
 
+    def move_columns(self):
+        """Tiny pieces that are dealt to the ranks in turn, and so leave no gap."""
+        length, count = dice.choice([1, 3, 8]), dice.randrange(1 << 17, 150_000)
+        size, tile = length * count * world.size, MPI.BYTE.Create_contiguous(length)
+        offset = dice.randrange(SPACE - size)
+        tile = tile.Create_resized(0, length * world.size).Commit()
+        self.file.Set_view(offset + world.rank * length, MPI.BYTE, tile)
+        writes, status = dice.random() < 0.5, MPI.Status()
+        if writes:
+            copy.extend(bytes(max(0, offset + size - len(copy))))
+            copy[offset : offset + size] = dice.randbytes(size)
+        starts = range(offset + world.rank * length, offset + size, length * world.size)
+        own = b"".join(copy[start : start + length] for start in starts)
+        if writes:
+            return self.file.Write_at_all(0, own)
+        found = bytearray(b"?" * length * count)
+        self.file.Read_at_all(0, found, status)
+        assert found[: status.Get_count()] == own
+
     def resize(self):
         size = dice.randrange(SPACE)
         copy[size:] = bytes(max(0, size - len(copy)))
@@ -131,6 +150,8 @@ def main():
     steps = Steps()
     weights = {"write_together": 12, "write_alone": 8, "read_together": 2, "read_alone": 2}
     weights.update(read_evenly=1, resize=1, reopen=1)
+    if sys.argv[4:] == ["columns"]:
+        weights.update(move_columns=15)
     for name in dice.choices(list(weights), list(weights.values()), k=int(sys.argv[2])):
         getattr(steps, name)()
         world.allreduce(0)

@@ -1,11 +1,10 @@
 //! A rank moves its own bytes, without the other ranks.
 
-use std::io;
 use std::ops::Range;
 
 use sheaf::RankMemory;
 
-use super::bytes::Bytes;
+use super::Target;
 use crate::mapped::Mapped;
 use crate::view::Access;
 
@@ -73,18 +72,18 @@ fn in_a_row(access: &Access, positions: &Range<u64>) -> Option<(u64, u64, u64)> 
     (length >= rest.min(LONG_RUN)).then_some((offset, address, length))
 }
 
-pub fn write(
-    bytes: &mut Bytes,
+pub fn write<T: Target>(
+    file: &mut T,
     access: &Access,
     mut positions: Range<u64>,
     memory: &dyn RankMemory,
-) -> io::Result<()> {
+) -> Result<(), T::Error> {
     let (mut batch, mut scratch) = (Batch::default(), Scratch::default());
     while !positions.is_empty() {
         if let Some((offset, address, length)) = in_a_row(access, &positions)
             && let Some(lent) = memory.lend(address, length)
         {
-            bytes.write(offset, lent)?;
+            file.write(offset, lent)?;
             positions.start += length;
             continue;
         }
@@ -96,31 +95,31 @@ pub fn write(
             .runs
             .iter()
             .filter_map(|run| Some((run.start, rest.split_off(..(run.end - run.start) as usize)?)));
-        bytes.write_pieces(batch.hull(), batch.runs.len() as u64, pieces)?;
+        file.write_pieces(batch.hull(), batch.runs.len() as u64, pieces)?;
         positions.start += batch.length;
     }
     Ok(())
 }
 
 /// Reads up to the end of the file, and gives the position at which it stopped.
-pub fn read(
-    bytes: &mut Bytes,
+pub fn read<T: Target>(
+    file: &mut T,
     access: &Access,
     mut positions: Range<u64>,
     memory: &dyn RankMemory,
-) -> io::Result<u64> {
+) -> Result<u64, T::Error> {
     let (mut batch, mut scratch) = (Batch::default(), Scratch::default());
     while !positions.is_empty() {
         let mut in_place = None;
         if let Some((offset, address, length)) = in_a_row(access, &positions) {
-            let mut fill = |into: &mut [u8]| in_place = Some((bytes.read(offset, into), length));
+            let mut fill = |into: &mut [u8]| in_place = Some((file.read(offset, into), length));
             memory.lend_mut(address, length, &mut fill);
         }
         let (found, wanted) = match in_place {
             Some((found, wanted)) => (found?, wanted),
             None => {
                 batch.take(access, positions.clone());
-                let packed = read_batch(bytes, &batch, &mut scratch)?;
+                let packed = read_batch(file, &batch, &mut scratch)?;
                 access.unpack(positions.start, memory, packed);
                 (packed.len(), batch.length)
             }
@@ -134,14 +133,14 @@ pub fn read(
 }
 
 /// Reads the runs with their gaps in one request, and then closes the gaps.
-fn read_batch<'a>(
-    bytes: &mut Bytes,
+fn read_batch<'a, T: Target>(
+    file: &mut T,
     batch: &Batch,
     scratch: &'a mut Scratch,
-) -> io::Result<&'a [u8]> {
+) -> Result<&'a [u8], T::Error> {
     let hull = batch.hull();
     let buffer = scratch.of(hull.end - hull.start);
-    let (found, mut packed) = (bytes.read(hull.start, buffer)?, 0);
+    let (found, mut packed) = (file.read(hull.start, buffer)?, 0);
     let within = |offset: u64| found.min((offset - hull.start) as usize);
     for run in batch.runs.iter().map(|run| within(run.start)..within(run.end)) {
         buffer.copy_within(run.clone(), packed);

@@ -4,14 +4,15 @@
 //! round a rank holds one window of its domain, and meets the other ranks one at a time. So it needs
 //! room for one window and two messages, whatever the pattern and however many ranks there are.
 
-use std::io;
+pub mod direct;
+mod window;
+
 use std::ops::Range;
 
 use sheaf::RankMemory;
 
-use super::bytes::Bytes;
-use super::direct;
-use super::window::{Strided, WINDOW, Window};
+pub use self::window::WINDOW;
+use self::window::{Strided, Window};
 use crate::mapped::Mapped;
 use crate::mpi::Comm;
 use crate::view::Access;
@@ -19,21 +20,29 @@ use crate::view::Access;
 /// Stands for the next offset of a domain in which nothing is left.
 const NONE: i64 = i64::MAX;
 
-/// Whether an access has so many short runs that an exchange is likely to pay.
-pub fn is_worth_it(access: &Access, is_local: bool) -> bool {
-    // On a shared file system, writers of one stripe also take its lock from each other.
-    let (runs, within) = if is_local { (64, 1 << 20) } else { (8, 4 << 20) };
-    let mut position = 0;
-    (0..runs).all(|_| {
-        let is_inside = position < access.length.min(within);
-        position += if is_inside { access.run_at(position).1 } else { 0 };
-        is_inside
-    })
+/// The file that an exchange reads or writes.
+pub trait Target {
+    type Error;
+
+    /// Fills `into` as far as the file goes, and says how far that was.
+    fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<usize, Self::Error>;
+
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Self::Error>;
+
+    /// Writes `count` pieces, which ascend from the start of `hull` to its end.
+    fn write_pieces<'a>(
+        &mut self,
+        _hull: Range<u64>,
+        _count: u64,
+        mut pieces: impl Iterator<Item = (u64, &'a [u8])>,
+    ) -> Result<(), Self::Error> {
+        pieces.try_for_each(|(offset, bytes)| self.write(offset, bytes))
+    }
 }
 
-pub struct Exchange<'a> {
+pub struct Exchange<'a, T: Target> {
     comm: Comm,
-    file: &'a mut Bytes,
+    file: &'a mut T,
     access: &'a Access,
     memory: &'a dyn RankMemory,
     writes: bool,
@@ -44,18 +53,18 @@ pub struct Exchange<'a> {
     lists: [Vec<Strided>; 2],
     packed: [Mapped; 2],
     /// The first failure. A rank that has failed goes on, since the others wait for it.
-    outcome: io::Result<()>,
+    outcome: Result<(), T::Error>,
 }
 
-impl<'a> Exchange<'a> {
+impl<'a, T: Target> Exchange<'a, T> {
     /// Moves the first `length` bytes of each rank's access. Domains end at multiples of `stripe`.
     pub fn run(
         (comm, stripe): (Comm, u64),
-        file: &'a mut Bytes,
+        file: &'a mut T,
         (access, length): (&'a Access, u64),
         memory: &'a dyn RankMemory,
         writes: bool,
-    ) -> io::Result<()> {
+    ) -> Result<(), T::Error> {
         let (rest, window) = (domains(comm, stripe, access, length), Window::new());
         let (lists, packed, outcome) = (<_>::default(), <_>::default(), Ok(()));
         let mut exchange =
@@ -64,7 +73,7 @@ impl<'a> Exchange<'a> {
         exchange.outcome
     }
 
-    fn note(&mut self, result: io::Result<()>) {
+    fn note(&mut self, result: Result<(), T::Error>) {
         if self.outcome.is_ok() {
             self.outcome = result;
         }

@@ -1,11 +1,10 @@
 //! The part of the file that one rank holds in a round of an exchange.
 
-use std::io;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use super::bytes::Bytes;
+use super::Target;
 use crate::layout::Strides;
 use crate::mapped::Mapped;
 
@@ -97,14 +96,19 @@ impl Window {
     }
 
     /// Reads the bytes from `within` on of the window at `offset`.
-    pub fn load(&mut self, file: &mut Bytes, offset: u64, within: usize) -> io::Result<()> {
+    pub fn load<T: Target>(
+        &mut self,
+        file: &mut T,
+        offset: u64,
+        within: usize,
+    ) -> Result<(), T::Error> {
         let found = file.read(offset + within as u64, &mut self.bytes[within..])?;
         self.bytes[within + found..].fill(0);
         Ok(())
     }
 
     /// Writes the bytes that have been given, and no others, to the window at `offset`.
-    pub fn store(&mut self, file: &mut Bytes, offset: u64) -> io::Result<()> {
+    pub fn store<T: Target>(&mut self, file: &mut T, offset: u64) -> Result<(), T::Error> {
         let (count, start, end) = self.runs().fold((0, usize::MAX, 0), |(count, start, _), run| {
             (count + 1, start.min(run.start), run.end)
         });

@@ -1,0 +1,30 @@
+//! Plain slices, for the library's functions that take a rank's memory.
+
+use parking_lot::Mutex;
+use sheaf::RankMemory;
+
+/// Bytes that are to be stored.
+pub struct Source<'a>(pub &'a [u8]);
+
+impl RankMemory for Source<'_> {
+    fn read(&self, position: u64, into: &mut [u8]) {
+        into.copy_from_slice(&self.0[position as usize..][..into.len()]);
+    }
+
+    fn write(&self, _: u64, _: &[u8]) {
+        unreachable!("storing bytes does not change them")
+    }
+}
+
+/// A place for bytes that are being fetched.
+pub struct Destination<T>(pub Mutex<T>);
+
+impl<T: std::ops::DerefMut<Target = [u8]> + Send> RankMemory for Destination<T> {
+    fn read(&self, _: u64, _: &mut [u8]) {
+        unreachable!("only pieces that overlap are read back, and this has one piece")
+    }
+
+    fn write(&self, position: u64, from: &[u8]) {
+        self.0.lock()[position as usize..][..from.len()].copy_from_slice(from);
+    }
+}
