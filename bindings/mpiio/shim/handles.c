@@ -102,9 +102,10 @@ static int open_core(struct file *file, const char *path) {
     PMPI_Comm_rank(file->comm, &rank);
     PMPI_Comm_size(file->comm, &size);
     PMPI_Query_thread(&threads);
-    file->is_orderly = on_all_ranks(file->comm, threads != MPI_THREAD_MULTIPLE);
+    file->has_collective_barriers = on_all_ranks(file->comm, threads != MPI_THREAD_MULTIPLE);
     struct comm comm = {MPI_Comm_c2f(file->comm), rank, size, false};
     struct mode mode = read_mode(file->mode);
+    mode.has_collective_barriers = file->has_collective_barriers;
     if (mode.create && !sheaf_name(path))
         mode.truncate |= !on_all_ranks(file->comm, !take_deferred_truncation(path));
     return mpi_class(core_open(comm, path, mode, &file->core));
@@ -201,7 +202,7 @@ EXPORT(Barrier, (MPI_Comm comm)) {
         if (!file->core || file->mode & MPI_MODE_RDONLY) continue;
         int likeness;
         PMPI_Comm_compare(comm, file->comm, &likeness);
-        core_settle(file->core, file->is_orderly && likeness != MPI_UNEQUAL);
+        core_settle(file->core, file->has_collective_barriers && likeness != MPI_UNEQUAL);
     }
     pthread_rwlock_unlock(&files_lock);
     return NATIVE(Barrier)(comm);

@@ -20,7 +20,7 @@ struct file {
     MPI_Comm comm;
     int mode;
     /* Whether a barrier of its ranks can be trusted not to race with another call on the file. */
-    bool is_orderly;
+    bool has_collective_barriers;
     MPI_Offset displacement;
     MPI_Datatype elementary, tile;
     const char *representation;

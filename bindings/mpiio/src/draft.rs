@@ -16,6 +16,7 @@
 mod ahead;
 mod buffer;
 mod exchanged;
+mod history;
 mod order;
 mod overlay;
 mod pending;
@@ -149,7 +150,8 @@ impl DraftContents {
             return self.stored.save(comm, runs, memory);
         }
         let may_wait = !fits_overlay || self.order.has_deferred() || self.stored.has_overflowed();
-        if !(may_wait && Self::may_interleave(comm)) {
+        // Ranks that publish by themselves at a barrier do so in any order, and may then read.
+        if !(may_wait && Self::may_interleave(comm) && self.mode.has_collective_barriers) {
             self.publish_all(comm, Goal::Visible)?;
             comm.agree(self.write_alone(runs, memory))?;
             return self.publish_all(comm, Goal::Visible);
@@ -160,12 +162,13 @@ impl DraftContents {
             self.publish_all(comm, Goal::Visible)?;
         }
         self.order.note_deferred(comm.rank, &hulls);
+        self.stored.keep_history();
         comm.agree(self.write_alone(runs, memory))
     }
 
     /// Publishes what all the ranks of the open have written.
     fn publish_all(&mut self, comm: Comm, goal: Goal) -> Result<()> {
-        let deferred_until = std::mem::take(&mut self.order).deferred_until();
+        let order = std::mem::take(&mut self.order);
         // The buffer lies above the rank's own segments, and the overlay below them.
         let flushed = match self.stored.has_segments() {
             true => self.buffer.flush(&mut self.stored),
@@ -180,13 +183,13 @@ impl DraftContents {
                 comm.agree(self.buffer.flush(&mut self.stored))?;
                 status.has_segments = true;
             } else {
-                self.stored.add_all(comm, status, deferred_until, Goal::Stored)?;
+                self.stored.add_all(comm, status, &order, Goal::Stored)?;
                 let pending = Arc::new(self.buffer.take());
                 self.stored.save(comm, &*pending, pending.clone())?;
                 return self.publish_all(comm, goal);
             }
         }
-        self.stored.add_all(comm, status, deferred_until, goal)
+        self.stored.add_all(comm, status, &order, goal)
     }
 
     /// Publishes for any `comm`. Unless that has all the ranks of the open, each does so by itself.
@@ -203,6 +206,9 @@ impl DraftContents {
                 self.stored.add_alone(goal == Goal::Synced)?;
             }
             self.order.note_published(self.stored.revision().checkpoint.number.0);
+            if self.order.has_deferred() {
+                self.stored.become_late();
+            }
             Ok(())
         };
         let published = comm.agree(alone());

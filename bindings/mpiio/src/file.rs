@@ -34,6 +34,8 @@ pub struct Mode {
     pub append: bool,
     pub delete_on_close: bool,
     pub sequential: bool,
+    /// Whether the ranks can publish together at a barrier, which other threads could prevent.
+    pub has_collective_barriers: bool,
 }
 
 /// Which ranks make a call, and which way its bytes go.

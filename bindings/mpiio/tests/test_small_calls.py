@@ -30,6 +30,12 @@ class SmallCalls(Rig):
         self.assertEqual((job.returncode, re.findall(r"event\W+draft", log)), (0, []), log)
         self.assertTrue(self.export("columns").read_bytes() == array("q", range(1500000)).tobytes())
 
+    def test_writes_over_an_unpublished_collective_one_keep_their_order(self):
+        client = self.compile("mpicc.openmpi", "overwrites.c")
+        for threads in [[], ["threads"]]:
+            with self.subTest(threads):
+                self.job("openmpi", 4, client, f"sheaf:{len(threads)}-", *threads)
+
     def test_separate_opens_in_one_job_share_their_writes(self):
         expected = {"selves": b"dabc", "halves": b"dabc", "raced": b"abcdefghijkl"}
         expected.update(followed=b"abcd", twice=b"01234567")

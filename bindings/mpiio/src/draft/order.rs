@@ -5,8 +5,13 @@
 //! - A collective write meets what another rank has yet to publish. All ranks publish first.
 //! - An independent write meets another rank's deferred one. The writer is then *late*, and the next
 //!   publishing by all ranks puts what it writes from now on above the segments of the others.
+//!
+//! A rank is also late once it has published by itself, since it may then have seen what a late rank
+//! wrote. [`super::history`] keeps the writes of late ranks in order.
 
 use sheaf::drafts::ByteRange;
+
+use super::history::History;
 
 /// Beyond this many ranges, the closest are joined.
 const MAX_RANGES: usize = 256;
@@ -52,7 +57,7 @@ pub struct Order {
     /// What other ranks have deferred.
     others: Ranges,
     has_deferred: bool,
-    is_late: bool,
+    has_overwritten: bool,
     least_size: u64,
     /// The revision by which this rank had published its deferred writes. The most, if it has not.
     deferred_until: u64,
@@ -73,8 +78,13 @@ impl Order {
         self.least_size
     }
 
-    pub fn deferred_until(&self) -> u64 {
-        self.deferred_until
+    /// Adds what is known here to this rank's `history`.
+    pub fn complete(&self, history: History) -> History {
+        History {
+            deferred_until: self.deferred_until,
+            has_overwritten: self.has_overwritten,
+            ..history
+        }
     }
 
     /// Whether the `claims` of the ranks other than `rank` meet what this one has written.
@@ -92,10 +102,10 @@ impl Order {
         }
     }
 
-    /// Says whether this write is the one that makes the rank late.
+    /// Says whether this is the rank's first write over another rank's deferred one.
     pub fn note_independent(&mut self, hull: ByteRange) -> bool {
         self.own.add(hull);
-        self.others.meets(hull) && !std::mem::replace(&mut self.is_late, true)
+        self.others.meets(hull) && !std::mem::replace(&mut self.has_overwritten, true)
     }
 
     /// Notes that this rank has, by itself, put all its writes in the `revision` of that number.

@@ -8,7 +8,9 @@ use sheaf::drafts::{
 use sheaf::drafts::{RunId, Segment, Session, decode, encode};
 use sheaf::{Rank, RankMemory};
 
+use super::history::{self, History};
 use super::hull_of;
+use super::order::Order;
 use super::overlay::Overlay;
 use super::pending::Pending;
 use super::team::Team;
@@ -18,8 +20,6 @@ use crate::mpi::Comm;
 
 /// A rank that has this many segments adds them to the draft, where the keeper repairs them.
 const MAX_SEGMENTS: usize = 32;
-/// When a segment that the draft does not have yet was added.
-const NOT_YET: u64 = u64::MAX;
 
 /// How far publishing must go.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -40,15 +40,6 @@ pub struct Status {
     has_full_overlay: bool,
 }
 
-/// The segments of a rank that has overwritten another's deferred write. See [`super::order`].
-#[derive(Default)]
-struct Late {
-    /// How many of the appender's segments are from before that.
-    early: usize,
-    /// Those that the rank has added by itself, each with the number of the revision that did it.
-    added: Vec<(u64, Arc<Segment>)>,
-}
-
 pub struct Stored {
     pub session: &'static Session,
     id: RunId,
@@ -63,7 +54,10 @@ pub struct Stored {
     overlay: Overlay,
     has_overflowed: bool,
     appender: Appender,
-    late: Option<Late>,
+    /// If the rank is [late](super::order), how many of the appender's segments are from before that.
+    early_count: Option<usize>,
+    /// It is kept from the first deferred write until all ranks next publish together.
+    history: Option<History>,
     /// One for each communicator that has saved or loaded.
     teams: Vec<Team>,
 }
@@ -82,7 +76,8 @@ impl Stored {
             reader: None,
             overlay: Overlay::default(),
             has_overflowed: false,
-            late: None,
+            early_count: None,
+            history: None,
             teams: Vec::new(),
         }
     }
@@ -165,6 +160,9 @@ impl Stored {
             self.overlay.grow(size);
             return Ok(());
         }
+        if let Some(history) = &mut self.history {
+            history.has_resized = true;
+        }
         self.adopt_from(comm, |it| {
             let mut change = it.change(false)?;
             change.least_size = size;
@@ -177,12 +175,25 @@ impl Stored {
 /// Writing.
 impl Stored {
     pub fn is_late(&self) -> bool {
-        self.late.is_some()
+        self.early_count.is_some()
     }
 
     pub fn become_late(&mut self) {
-        self.appender.end_segment();
-        self.late = Some(Late { early: self.appender.count(), added: Vec::new() });
+        if !self.is_late() {
+            self.appender.end_segment();
+            self.early_count = Some(self.appender.count());
+        }
+    }
+
+    /// Starts to keep what [`history`] needs, because a collective write is being deferred.
+    pub fn keep_history(&mut self) {
+        self.history.get_or_insert_default();
+    }
+
+    fn note_revisions(&mut self, numbers: impl IntoIterator<Item = u64>) {
+        if let Some(history) = &mut self.history {
+            history.revisions.extend(numbers);
+        }
     }
 
     /// Whether this rank has segments to publish.
@@ -198,7 +209,7 @@ impl Stored {
     /// Waits for this rank's segments, and gives the early ones and the late ones.
     fn finish_segments(&mut self) -> Result<[Vec<Arc<Segment>>; 2]> {
         let mut early = self.appender.finish()?;
-        let count = self.late.as_mut().map_or(early.len(), |late| std::mem::take(&mut late.early));
+        let count = self.early_count.as_mut().map_or(early.len(), std::mem::take);
         let late = early.split_off(count);
         Ok([early, late])
     }
@@ -213,7 +224,7 @@ impl Stored {
             self.adopt_from(Comm::ALONE, |it| it.apply(change))?;
         }
         let number = self.revision.checkpoint.number.0;
-        if let Some(Late { added, .. }) = &mut self.late {
+        if let Some(History { added, .. }) = &mut self.history {
             added.extend(late.into_iter().map(|segment| (number, segment)));
         }
         Ok(())
@@ -243,14 +254,8 @@ impl Stored {
     }
 
     /// Adds the overlay and the segments of all ranks to the draft, if `status` or `goal` needs it.
-    /// This rank's deferred writes were not in the draft before the revision `deferred_until`.
-    pub fn add_all(
-        &mut self,
-        comm: Comm,
-        status: Status,
-        deferred_until: u64,
-        goal: Goal,
-    ) -> Result<()> {
+    pub fn add_all(&mut self, comm: Comm, status: Status, order: &Order, goal: Goal) -> Result<()> {
+        let history = order.complete(self.history.take().unwrap_or_default());
         let stores_overlay = self.overlay.is_unstored && goal != Goal::Visible;
         if !(status.has_segments
             || status.has_full_overlay
@@ -261,26 +266,17 @@ impl Stored {
         }
         self.appender.end_segment();
         let change = (comm.rank == 0).then(|| self.change(goal == Goal::Synced));
-        let own = self.own_segments(comm.max(deferred_until));
+        let own = self.finish_segments().map(|[early, late]| History { early, late, ..history });
+        self.early_count = None;
         let (change, own) = comm.agree(change.transpose().and_then(|change| Ok((change, own?))))?;
         let messages = comm.gather_bytes(&encode(&own), false);
         self.adopt_from(comm, |it| {
-            let decoded = |message: &Vec<u8>| decode::<Vec<_>>(message).expect("a rank encoded it");
-            let mut all: Vec<(u64, Arc<Segment>)> = messages.iter().flat_map(decoded).collect();
-            all.sort_by_key(|(order, _)| *order);
-            let segments = all.into_iter().map(|(_, segment)| segment).collect();
+            let decoded = |message: &Vec<u8>| decode(message).expect("a rank encoded it");
+            let (ranks, newest) =
+                (messages.iter().map(decoded).collect(), it.revision.checkpoint.number.0);
+            let segments = history::segments_in_order(ranks, newest);
             it.apply(DraftChange { segments, ..change.unwrap_or_default() })
         })
-    }
-
-    /// This rank's segments, each with a number that is higher for those that go above others.
-    /// Late ones that were added before some rank's deferred writes were are added once more.
-    fn own_segments(&mut self, deferred_until: u64) -> Result<Vec<(u64, Arc<Segment>)>> {
-        let [early, late] = self.finish_segments()?;
-        let mut again = self.late.take().unwrap_or_default().added;
-        again.retain(|(added, _)| *added < deferred_until);
-        let numbered = |order, segments: Vec<_>| segments.into_iter().map(move |it| (order, it));
-        Ok(numbered(0, early).chain(again).chain(numbered(NOT_YET, late)).collect())
     }
 
     /// Stores the overlay, unless the draft is known to have it, and gives the change that adds it.
@@ -302,6 +298,9 @@ impl Stored {
         loop {
             let mut excess;
             (revision, excess) = self.session.wait(self.access.revise(revision, &mut change))?;
+            if revision.checkpoint.attempt.run == self.id {
+                self.note_revisions([revision.checkpoint.number.0]);
+            }
             while excess > 0 {
                 self.with_team(Comm::ALONE, Team::fold)?;
                 revision = self.newest()?;
@@ -327,6 +326,8 @@ impl Stored {
         });
         self.session.release_memory();
         let result = work(&mut self.teams[index]);
+        let made = std::mem::take(&mut self.teams[index].revisions);
+        self.note_revisions(made);
         if comm.size == 1 {
             self.teams[index].return_member();
         }

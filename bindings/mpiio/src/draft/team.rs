@@ -30,11 +30,13 @@ pub struct Team {
     member: Option<Member>,
     /// Whether this is the team's lowest rank on its node, once that has mattered.
     is_first_on_node: Option<bool>,
+    /// The numbers of the revisions that its saves have made, until the caller takes them.
+    pub revisions: Vec<u64>,
 }
 
 impl Team {
     pub fn new(comm: Comm, access: DraftAccess, draft: RunId) -> Self {
-        Self { comm, access, draft, member: None, is_first_on_node: None }
+        Self { comm, access, draft, member: None, is_first_on_node: None, revisions: Vec::new() }
     }
 
     /// Lets other files use the job of a team that is this process alone.
@@ -178,7 +180,7 @@ impl Team {
                 session.write(self.member()?, (draft, number, size), batch, memory.clone());
             match self.told_once(outcome) {
                 Err(conflict) if conflict.class == Class::FILE_IN_USE => {}
-                result => return result.map(drop),
+                result => return result.map(|_| self.revisions.push(number)),
             }
         }
     }

@@ -14,7 +14,7 @@ static int rank;
     } while (0)
 #define OK(call) CHECK((call) == 0)
 
-static void begin(void) {
+static inline void begin(void) {
     MPI_Init(NULL, NULL);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
 }
