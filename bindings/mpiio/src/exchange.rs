@@ -34,7 +34,7 @@ pub trait Target {
         &mut self,
         _hull: Range<u64>,
         _count: u64,
-        mut pieces: impl Iterator<Item = (u64, &'a [u8])>,
+        mut pieces: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> Result<(), Self::Error> {
         pieces.try_for_each(|(offset, bytes)| self.write(offset, bytes))
     }

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from rig import BUILD, CLIENTS, PATIENCE, Rig, library
-from test_paths import MIB, PathRig
+from test_paths import MIB, PathRig, Writers
 
 OLD = b"old" * MIB
 # What path_writer.c is given. Each of two ranks changes a part of one chunk, and a third is left.
@@ -151,6 +151,24 @@ class Crashes(PathRig):
         self.compile("mpicc.mpich", "path_writer.c")
         for rank in [0, 1]:
             self.assertIn("other", self.at_each_step("mpich", rank, "fail", UPDATE, check))
+
+
+class FullDisk(Writers):
+    def test_a_dead_jobs_draft_makes_room_for_every_kind_of_write(self):
+        self.succeeds("cc", "-shared", "-fPIC", CLIENTS / "trap.c", "-o", "trap.so")
+        self.succeeds("mpicc.mpich", CLIENTS / "columns.c", "-o", "columns")
+        trap = [f"LD_PRELOAD={library('mpich')}:{self.dir}/trap.so", "TRAP=0 0 full"]
+        # The first begins by copying from the old file. The last is exchanged.
+        writers = [[self.client, "state", "a", 0, 8], [self.client, "blocks", "a", 0, 8]]
+        for writer in [*writers, ["./columns", "tiny", 1000, "blocking"]]:
+            with self.subTest(writer):
+                self.file.write_bytes(OLD)
+                self.crash("dead")
+                self.age(120)
+                hog = next(self.dir.glob(".sheaf*/*/new/*"))
+                settings = [*trap, f"TRAP_FOLDER={self.dir}", f"TRAP_HOG={hog}"]
+                self.assertNotIn("no-space", self.job("mpich", 2, "env", *settings, *writer))
+                self.assertEqual(self.leftovers(), [])
 
 
 class FlatCrashes(Rig):

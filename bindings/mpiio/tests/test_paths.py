@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import time
 
 from rig import MPIS, Rig, library
@@ -54,6 +55,10 @@ class Clients(PathRig):
             self.assertEqual(self.leftovers(), [])
             self.succeeds("rm", "each", "last", "seen")
 
+    def test_an_open_that_fails_does_not_drop_what_another_has_closed(self):
+        self.job("mpich", 2, self.compile("mpicc.mpich", "failed_open.c", "-rdynamic"))
+        self.assertEqual(((self.dir / "file").read_text(), self.leftovers()), ("kept", []))
+
     def test_random_calls_match_an_image_in_memory(self):
         for seed, mpi in enumerate(MPIS, 1):
             self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "path_model.c", "-O2"), seed, 150, "model")
@@ -82,11 +87,11 @@ class Writers(PathRig):
         os.kill(victim, signal.SIGKILL)
         job.wait()
 
-    def age(self):
-        """Makes all drafts look as if they had been silent for an hour."""
+    def age(self, seconds=3600):
+        """Makes all drafts look as if they had been silent for so long."""
         for hidden in self.dir.glob(".sheaf*"):
             for path in [hidden, *hidden.rglob("*")]:
-                os.utime(path, (time.time() - 3600,) * 2, follow_symlinks=False)
+                os.utime(path, (time.time() - seconds,) * 2, follow_symlinks=False)
 
 
 class Promises(Writers):
@@ -125,6 +130,14 @@ class Promises(Writers):
         (self.dir / "other").rename(self.file)
         self.assertEqual((self.close(job), self.file.read_text()), ({"in-use"}, "newer"))
 
+    def test_a_file_that_another_program_rewrote_in_place_is_not_mixed_with_the_draft(self):
+        for newer in ["a longer one", "latest"]:
+            self.file.write_text("before")
+            os.utime(self.file, (1, 1))
+            job, _ = self.begin("state", "a", 0, 2)
+            self.file.write_text(newer)
+            self.assertEqual((self.close(job), self.file.read_text()), ({"in-use"}, newer))
+
     def test_a_file_that_was_renamed_meanwhile_is_made_again(self):
         self.file.write_text("before")
         job, _ = self.begin("state", "a", 0, 2)
@@ -160,6 +173,23 @@ class Promises(Writers):
         self.write("state", "b", 1 << 39, 2)
         self.assertEqual(self.file.stat().st_size, (1 << 40) + 2)
         self.assertLess(self.file.stat().st_blocks * 512, MIB)
+
+    def test_a_close_without_descriptors_fails_and_leaves_the_file(self):
+        self.file.write_text("before")
+        script = """if True:
+            import resource
+            from mpi4py import MPI
+            file = MPI.File.Open(MPI.COMM_SELF, "state", MPI.MODE_RDWR)
+            file.Write_at(0, b"newest")
+            limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+            resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+            try:
+                file.Close()
+            except MPI.Exception:
+                print("failed")
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)"""
+        printed = self.job("openmpi", 1, sys.executable, "-c", script)
+        self.assertEqual((printed, self.file.read_text()), ("failed\n", "before"))
 
     def test_a_dead_jobs_draft_goes_with_the_next_close_or_with_age(self):
         self.crash("state")

@@ -91,10 +91,9 @@ pub fn write<T: Target>(
         let packed = scratch.of(batch.length);
         access.pack(positions.start, memory, packed);
         let mut rest = &*packed;
-        let pieces = batch
-            .runs
-            .iter()
-            .filter_map(|run| Some((run.start, rest.split_off(..(run.end - run.start) as usize)?)));
+        let pieces = batch.runs.iter().filter_map(move |run| {
+            Some((run.start, rest.split_off(..(run.end - run.start) as usize)?))
+        });
         file.write_pieces(batch.hull(), batch.runs.len() as u64, pieces)?;
         positions.start += batch.length;
     }

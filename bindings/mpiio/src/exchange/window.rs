@@ -121,7 +121,7 @@ impl Window {
         stored
     }
 
-    fn runs(&self) -> impl Iterator<Item = Range<usize>> {
+    fn runs(&self) -> impl Iterator<Item = Range<usize>> + Clone {
         let mut end = 0;
         std::iter::from_fn(move || {
             let start = self.find(end, 0)?;

@@ -1,15 +1,22 @@
 //! The bytes of an open file: those of one ordinary file, with what that still inherits.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 
+use sheaf_core::timeouts;
+
+use super::Pause;
 use super::data::DataFile;
+use super::hidden::HiddenDir;
 use super::inherited::Inherited;
 use crate::exchange::Target;
+use crate::mpi::Comm;
 
 pub struct Bytes {
     pub data: DataFile,
     pub inherited: Option<Inherited>,
+    /// Where the draft is and its number, unless this is no draft or making room has failed.
+    pub draft: Option<(HiddenDir, u64)>,
 }
 
 impl Target for Bytes {
@@ -25,25 +32,56 @@ impl Target for Bytes {
     fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let range = offset..offset + bytes.len() as u64;
         self.prepare_write(range.clone(), range)?;
-        self.data.write(offset, bytes)
+        self.making_room(|it| it.data.write(offset, bytes))
     }
 
     fn write_pieces<'a>(
         &mut self,
         hull: Range<u64>,
         count: u64,
-        pieces: impl Iterator<Item = (u64, &'a [u8])>,
+        pieces: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> io::Result<()> {
         let overwritten = if count == 1 { hull.clone() } else { hull.end..hull.end };
         self.prepare_write(hull.clone(), overwritten)?;
-        self.data.write_pieces(hull, count, pieces)
+        self.making_room(|it| it.data.write_pieces(hull.clone(), count, pieces.clone()))
     }
 }
 
 impl Bytes {
     fn prepare_write(&mut self, hull: Range<u64>, overwritten: Range<u64>) -> io::Result<()> {
-        let Some(inherited) = &mut self.inherited else { return Ok(()) };
-        inherited.prepare_write(&mut self.data, hull, overwritten)
+        self.making_room(|Self { data, inherited, .. }| match inherited {
+            Some(inherited) => inherited.prepare_write(data, hull.clone(), overwritten.clone()),
+            None => Ok(()),
+        })
+    }
+
+    /// Copies this rank's share of what is still inherited from the old file, which had `length`
+    /// bytes. Says how many bytes that was.
+    pub fn copy_rest(&mut self, comm: Comm, length: u64) -> io::Result<u64> {
+        self.making_room(|Self { data, inherited, .. }| {
+            let copied = inherited.as_mut().map_or(Ok(0), |it| it.copy_rest(data, comm, length))?;
+            if copied > 0 { data.flush().map(|()| copied) } else { Ok(0) }
+        })
+    }
+
+    /// If `write` finds the file system full, removes dead jobs' drafts and tries again. Another
+    /// rank may be removing one, whose space comes free later, so it goes on trying for a while.
+    fn making_room<T>(
+        &mut self,
+        mut write: impl FnMut(&mut Self) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (mut written, mut pause) = (write(self), Pause::default());
+        while written.as_ref().is_err_and(is_full)
+            && let Some((dir, id)) = &self.draft
+        {
+            if pause.total.is_zero() {
+                dir.remove_dead_neighbours(*id, timeouts::PATH_DRAFT_SILENCE_WHEN_FULL);
+            }
+            pause.wait();
+            self.draft.take_if(|_| pause.total > timeouts::PATH_SPACE_FREED);
+            written = write(self);
+        }
+        written
     }
 
     pub fn resize(&mut self, size: u64) -> io::Result<()> {
@@ -52,4 +90,8 @@ impl Bytes {
         }
         self.data.file.set_len(size)
     }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }

@@ -10,7 +10,7 @@ use super::flat::{HeldAttempt, Segments, take_checksums};
 use super::location::Location;
 use super::opening::{Opened, Writer};
 use super::state::Flag;
-use super::{is_absence, job};
+use super::{Pause, is_absence, job};
 use crate::error::{Class, Error, Result};
 use crate::mpi::Comm;
 
@@ -60,11 +60,10 @@ impl Opened {
 
     fn copy_rest(&mut self, comm: Comm, location: &Location) -> Result<()> {
         static TOLD: Once = Once::new();
-        let (began, data) = (Instant::now(), &mut self.bytes.data);
-        let Some(inherited) = &mut self.bytes.inherited else { return Ok(()) };
-        let copied = inherited.copy_rest(data, comm, self.version.inherited);
-        let copied = copied
-            .and_then(|copied| if copied > 0 { data.flush().map(|()| copied) } else { Ok(0) });
+        if self.bytes.inherited.is_none() {
+            return Ok(());
+        }
+        let (began, copied) = (Instant::now(), self.bytes.copy_rest(comm, self.version.inherited));
         let megabytes = comm.sum(comm.agree(copied.map_err(location.failure("copy")))?) / 1_000_000;
         if comm.rank == 0 && megabytes > 0 && began.elapsed() > SLOW_COPY {
             let notice = format!(
@@ -105,6 +104,11 @@ impl Writer {
         segments: Segments,
     ) -> io::Result<Vec<u64>> {
         let Membership { dir, label, .. } = &self.membership;
+        if let Base::File(Some(old)) = &self.base
+            && self.state.inherits()?
+        {
+            self.membership.check_unchanged(old)?;
+        }
         // Handles that go on reading need nothing of the old version any more.
         self.state.drop_chunks(0)?;
         match &self.base {
@@ -124,7 +128,7 @@ impl Writer {
         }
         let is_last = self.membership.leave().inspect_err(|_| self.membership.revoke())?;
         if !is_last {
-            return flagged.and_then(|()| self.check_left_to_others(has_changed)).map(|()| false);
+            return flagged.and_then(|()| self.check_left_to_others()).map(|()| false);
         }
         let is_wanted = flagged.and_then(|()| {
             let is_changed = self.state.has(Flag::Changed)?;
@@ -139,14 +143,24 @@ impl Writer {
         is_wanted
     }
 
-    /// An open also finds that it is not the last if another job has removed the whole draft. That
-    /// job revokes it first, whereas the last open raises its flag first.
-    fn check_left_to_others(&mut self, has_changed: bool) -> io::Result<()> {
-        let is_lost = has_changed
-            && self.membership.is_revoked()
-            && !self.state.has(Flag::Ending)?
-            && !self.state.has(Flag::Deleted)?;
-        if is_lost { Err(ErrorKind::NotFound.into()) } else { Ok(()) }
+    /// An open that is not the last may find that no other is left either. Then another open is about
+    /// to commit the draft and raises its flag, or the draft is being removed and is revoked.
+    fn check_left_to_others(&mut self) -> io::Result<()> {
+        let mut pause = Pause::default();
+        while self.state.has(Flag::Changed)? {
+            let is_revoked = self.membership.is_revoked();
+            if !(is_revoked || self.membership.is_ending())
+                || self.state.has(Flag::Ending)?
+                || self.state.has(Flag::Deleted)?
+            {
+                break;
+            }
+            if is_revoked {
+                return Err(ErrorKind::NotFound.into());
+            }
+            pause.wait();
+        }
+        Ok(())
     }
 
     /// Why the draft could not become the file.
@@ -154,7 +168,7 @@ impl Writer {
         let is_replaced = || location.inode().is_ok_and(|now| now != 0 && now != self.inode);
         if error.kind() == ErrorKind::AlreadyExists || (is_absence(&error) && is_replaced()) {
             return Class::FILE_IN_USE.because(format!(
-                "another job or program has replaced {location} since this one opened it, \
+                "another job or program has replaced or changed {location} since this one opened it, \
                  so what this one wrote is dropped{}",
                 job::advice()
             ));

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use nix::unistd::{AccessFlags, eaccess};
 
 use sheaf_core::timeouts;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::flat::{Flat, HeldAttempt, version_of};
 use super::hidden::{HiddenDir, KeepAlive, ids_in, is_missing, make_dir_like};
@@ -57,19 +58,21 @@ pub struct Label {
     made: u64,
     /// How many bytes of the old file it began with.
     pub inherited: u64,
+    /// The [`stamp`] that the old file had then.
+    stamp: u64,
 }
 
 impl Label {
     fn text(self) -> String {
-        format!("{:016x}.{:x}.{:x}", self.id, self.made, self.inherited)
+        format!("{:016x}.{:x}.{:x}.{:x}", self.id, self.made, self.inherited, self.stamp)
     }
 
     fn read(link: &Path) -> io::Result<Option<Self>> {
         let Some(text) = if_present(fs::read_link(link))? else { return Ok(None) };
         let text = text.to_string_lossy();
         let mut numbers = text.split('.').map(|it| u64::from_str_radix(it, 16).unwrap_or(0));
-        let [id, made, inherited] = std::array::from_fn(|_| numbers.next().unwrap_or(0));
-        Ok(Some(Self { id, made, inherited }))
+        let [id, made, inherited, stamp] = std::array::from_fn(|_| numbers.next().unwrap_or(0));
+        Ok(Some(Self { id, made, inherited, stamp }))
     }
 }
 
@@ -101,37 +104,35 @@ impl Slot {
         }
     }
 
-    /// Joins the draft that is in the slot. Fails with `NotFound` if that is being committed.
-    pub fn join(self, label: Label) -> io::Result<Membership> {
-        let open = job::random();
-        names::create_file(&handle_path(&self.dir, label.id, open))?;
-        Ok(Membership::new(self, label, open))
+    /// Takes the draft that is in the slot. Fails with `NotFound` if that is being committed.
+    pub fn take(self, label: Label) -> io::Result<Membership> {
+        fs::symlink_metadata(self.dir.handles(label.id))?;
+        Ok(Membership::new(self, label))
     }
 
     /// Makes a draft that starts as the first `inherited` bytes of the `old` file. Fails with
     /// `AlreadyExists` if another open has been quicker.
     pub fn create(self, parent: &Path, old: &Base, inherited: u64) -> io::Result<Membership> {
-        let (label, open) =
-            (Label { id: job::random(), made: job::now(), inherited }, job::random());
-        let built = self.build(&fs::metadata(parent)?, old, label, open);
+        let stamp = if let Base::File(Some(old)) = old { stamp(old)? } else { 0 };
+        let label = Label { id: job::random(), made: job::now(), inherited, stamp };
+        let built = self.build(&fs::metadata(parent)?, old, label);
         match built.and_then(|()| names::change(&self.link, |link| symlink(label.text(), link))) {
             // A request that was sent twice reports failure although it has succeeded.
             Err(error) if Label::read(&self.link).ok() != Some(Some(label)) => {
                 self.dir.clear(&[label.id]);
                 Err(error)
             }
-            _ => Ok(Membership::new(self, label, open)),
+            _ => Ok(Membership::new(self, label)),
         }
     }
 
-    fn build(&self, parent: &Metadata, old: &Base, label: Label, open: u64) -> io::Result<()> {
+    fn build(&self, parent: &Metadata, old: &Base, label: Label) -> io::Result<()> {
         let (dir, Label { id, inherited, .. }) = (&self.dir, label);
         dir.make(parent)?;
         for subdirectory in ["", "new", "handles"] {
             make_dir_like(&dir.draft(id).join(subdirectory), parent)?;
         }
         State::create(&dir.state(id), inherited.div_ceil(CHUNK))?;
-        names::create_file(&handle_path(dir, id, open))?;
         match old {
             Base::File(old) => {
                 // A draft of an existing file is private until it is given that file's permissions.
@@ -153,8 +154,10 @@ impl Slot {
     }
 }
 
-fn handle_path(dir: &HiddenDir, id: u64, open: u64) -> PathBuf {
-    dir.draft(id).join(format!("handles/{open:016x}"))
+/// A number that changes when a program writes to `file` in place.
+fn stamp(file: &File) -> io::Result<u64> {
+    let found = file.metadata()?;
+    Ok(xxh3_64(bytemuck::bytes_of(&[found.len() as i64, found.mtime(), found.mtime_nsec()])))
 }
 
 /// One open's part in a draft.
@@ -167,16 +170,45 @@ pub struct Membership {
 }
 
 impl Membership {
-    fn new(Slot { dir, link, .. }: Slot, label: Label, open: u64) -> Self {
+    fn new(Slot { dir, link, .. }: Slot, label: Label) -> Self {
+        let open = job::random();
         let _keep_alive = KeepAlive::start(open, dir.state(label.id));
         Self { dir, link, label, open, _keep_alive }
+    }
+
+    fn handle(&self) -> PathBuf {
+        self.dir.handles(self.label.id).join(format!("{:016x}", self.open))
+    }
+
+    /// Makes this one of the opens that the commit waits for. Fails with `NotFound` if the draft is
+    /// being committed. It must be the last step of an open that can fail, since an open that had
+    /// entered might be left with the duty to commit what the others wrote.
+    pub fn enter(&self) -> io::Result<()> {
+        names::create_file(&self.handle())
+    }
+
+    /// Ends the draft unless some open has entered it. This one must not have.
+    pub fn withdraw(&self) {
+        if names::remove_dir(&self.dir.handles(self.label.id)).is_ok() {
+            self.end(Vec::new());
+        }
+    }
+
+    /// Whether the last open has left.
+    pub fn is_ending(&self) -> bool {
+        is_missing(&self.dir.handles(self.label.id))
+    }
+
+    /// Fails with `AlreadyExists` if a program has written to the `old` file since the draft began.
+    pub fn check_unchanged(&self, old: &File) -> io::Result<()> {
+        if stamp(old)? == self.label.stamp { Ok(()) } else { Err(ErrorKind::AlreadyExists.into()) }
     }
 
     /// Says whether this was the last open. If so, no other can join, and the caller must [end](Self::end)
     /// the draft.
     pub fn leave(&self) -> io::Result<bool> {
-        if_present(names::remove_file(&handle_path(&self.dir, self.label.id, self.open)))?;
-        match names::remove_dir(&self.dir.draft(self.label.id).join("handles")) {
+        if_present(names::remove_file(&self.handle()))?;
+        match names::remove_dir(&self.dir.handles(self.label.id)) {
             Ok(()) => Ok(true),
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(false),
             // Another open left at the same time, or the draft has been removed.
@@ -214,6 +246,7 @@ impl Membership {
         let (dir, target) = (&self.dir, &location.target);
         old.map(|old| copy_permissions(old, new)).transpose()?;
         new.sync_all()?;
+        let parent = open_to_sync(location.dir())?;
         self.become_the_one_closing(|| check_unreplaced(target, old))?;
         check_unreplaced(target, old)?;
         let losers = dir.drafts();
@@ -222,7 +255,7 @@ impl Membership {
         {
             return Err(error);
         }
-        sync_new_name(location);
+        parent.inspect(|parent| sync_new_name(location, parent));
         Ok(losers)
     }
 
@@ -249,10 +282,18 @@ impl Membership {
     }
 }
 
+/// Gives nothing if this user may write the directory, but not read it.
+fn open_to_sync(dir: &Path) -> io::Result<Option<File>> {
+    match File::open(dir) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(None),
+        opened => opened.map(Some),
+    }
+}
+
 /// The file has been replaced, so the close can no longer fail. It waits until the name is durable.
-fn sync_new_name(location: &Location) {
+fn sync_new_name(location: &Location, parent: &File) {
     let mut pause = Pause::default();
-    while let Err(error) = File::open(location.dir()).and_then(|dir| dir.sync_all()) {
+    while let Err(error) = parent.sync_all() {
         // The directory is gone, or cannot be synced, or not by this user.
         if is_absence(&error)
             || matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::PermissionDenied)

@@ -66,6 +66,10 @@ impl HiddenDir {
         self.draft(id).join("state")
     }
 
+    pub fn handles(&self, id: u64) -> PathBuf {
+        self.draft(id).join("handles")
+    }
+
     pub fn base(&self, id: u64) -> PathBuf {
         self.draft(id).join("base")
     }

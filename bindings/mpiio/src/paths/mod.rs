@@ -34,7 +34,6 @@ use std::time::Duration;
 
 use sheaf::RankMemory;
 use sheaf::drafts::RunId;
-use sheaf_core::timeouts;
 
 use self::draft::{Slot, inode_at};
 pub use self::flat::flat_location;
@@ -78,24 +77,6 @@ impl PathFile {
         Ok(file)
     }
 
-    /// A write that finds the file system full is made again, once dead jobs' drafts are gone.
-    fn write_alone(&mut self, access: &Access, memory: &dyn RankMemory) -> io::Result<()> {
-        let mut write = || direct::write(&mut self.opened.bytes, access, 0..access.length, memory);
-        match write() {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
-            {
-                let dir = HiddenDir::of(&self.location);
-                dir.remove_dead_neighbours(
-                    self.opened.version.draft,
-                    timeouts::PATH_DRAFT_SILENCE_WHEN_FULL,
-                );
-                direct::write(&mut self.opened.bytes, access, 0..access.length, memory)
-            }
-            written => written,
-        }
-    }
-
     fn is_exchanged(&self, comm: Comm, access: &Access) -> bool {
         comm.can_exchange() && has_many_short_runs(access, self.opened.bytes.data.is_local())
     }
@@ -137,7 +118,11 @@ impl Contents for PathFile {
         self.has_changed |= access.length > 0;
         self.needs_flush |= access.length > 0;
         let is_exchanged = self.is_exchanged(comm, access);
-        let written = if is_exchanged { Ok(()) } else { self.write_alone(access, memory) };
+        let written = if is_exchanged {
+            Ok(())
+        } else {
+            direct::write(&mut self.opened.bytes, access, 0..access.length, memory)
+        };
         let Some(written) = self.after_direct(comm, is_exchanged, written, "write")? else {
             return Ok(());
         };

@@ -17,7 +17,7 @@ use super::inherited::Inherited;
 use super::location::Location;
 use super::old::Old;
 use super::state::State;
-use super::{Pause, is_absence, job};
+use super::{Pause, if_present, is_absence, job};
 use crate::error::{Class, Result};
 use crate::exchange::WINDOW;
 use crate::file::Mode;
@@ -75,18 +75,30 @@ impl Opened {
                 ))),
                 opened => opened.map(Some).map_err(location.failure("open")),
             };
-            if comm.max(u64::from(!matches!(bytes, Ok(Some(_))))) == 0
-                && let Ok(Some(bytes)) = bytes
-            {
-                return Ok(Self { version, bytes, writer: writer.map(|(_, writer)| writer) });
-            }
-            let agreed = comm.agree(bytes);
+            let agreed = match bytes {
+                _ if comm.max(u64::from(!matches!(bytes, Ok(Some(_))))) > 0 => {
+                    comm.agree(bytes).map(drop)
+                }
+                bytes => {
+                    let own = writer.as_ref().map(|(_, writer)| writer);
+                    let entered = if mode.writes { enter(comm, location, own) } else { Ok(true) };
+                    if let (Ok(true), Ok(Some(bytes))) = (&entered, bytes) {
+                        return Ok(Self {
+                            version,
+                            bytes,
+                            writer: writer.map(|(_, writer)| writer),
+                        });
+                    }
+                    entered.map(drop)
+                }
+            };
             let is_outdated = |(version, writer): &mut (Version, Writer)| {
                 agreed.is_err()
                     || writer.membership.is_revoked()
+                    || writer.membership.is_ending()
                     || location.inode().ok() != Some(version.inode)
             };
-            writer.take_if(is_outdated).inspect(|(_, writer)| writer.withdraw());
+            writer.take_if(is_outdated).inspect(|(_, writer)| writer.membership.withdraw());
             agreed?;
             pause.wait();
         }
@@ -99,13 +111,11 @@ impl Opened {
     }
 }
 
-impl Writer {
-    /// Leaves a draft that this open has not used.
-    fn withdraw(&self) {
-        if self.membership.leave().unwrap_or(false) {
-            self.membership.end(Vec::new());
-        }
-    }
+/// Has rank zero, which has the `writer`, enter the draft. Says whether the draft was still open.
+fn enter(comm: Comm, location: &Location, writer: Option<&Writer>) -> Result<bool> {
+    let enter = || if_present(writer.map_or(Ok(()), |writer| writer.membership.enter()));
+    let entered = comm.lead(|| Ok(u8::from(enter().map_err(location.failure("open"))?.is_some())));
+    Ok(entered? > 0)
 }
 
 /// What a reader gets: the job's draft if it has one, and otherwise the file.
@@ -151,11 +161,12 @@ fn try_begin(location: &Location, mode: Mode) -> io::Result<Option<(Version, Wri
     }
     let is_joining = slot.label.is_some();
     let membership = match slot.label {
-        Some(label) => slot.join(label),
+        Some(label) => slot.take(label),
         None => slot.create(location.dir(), &base, length),
     };
     let opened = membership.and_then(|membership| {
-        let state = State::open(&membership.dir.state(membership.label.id), true)?;
+        let state = State::open(&membership.dir.state(membership.label.id), true);
+        let state = state.inspect_err(|_| membership.withdraw())?;
         Ok(Writer { membership, state, base, inode })
     });
     let writer = match opened {
@@ -164,9 +175,9 @@ fn try_begin(location: &Location, mode: Mode) -> io::Result<Option<(Version, Wri
         opened => opened?,
     };
     // The job's last draft may have become the file after this open had looked at the file.
-    if !is_joining && !is_current()? {
-        writer.withdraw();
-        return Ok(None);
+    if !is_joining && let outdated @ (Ok(false) | Err(_)) = is_current() {
+        writer.membership.withdraw();
+        return outdated.map(|_| None);
     }
     let label = writer.membership.label;
     Ok(Some((Version { inode, draft: label.id, inherited: label.inherited }, writer)))
@@ -183,7 +194,7 @@ fn open_bytes(location: &Location, version: Version, writes: bool) -> io::Result
         }
     };
     if draft == 0 {
-        return Ok(Bytes { data: open_old()?, inherited: None });
+        return Ok(Bytes { data: open_old()?, inherited: None, draft: None });
     }
     let dir = HiddenDir::of(location);
     let data = DataFile::open_shared(&dir.data(draft), writes)?;
@@ -195,5 +206,6 @@ fn open_bytes(location: &Location, version: Version, writes: bool) -> io::Result
         };
         io::Result::Ok(Inherited::new(old, inherited, state, dir.draft(draft)))
     };
-    Ok(Bytes { data, inherited: (inherited > 0).then(inherit).transpose()? })
+    let inherited = (inherited > 0).then(inherit).transpose()?;
+    Ok(Bytes { data, inherited, draft: Some((dir, draft)) })
 }

@@ -54,6 +54,11 @@ impl State {
         self.put(CHUNKS_AT + first, bytes)
     }
 
+    /// Whether the draft may have bytes of the old file. It has none once it has been emptied.
+    pub fn inherits(&self) -> io::Result<bool> {
+        Ok(self.0.size()? > CHUNKS_AT)
+    }
+
     /// Inherits no chunk from `first` on.
     pub fn drop_chunks(&self, first: u64) -> io::Result<()> {
         match self.0.size()? > CHUNKS_AT + first {

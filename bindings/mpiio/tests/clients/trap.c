@@ -1,6 +1,7 @@
 /* Preloaded after the layer, this counts one rank's calls that change what is under TRAP_FOLDER.
  *
  * TRAP="RANK STEP ACTION": just before that call the rank is killed or stopped, or the call fails.
+ * With the action "full", all writes fail for lack of space while the file TRAP_HOG exists.
  * The calls are listed in the file TRAP_LOG, each with its path and the process. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -22,9 +23,14 @@ static int reach(const char *call, int descriptor, const char *path) {
     const char *own = getenv(getenv("PMI_RANK") ? "PMI_RANK" : "OMPI_COMM_WORLD_RANK");
     const char *folder = getenv("TRAP_FOLDER");
     int rank, step;
-    if (sscanf(getenv("TRAP"), "%d %d %7s", &rank, &step, action) != 3 || rank != atoi(own) ||
+    if (sscanf(getenv("TRAP"), "%d %d %7s", &rank, &step, action) != 3 ||
         strncmp(path, folder, strlen(folder)) != 0)
         return 0;
+    if (strcmp(action, "full") == 0) {
+        int writes = strcmp(call, "pwrite64") == 0 || strcmp(call, "copy_file_range") == 0;
+        return writes && access(getenv("TRAP_HOG"), F_OK) == 0 ? errno = ENOSPC : 0;
+    }
+    if (rank != atoi(own)) return 0;
     /* How often a lock is tried differs from run to run. */
     static int has_tried_lock;
     if (strcmp(call, "open64") == 0 && strstr(path, "/lock.") && has_tried_lock++) return 0;

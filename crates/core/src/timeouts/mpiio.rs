@@ -20,6 +20,10 @@ pub const PATH_DRAFT_SILENCE: Duration = Duration::from_secs(20 * 60);
 /// The same, for a job that finds the file system full and would otherwise fail.
 pub const PATH_DRAFT_SILENCE_WHEN_FULL: Duration = Duration::from_secs(60);
 
+/// How long a write waits for space on a full file system, after dead jobs' drafts were removed.
+/// Freeing the blocks of a large file takes a while, and another rank may be doing it.
+pub const PATH_SPACE_FREED: Duration = Duration::from_secs(5);
+
 /// How long another job may be about to replace a file, before its right to do so is revoked.
 /// Replacing is one rename, so a job that takes longer is dead or paused.
 pub const PATH_REPLACE: Duration = Duration::from_secs(1);
