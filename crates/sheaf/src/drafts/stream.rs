@@ -56,7 +56,7 @@ impl ReadStream {
     /// The stream of `read`, and of those that the `pattern` expects after it.
     pub fn new(image: Arc<Image>, size: u64, read: ByteRange, pattern: ReadPattern) -> Self {
         let (fetching, arrived) = Default::default();
-        let window = read.len().clamp(FIRST_WINDOW, WINDOW);
+        let window = read.len().clamp(FIRST_WINDOW, WINDOW).next_power_of_two();
         Self { image, size, rest: read, unfetched: pattern, window, fetching, arrived, next: read }
     }
 
@@ -76,7 +76,7 @@ impl ReadStream {
         let end = position + self.next.len();
         while position < end {
             let Some(chunk) = self.arrived.front_mut() else {
-                self.fetch_ahead(host, depth);
+                self.fetch_ahead(host, depth).await?;
                 let window = self.fetching.pop_front().expect("the read is within the file");
                 self.arrived = window.await?.into();
                 continue;
@@ -92,19 +92,28 @@ impl ReadStream {
         Ok(())
     }
 
-    fn fetch_ahead(&mut self, host: &Host, depth: usize) {
+    async fn fetch_ahead(&mut self, host: &Host, depth: usize) -> Result<(), SheafError> {
         let depth = if self.window < WINDOW { 1 } else { depth };
         while self.fetching.len() < depth
-            && let Some(wanted) = self.next_window()
+            && let room = self.next_length().await?
+            && let Some(wanted) = self.next_window(room)
         {
             let image = self.image.clone();
             self.fetching.push_back(host.task(async move { fetch_apart(&image, wanted).await }));
         }
         self.window = (self.window * 2).min(WINDOW);
+        Ok(())
     }
 
-    fn next_window(&mut self) -> Option<Extents> {
-        let (mut ranges, mut room) = (JoinedRanges::default(), self.window);
+    /// Windows end where the stored ones do, so that no block or stripe is fetched in two parts.
+    async fn next_length(&self) -> Result<u64, SheafError> {
+        let rest = self.image.rest_of_entry(self.rest.start).await?;
+        let aligned = |rest: ByteRange| rest.len().min(self.window - rest.start % self.window);
+        Ok(rest.filter(|rest| rest.end >= self.window / 2).map_or(self.window, aligned))
+    }
+
+    fn next_window(&mut self, length: u64) -> Option<Extents> {
+        let (mut ranges, mut room) = (JoinedRanges::default(), length);
         while room > 0
             && let Some(taken) = self.rest.intersect(ByteRange::at(self.rest.start, room))
             && let Some(taken) = taken.intersect(ByteRange::new(0, self.size))
@@ -116,7 +125,7 @@ impl ReadStream {
                 self.unfetched.offset += self.unfetched.stride;
             }
         }
-        (room < self.window).then(|| ranges.finish())
+        (room < length).then(|| ranges.finish())
     }
 }
 

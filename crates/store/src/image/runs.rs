@@ -46,6 +46,14 @@ impl Image {
         Ok(Some((try_join_all(reads).await?.concat(), permit)))
     }
 
+    /// The data of the entry that has the byte at `offset`, from that byte on. Gives nothing unless
+    /// exactly one entry has it.
+    pub async fn rest_of_entry(&self, offset: u64) -> Result<Option<ByteRange>, SheafError> {
+        let runs = self.runs(&Extents::from_iter([ByteRange::at(offset, 1)])).await?;
+        let rest = |run: Run| ByteRange::new(run.span.start, run.part.entry().extents.bytes());
+        Ok(runs.and_then(|mut runs| runs.pop()).map(rest))
+    }
+
     /// The runs of `wanted` in order, if they cover it, and no layer hides any byte of another.
     async fn runs(&self, wanted: &Extents) -> Result<Option<Vec<Run>>, SheafError> {
         let mut runs = Vec::new();
