@@ -17,6 +17,9 @@ use crate::{SharedMemory, SlotGuard};
 /// What a small buffer starts out with. Not zero in tests, so that nothing comes to rely on it.
 const FRESH: u8 = if cfg!(debug_assertions) { 0xa5 } else { 0 };
 
+/// The stripes of the smallest windows that are stored in bulk: those of a rank through MPI-IO.
+const LEAST_STRIPE: usize = 128 << 10;
+
 static POOL: Mutex<Pool> = Mutex::new(Pool { idle: BTreeMap::new(), mapped: 0, limit: 0 });
 
 /// Lets this process keep idle buffers while all its buffers together take at most `bytes`.
@@ -49,12 +52,13 @@ impl Pool {
         if let Some(pages) = pool.idle.get_mut(&size).and_then(VecDeque::pop_back) {
             return pages;
         }
-        // A stripe in small pages is too scattered for a disk to take in one request, and goes a
-        // third slower. So stripes come two to a huge page, if the pool can keep the second.
-        if size == HUGE_PAGE / 2 && pool.mapped + HUGE_PAGE <= pool.limit {
-            let [first, second] = Pages::halves();
+        // A stripe in small pages is scattered in memory, and a disk moves it at as little as half the
+        // speed. So stripes are cut from a huge page, if the pool can keep the rest of that.
+        if (LEAST_STRIPE..HUGE_PAGE).contains(&size) && pool.mapped + HUGE_PAGE <= pool.limit {
+            let mut parts = Pages::parts_of_huge_page(size);
+            let first = parts.pop().expect("a huge page has several parts");
             pool.mapped += HUGE_PAGE;
-            pool.idle.entry(size).or_default().push_back(second);
+            pool.idle.entry(size).or_default().extend(parts);
             return first;
         }
         pool.mapped += size;

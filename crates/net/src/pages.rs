@@ -1,6 +1,6 @@
 //! Memory straight from the kernel, in huge pages where it can be.
 //!
-//! Each [`Pages`] owns its bytes alone. Unlike a mapping of `memmap2`, one can be cut in two.
+//! Each [`Pages`] owns its bytes alone. Unlike a mapping of `memmap2`, one can be cut into parts.
 
 #![allow(unsafe_code)]
 
@@ -34,11 +34,13 @@ impl Pages {
         Self { start: start.cast(), length }
     }
 
-    /// The two halves of one huge page. Each is unmapped by itself.
-    pub fn halves() -> [Self; 2] {
-        const HALF: usize = HUGE_PAGE / 2;
+    /// One huge page in parts of `length` bytes, which is a power of two and at least a page. Each
+    /// is unmapped by itself.
+    pub fn parts_of_huge_page(length: usize) -> Vec<Self> {
+        assert!(HUGE_PAGE.is_multiple_of(length));
         let whole = std::mem::ManuallyDrop::new(Self::new(HUGE_PAGE));
-        [0, HALF].map(|offset| Self { start: whole.start.wrapping_add(offset), length: HALF })
+        let part = |offset| Self { start: whole.start.wrapping_add(offset), length };
+        (0..HUGE_PAGE).step_by(length).map(part).collect()
     }
 }
 
@@ -71,7 +73,8 @@ mod tests {
 
     #[test]
     fn a_half_outlives_the_other() {
-        let [mut first, mut second] = Pages::halves();
+        let mut parts = Pages::parts_of_huge_page(HUGE_PAGE / 2);
+        let (mut first, mut second) = (parts.remove(0), parts.remove(0));
         second.fill(2);
         first.fill(1);
         drop(first);
