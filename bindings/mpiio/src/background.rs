@@ -21,11 +21,8 @@ use crate::share::Share;
 use crate::view::Access;
 
 /// How often, and for how long each time, the ranks try to take the file all at once.
-const TRIES: u32 = 100;
-const EACH_TRY: Duration = Duration::from_millis(10);
-
-/// A request can end before its call has left the queue. This bounds the memory that those take.
-const MOST_UNAWAITED: usize = 256;
+const LOCK_TRIES: u32 = 100;
+const EACH_LOCK_TRY: Duration = Duration::from_millis(10);
 
 thread_local! {
     static CONNECTION: RefCell<Option<Connection>> = const { RefCell::new(None) };
@@ -40,18 +37,20 @@ pub struct Call {
     pub number: u64,
     pub writes: bool,
     pub access: Result<(Access, Buffer)>,
+    /// Whether this rank does best to move its bytes alone, once it knows that no rank has an error.
+    pub prefers_alone: bool,
+    /// How many bytes this rank has moved already, in atomic mode. Its access is then empty.
+    pub moved: u64,
     pub completion: Completion,
 }
 
 enum Message {
-    Call(Call, Arc<()>),
+    Call(Call),
     /// It is set once all earlier calls have ended.
     Mark(Arc<OnceLock<()>>),
 }
 
 pub struct Worker {
-    /// Each call that has yet to end holds a reference.
-    backlog: Arc<()>,
     queue: Option<mpsc::Sender<Message>>,
     thread: Option<JoinHandle<()>>,
 }
@@ -65,16 +64,11 @@ impl Worker {
             run(comm.without_mpi(), &state, messages);
         });
         let thread = thread.map_err(|error| Class::IO.because(format!("no thread: {error}")))?;
-        Ok(Self { backlog: Arc::default(), queue: Some(queue), thread: Some(thread) })
+        Ok(Self { queue: Some(queue), thread: Some(thread) })
     }
 
     pub fn start(&self, call: Call) {
-        self.send(Message::Call(call, self.backlog.clone()));
-    }
-
-    /// Whether so many calls are queued that the program should have to wait for its next.
-    pub fn is_behind(&self) -> bool {
-        Arc::strong_count(&self.backlog) > MOST_UNAWAITED
+        self.send(Message::Call(call));
     }
 
     /// Waits until every call that was started has ended.
@@ -102,21 +96,10 @@ fn run(comm: Comm, state: &State, messages: mpsc::Receiver<Message>) {
     for message in messages {
         match message {
             Message::Mark(mark) => _ = mark.set(()),
-            Message::Call(Call { number, writes, access, completion }, _in_backlog) => {
-                let has_bytes = access.as_ref().is_ok_and(|(access, _)| access.length > 0);
-                let start = Request::Start { call: number, has_bytes };
-                let made = caught(|| match lock_together(comm, state, start) {
-                    Some(mut share) => {
-                        let needs_peers = share.contents.is_ordinary();
-                        if needs_peers && !std::mem::replace(&mut has_sought_peers, true) {
-                            PEERS.set(with_hub(Peers::new).inspect_err(warn).ok().flatten());
-                        }
-                        make(&mut share, comm, writes, access)
-                    }
-                    None if !has_bytes => access.map(|_| 0),
-                    None => make(&mut state.lock(), Comm::ALONE, writes, access),
-                });
-                completion.set(made.and_then(|result| result)).ok();
+            Message::Call(call) => {
+                let (moved, completion) = (call.moved, call.completion.clone());
+                let made = caught(|| make_call(comm, state, call, &mut has_sought_peers));
+                completion.set(made.and_then(|made| Ok(moved + made?))).ok();
             }
         }
     }
@@ -124,14 +107,32 @@ fn run(comm: Comm, state: &State, messages: mpsc::Receiver<Message>) {
     state.lock().contents.release(comm);
 }
 
-/// The file, if all ranks have started the call and all could take it.
+/// Makes a call together with the other ranks if that is possible, and otherwise alone.
+fn make_call(comm: Comm, state: &State, call: Call, has_sought_peers: &mut bool) -> Result<u64> {
+    let Call { number, writes, access, prefers_alone, .. } = call;
+    let needs_others = access.is_err() || !prefers_alone;
+    let start = Request::Start { call: number, needs_others };
+    let is_together = ask(start, &[]).inspect_err(warn).is_ok_and(|reply| reply == [1]);
+    let check_arguments = || comm.agree(access.as_ref().map(drop).map_err(Error::clone));
+    let checked = is_together.then(|| caught(check_arguments).inspect_err(warn).ok()).flatten();
+    match checked.transpose()?.and_then(|()| lock_together(comm, state)) {
+        Some(mut share) => {
+            if share.contents.is_ordinary() && !std::mem::replace(has_sought_peers, true) {
+                PEERS.set(with_hub(Peers::new).inspect_err(warn).ok().flatten());
+            }
+            transfer(&mut share, comm, writes, access?)
+        }
+        None => transfer(&mut state.lock(), Comm::ALONE, writes, access?),
+    }
+}
+
+/// The file, if all ranks could take it.
 ///
 /// The application's thread may hold the file in a barrier, and wait there for a rank that is
 /// itself waiting for this call. So no rank keeps the file unless all have it.
-fn lock_together(comm: Comm, state: &State, start: Request) -> Option<MutexGuard<'_, Share>> {
-    let is_together = ask(start, &[]).inspect_err(warn).ok()? == [1];
-    for _ in (0..TRIES).filter(|_| is_together) {
-        let share = state.try_lock_for(EACH_TRY);
+fn lock_together(comm: Comm, state: &State) -> Option<MutexGuard<'_, Share>> {
+    for _ in 0..LOCK_TRIES {
+        let share = state.try_lock_for(EACH_LOCK_TRY);
         if caught(|| comm.max(share.is_none().into())).inspect_err(warn).ok()? == 0 {
             return share;
         }
@@ -140,17 +141,13 @@ fn lock_together(comm: Comm, state: &State, start: Request) -> Option<MutexGuard
     None
 }
 
-fn make(
+fn transfer(
     share: &mut Share,
     comm: Comm,
     writes: bool,
-    access: Result<(Access, Buffer)>,
+    (access, buffer): (Access, Buffer),
 ) -> Result<u64> {
-    let (access, buffer) = match access {
-        Ok((access, buffer)) => (Ok(access), buffer),
-        Err(error) => (Err(error), Buffer::empty()),
-    };
-    match caught(|| share.transfer(comm, writes, access, buffer.memory())) {
+    match caught(|| share.transfer(comm, writes, Ok(access), buffer.memory())) {
         Ok(moved) => Ok(buffer.bytes_in_memory(moved?)),
         // The call stopped half way, so writes may be missing.
         Err(error) => share.or_lose(Err(error).inspect_err(warn)).map(|()| 0),

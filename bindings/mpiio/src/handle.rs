@@ -49,9 +49,9 @@ pub struct Handle {
     hub: Hub,
 }
 
-/// Whether moving its bytes alone costs a rank less than waiting to agree with the others.
-fn is_trivial(access: &Access) -> bool {
-    access.length <= 1 << 16 && (access.length == 0 || access.run_at(0).1 >= access.length)
+/// Whether moving its bytes alone costs a rank less than a collective call would.
+fn is_small_run(access: &Access) -> bool {
+    access.length <= 1 << 16 && access.run_at(0).1 >= access.length
 }
 
 impl Handle {
@@ -185,8 +185,7 @@ impl Handle {
 
     /// Starts a nonblocking collective call, and waits for no other rank to start it.
     pub fn start(&mut self, writes: bool, start: Start, given: Given) -> Result<Completion> {
-        let Some(connection) = self.hub.connection_for_calls().filter(|_| !self.needs_locks())
-        else {
+        let Some(connection) = self.hub.connection_for_calls() else {
             let moved = self.transfer(Transfer { writes, together: false }, start, given)?;
             return Ok(Completion::new(Ok(moved).into()));
         };
@@ -197,29 +196,39 @@ impl Handle {
             self.position += self.view.units(access.length);
         }
         let state = self.file.state();
-        let is_free = !state.is_locked() && !self.worker.as_ref().is_some_and(Worker::is_behind);
         // Programs read what others have written collectively with no sync, as ROMIO lets them.
         let may_be_stale = !writes && self.has_written_together;
         self.has_written_together |= writes;
-        // A rank that has its result at once still joins the call, since others may need it there.
-        let (result, access) = match access {
-            Err(error) => (Some(Err(error.clone())), Err(error)),
-            Ok((access, buffer)) if is_free && !may_be_stale && is_trivial(&access) => {
+        let (moved, access) = match access {
+            // Only this thread can take the locks. The call is still made, to share its outcome.
+            Ok((access, buffer)) if self.needs_locks() => {
                 let alone = Transfer { writes, together: false };
-                let moved = self.file.transfer(alone, Ok(access), buffer.memory());
-                let nothing =
-                    self.view.access(0, Layout::default()).map(|it| (it, Buffer::empty()));
-                (Some(moved.map(|moved| buffer.bytes_in_memory(moved))), nothing)
+                let moved = self.transfer_atomically(alone, Ok(access), &buffer);
+                let nothing = moved.clone().and(self.view.access(0, Layout::default()));
+                (
+                    buffer.bytes_in_memory(moved.unwrap_or(0)),
+                    nothing.map(|it| (it, Buffer::empty())),
+                )
             }
-            access => (None, access),
+            access => (0, access),
         };
+        let prefers_alone = access
+            .as_ref()
+            .is_ok_and(|(access, _)| access.length == 0 || (is_small_run(access) && !may_be_stale));
         let worker = match &mut self.worker {
             Some(worker) => worker,
             none => none.insert(Worker::spawn(self.file.comm(), state, connection)?),
         };
-        let completion = Completion::default();
-        worker.start(Call { number, writes, access, completion: completion.clone() });
-        result.map_or(Ok(completion), |moved| Ok(Completion::new(Ok(moved?).into())))
+        let (error, completion) = (access.as_ref().err().cloned(), Completion::default());
+        worker.start(Call {
+            number,
+            writes,
+            access,
+            prefers_alone,
+            moved,
+            completion: completion.clone(),
+        });
+        error.map_or(Ok(completion), Err)
     }
 
     /// Checks a call's arguments, and moves the shared pointer if it starts there.

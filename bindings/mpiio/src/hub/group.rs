@@ -36,8 +36,8 @@ pub struct Group {
     /// The first nonblocking call that is undecided, and the ranks that have started it.
     next_call: u64,
     started: Vec<Sender<Reply>>,
-    /// Whether any of those has bytes left to move.
-    has_bytes: bool,
+    /// Whether any of those wants a collective call, or has an error to report.
+    needs_others: bool,
     /// The last call for which ranks were late, and how many of those have yet to start it.
     late: (u64, usize),
     round: Vec<(u32, Vec<u8>, Sender<Reply>)>,
@@ -84,7 +84,7 @@ impl Group {
 
     /// A rank has started a nonblocking call. The answer is 1 if all ranks make it together, and 0
     /// if each makes it alone. All ranks get the same answer.
-    pub fn start(&mut self, call: u64, has_bytes: bool) -> Receiver<Reply> {
+    pub fn start(&mut self, call: u64, needs_others: bool) -> Receiver<Reply> {
         let (waiter, answer) = channel();
         if call < self.next_call {
             self.late.1 = self.late.1.saturating_sub(usize::from(call == self.late.0));
@@ -92,12 +92,12 @@ impl Group {
             return answer;
         }
         self.started.push(waiter);
-        self.has_bytes |= has_bytes;
+        self.needs_others |= needs_others;
         // A rank that is still late for an earlier call is not waited for again.
         if self.late.1 > 0 || self.is_broken || call > self.next_call {
             self.decide(call, false);
         } else if self.started.len() == self.size {
-            self.decide(call, self.has_bytes);
+            self.decide(call, self.needs_others);
         }
         answer
     }
@@ -111,7 +111,7 @@ impl Group {
     }
 
     fn decide(&mut self, call: u64, together: bool) {
-        (self.next_call, self.has_bytes) = (call + 1, false);
+        (self.next_call, self.needs_others) = (call + 1, false);
         self.started.drain(..).for_each(|waiter| drop(waiter.send([u8::from(together)].into())));
     }
 
@@ -192,7 +192,7 @@ mod tests {
     }
 
     #[test]
-    fn a_call_is_made_together_if_any_rank_has_bytes_left() {
+    fn a_call_is_made_together_if_any_rank_needs_others_left() {
         let mut group = Group::new(2);
         for (call, first, second) in [(0, true, false), (1, false, false), (2, false, true)] {
             let (mut early, expected) =

@@ -128,7 +128,7 @@ mod tests {
         let invitation = invite(&group, 3, true).expect("loopback is there");
         let run = |rank: u32| {
             let mut hub = Connection::new(invitation, rank);
-            hub.ask(Request::Start { call: 0, has_bytes: true }, &[])?;
+            hub.ask(Request::Start { call: 0, needs_others: true }, &[])?;
             let mut peers = Peers::new(&mut hub)?.expect("each reaches the next");
             // More than the sockets hold, so that sending first would hang.
             let (sent, mut received) = (vec![rank as u8; 16 << 20], vec![9; 16 << 20]);

@@ -115,9 +115,9 @@ impl Peer {
                 group.lock().unlock(rank);
                 return Some(Reply::default());
             }
-            Request::Start { call, has_bytes } => {
+            Request::Start { call, needs_others } => {
                 self.has_started = true;
-                let mut decision = group.lock().start(call, has_bytes);
+                let mut decision = group.lock().start(call, needs_others);
                 if let Ok(decided) = timeout(timeouts::NONBLOCKING_START, &mut decision).await {
                     return decided.ok();
                 }

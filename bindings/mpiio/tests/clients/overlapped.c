@@ -104,7 +104,7 @@ static void one_mistake_fails_all(void) {
     for (int is_several = 0; is_several < 2; is_several++) {
         handled = 0;
         OK(MPI_File_iread_at_all(file, 0, found, 1, MPI_INT, &requests[0]));
-        int code = MPI_File_iwrite_at_all(file, rank == 1 ? -1 : 0, (int[2]){0}, 2, MPI_INT, &requests[1]);
+        int code = MPI_File_iwrite_at_all(file, rank == 1 ? -1 : 0, &rank, 1, MPI_INT, &requests[1]);
         if (rank != 1 && is_several) {
             FAILS(MPI_Waitall(2, requests, statuses), IN_STATUS);
             OK(statuses[0].MPI_ERROR);
@@ -116,6 +116,14 @@ static void one_mistake_fails_all(void) {
         CHECK(code == MPI_ERR_ARG && handled == code && requests[1] == MPI_REQUEST_NULL);
     }
     check_written();
+}
+
+static void one_mistake_fails_all_in_atomic_mode(void) {
+    MPI_Request request;
+    OK(MPI_File_set_atomicity(file, 1));
+    int code = MPI_File_iread_at_all(file, rank == 1 ? -1 : 0, found, 1, MPI_INT, &request);
+    FAILS(rank == 1 ? code : MPI_Wait(&request, IGNORED), ARG);
+    OK(MPI_File_set_atomicity(file, 0));
 }
 
 int main(int count, char **arguments) {
@@ -130,6 +138,7 @@ int main(int count, char **arguments) {
     uneven_parts();
     after_a_collective_write();
     one_mistake_fails_all();
+    one_mistake_fails_all_in_atomic_mode();
     /* The close waits for a call whose request was freed. */
     MPI_Request request = start_writing(0);
     OK(MPI_Request_free(&request) || MPI_File_close(&file));
