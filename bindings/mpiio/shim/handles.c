@@ -202,7 +202,7 @@ EXPORT(Barrier, (MPI_Comm comm)) {
         if (!file->core || file->mode & MPI_MODE_RDONLY) continue;
         int likeness;
         PMPI_Comm_compare(comm, file->comm, &likeness);
-        core_settle(file->core, file->has_collective_barriers && likeness != MPI_UNEQUAL);
+        core_before_barrier(file->core, file->has_collective_barriers && likeness != MPI_UNEQUAL);
     }
     pthread_rwlock_unlock(&files_lock);
     return NATIVE(Barrier)(comm);

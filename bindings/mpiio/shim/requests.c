@@ -33,21 +33,21 @@ static void remove_if_over(struct request *request) {
     free(request);
 }
 
-/* MPI would give a failure to the error handler of MPI_COMM_WORLD, which aborts. So it is hidden in
+/* MPI would give an error to the error handler of MPI_COMM_WORLD, which aborts. So it is hidden in
  * the source and tag of the status, which mean nothing for a file, until MPI has returned. */
 enum { FAILED = -0x5eaf };
 
-static _Thread_local struct failure {
+static _Thread_local struct call_error {
     MPI_File file;
     int class;
-} failure;
+} call_error;
 
 static int query(void *state, MPI_Status *status) {
     struct request *request = state;
     report(request->moved, status);
     status->MPI_SOURCE = request->class == MPI_SUCCESS ? MPI_UNDEFINED : FAILED;
     status->MPI_TAG = request->class;
-    if (request->class != MPI_SUCCESS) failure = (struct failure){request->file, request->class};
+    if (request->class != MPI_SUCCESS) call_error = (struct call_error){request->file, request->class};
     return MPI_SUCCESS;
 }
 
@@ -116,8 +116,8 @@ static bool is_running(int count, const MPI_Request *handles) {
 /* What a function returns that MPI has answered with `code`. If it has several statuses, `count` is
  * how many it filled in. */
 static int outcome(int code, const int *count, MPI_Status *statuses) {
-    struct failure found = failure;
-    failure.class = MPI_SUCCESS;
+    struct call_error found = call_error;
+    call_error.class = MPI_SUCCESS;
     if (found.class == MPI_SUCCESS) return code;
     for (int i = 0; count && statuses != MPI_STATUSES_IGNORE && i < *count; i++) {
         bool has_failed = statuses[i].MPI_SOURCE == FAILED;

@@ -12,31 +12,31 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 
-use crate::budget::State;
-use crate::buffer::Buffer;
+use crate::budget::LockedState;
 use crate::error::{Class, Error, Result};
-use crate::hub::{Connection, Peers, Request};
+use crate::file_state::FileState;
+use crate::hub::{HubConnection, HubRequest, Peers};
 use crate::mpi::Comm;
-use crate::share::Share;
-use crate::view::Access;
+use crate::user_buffer::UserBuffer;
+use crate::view::ViewAccess;
 
 /// How often, and for how long each time, the ranks try to take the file all at once.
 const LOCK_TRIES: u32 = 100;
 const EACH_LOCK_TRY: Duration = Duration::from_millis(10);
 
 thread_local! {
-    static CONNECTION: RefCell<Option<Connection>> = const { RefCell::new(None) };
+    static CONNECTION: RefCell<Option<HubConnection>> = const { RefCell::new(None) };
     static PEERS: RefCell<Option<Peers>> = const { RefCell::new(None) };
 }
 
 /// The result of a call, once it has ended: how many bytes of the caller's memory it moved.
 pub type Completion = Arc<OnceLock<Result<u64>>>;
 
-pub struct Call {
+pub struct NonblockingCall {
     /// How many such calls the handle has had before. It is the same on all ranks.
     pub number: u64,
     pub writes: bool,
-    pub access: Result<(Access, Buffer)>,
+    pub access: Result<(ViewAccess, UserBuffer)>,
     /// Whether this rank does best to move its bytes alone, once it knows that no rank has an error.
     pub prefers_alone: bool,
     /// How many bytes this rank has moved already, in atomic mode. Its access is then empty.
@@ -45,7 +45,7 @@ pub struct Call {
 }
 
 enum Message {
-    Call(Call),
+    Call(NonblockingCall),
     /// It is set once all earlier calls have ended.
     Mark(Arc<OnceLock<()>>),
 }
@@ -56,7 +56,7 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn spawn(comm: Comm, state: Arc<State>, connection: Connection) -> Result<Self> {
+    pub fn spawn(comm: Comm, state: Arc<LockedState>, connection: HubConnection) -> Result<Self> {
         let (queue, messages) = mpsc::channel();
         let thread = std::thread::Builder::new().name("sheaf-calls".into()).spawn(move || {
             sheaf_net::os::block_signals();
@@ -67,7 +67,7 @@ impl Worker {
         Ok(Self { queue: Some(queue), thread: Some(thread) })
     }
 
-    pub fn start(&self, call: Call) {
+    pub fn start(&self, call: NonblockingCall) {
         self.send(Message::Call(call));
     }
 
@@ -91,7 +91,7 @@ impl Drop for Worker {
     }
 }
 
-fn run(comm: Comm, state: &State, messages: mpsc::Receiver<Message>) {
+fn run(comm: Comm, state: &LockedState, messages: mpsc::Receiver<Message>) {
     let mut has_sought_peers = false;
     for message in messages {
         match message {
@@ -108,10 +108,15 @@ fn run(comm: Comm, state: &State, messages: mpsc::Receiver<Message>) {
 }
 
 /// Makes a call together with the other ranks if that is possible, and otherwise alone.
-fn make_call(comm: Comm, state: &State, call: Call, has_sought_peers: &mut bool) -> Result<u64> {
-    let Call { number, writes, access, prefers_alone, .. } = call;
+fn make_call(
+    comm: Comm,
+    state: &LockedState,
+    call: NonblockingCall,
+    has_sought_peers: &mut bool,
+) -> Result<u64> {
+    let NonblockingCall { number, writes, access, prefers_alone, .. } = call;
     let needs_others = access.is_err() || !prefers_alone;
-    let start = Request::Start { call: number, needs_others };
+    let start = HubRequest::Start { call: number, needs_others };
     let is_together = ask(start, &[]).inspect_err(warn).is_ok_and(|reply| reply == [1]);
     let check_arguments = || comm.agree(access.as_ref().map(drop).map_err(Error::clone));
     let checked = is_together.then(|| caught(check_arguments).inspect_err(warn).ok()).flatten();
@@ -130,7 +135,7 @@ fn make_call(comm: Comm, state: &State, call: Call, has_sought_peers: &mut bool)
 ///
 /// The application's thread may hold the file in a barrier, and wait there for a rank that is
 /// itself waiting for this call. So no rank keeps the file unless all have it.
-fn lock_together(comm: Comm, state: &State) -> Option<MutexGuard<'_, Share>> {
+fn lock_together(comm: Comm, state: &LockedState) -> Option<MutexGuard<'_, FileState>> {
     for _ in 0..LOCK_TRIES {
         let share = state.try_lock_for(EACH_LOCK_TRY);
         if caught(|| comm.max(share.is_none().into())).inspect_err(warn).ok()? == 0 {
@@ -142,15 +147,15 @@ fn lock_together(comm: Comm, state: &State) -> Option<MutexGuard<'_, Share>> {
 }
 
 fn transfer(
-    share: &mut Share,
+    share: &mut FileState,
     comm: Comm,
     writes: bool,
-    (access, buffer): (Access, Buffer),
+    (access, buffer): (ViewAccess, UserBuffer),
 ) -> Result<u64> {
     match caught(|| share.transfer(comm, writes, Ok(access), buffer.memory())) {
         Ok(moved) => Ok(buffer.bytes_in_memory(moved?)),
         // The call stopped half way, so writes may be missing.
-        Err(error) => share.or_lose(Err(error).inspect_err(warn)).map(|()| 0),
+        Err(error) => share.note_loss(Err(error).inspect_err(warn)).map(|()| 0),
     }
 }
 
@@ -169,11 +174,11 @@ fn warn(Error { message, .. }: &Error) {
     }
 }
 
-fn with_hub<T>(work: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
+fn with_hub<T>(work: impl FnOnce(&mut HubConnection) -> Result<T>) -> Result<T> {
     CONNECTION.with_borrow_mut(|connection| work(connection.as_mut().ok_or(Class::IO.quietly())?))
 }
 
-fn ask(request: Request, value: &[u8]) -> Result<Vec<u8>> {
+fn ask(request: HubRequest, value: &[u8]) -> Result<Vec<u8>> {
     with_hub(|hub| hub.ask(request, value))
 }
 
@@ -182,14 +187,14 @@ pub fn has_peers() -> bool {
     PEERS.with_borrow(Option::is_some)
 }
 
-/// As [`Peers::swap`]. A failure unwinds the call.
+/// As [`Peers::swap`]. An error unwinds the call.
 pub fn swap(sent: (u32, &[u8]), received: (u32, &mut [u8])) {
     let swap = |peers: &mut Peers| with_hub(|hub| peers.swap(hub, sent, received));
     let swapped = PEERS.with_borrow_mut(|peers| swap(peers.as_mut().ok_or(Class::IO.quietly())?));
     swapped.unwrap_or_else(|error| resume_unwind(Box::new(error)))
 }
 
-/// One round with the other ranks' threads. A [`Comm`] cannot fail, so a failure unwinds the call.
-pub fn exchange(request: Request, value: &[u8]) -> Vec<u8> {
+/// One round with the other ranks' threads. A [`Comm`] cannot fail, so an error unwinds the call.
+pub fn exchange(request: HubRequest, value: &[u8]) -> Vec<u8> {
     ask(request, value).unwrap_or_else(|error| resume_unwind(Box::new(error)))
 }

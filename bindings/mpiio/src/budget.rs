@@ -9,22 +9,22 @@ use std::sync::Weak;
 use parking_lot::Mutex;
 use sheaf::drafts::RunId;
 
-use crate::share::Share;
+use crate::file_state::FileState;
 
 /// Promise 6 allows a rank 4 MB, of which parcels, threads and connections take about 2.5.
 pub const BUDGET: u64 = 1 << 20;
 
-pub type State = Mutex<Share>;
+pub type LockedState = Mutex<FileState>;
 
-struct Account {
-    state: Weak<State>,
+struct BudgetAccount {
+    state: Weak<LockedState>,
     bytes: u64,
 }
 
-static ACCOUNTS: Mutex<BTreeMap<RunId, Account>> = Mutex::new(BTreeMap::new());
+static ACCOUNTS: Mutex<BTreeMap<RunId, BudgetAccount>> = Mutex::new(BTreeMap::new());
 
-pub fn open(draft: RunId, state: Weak<State>) {
-    ACCOUNTS.lock().insert(draft, Account { state, bytes: 0 });
+pub fn open(draft: RunId, state: Weak<LockedState>) {
+    ACCOUNTS.lock().insert(draft, BudgetAccount { state, bytes: 0 });
 }
 
 /// Says whether that was the process's last draft.
@@ -68,7 +68,7 @@ pub fn reserve(draft: RunId, bytes: u64) -> bool {
     }
 }
 
-fn empty(state: &State) {
+fn empty(state: &LockedState) {
     if let Some(mut share) = state.try_lock() {
         share.empty();
     }

@@ -1,6 +1,6 @@
 //! The bytes of a file that is open, and not yet committed.
 //!
-//! A process has one [`Contents`] for each such file, which all its handles on the file share.
+//! A process has one [`FileContents`] for each such file, which all its handles on the file share.
 
 use std::fmt;
 use std::path::Path;
@@ -14,19 +14,19 @@ use crate::draft;
 use crate::error::{Class, Result};
 use crate::file::Mode;
 use crate::mpi::Comm;
-use crate::paths::{self, Location, PathFile};
-use crate::view::Access;
+use crate::paths::{self, FileLocation, PathFile};
+use crate::view::ViewAccess;
 
 /// What a program has asked to open.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Name {
+pub enum FileAddress {
     /// A file that has the prefix `sheaf:`.
     Stored(FileName),
     /// A file under `SHEAF_PATHS`.
-    Path(Location),
+    Path(FileLocation),
 }
 
-impl Name {
+impl FileAddress {
     /// What all ranks must agree on. They may reach one ordinary file by different paths.
     pub fn stored(&self) -> Option<&FileName> {
         match self {
@@ -36,7 +36,7 @@ impl Name {
     }
 }
 
-impl fmt::Display for Name {
+impl fmt::Display for FileAddress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Stored(name) => name.fmt(formatter),
@@ -46,7 +46,7 @@ impl fmt::Display for Name {
 }
 
 /// The runs of one access. Those of a write do not overlap each other.
-pub trait Runs: Sync {
+pub trait AccessRuns: Sync {
     /// Each run with its position in memory, in the order of the view.
     fn spans(&self) -> Box<dyn Iterator<Item = MemorySpan> + Send + '_>;
 
@@ -56,13 +56,13 @@ pub trait Runs: Sync {
     }
 }
 
-impl Runs for MemorySpan {
+impl AccessRuns for MemorySpan {
     fn spans(&self) -> Box<dyn Iterator<Item = MemorySpan> + Send + '_> {
         Box::new(std::iter::once(*self))
     }
 }
 
-impl Runs for Access {
+impl AccessRuns for ViewAccess {
     fn spans(&self) -> Box<dyn Iterator<Item = MemorySpan> + Send + '_> {
         Box::new(self.spans())
     }
@@ -76,7 +76,7 @@ impl Runs for Access {
 /// `comm` is either that of a handle on the file, or [`Comm::ALONE`].
 ///
 /// A process always reads what it has written itself.
-pub trait Contents: Send {
+pub trait FileContents: Send {
     /// A number above zero that is the same on all ranks of this open, and that no other open has.
     fn id(&self) -> RunId;
 
@@ -88,10 +88,12 @@ pub trait Contents: Send {
 
     /// Writes the runs of `access`, and makes the file as long as that needs. Where the runs of several ranks
     /// overlap, each byte is that of one of them.
-    fn write(&mut self, comm: Comm, access: &Access, memory: Arc<dyn RankMemory>) -> Result<()>;
+    fn write(&mut self, comm: Comm, access: &ViewAccess, memory: Arc<dyn RankMemory>)
+    -> Result<()>;
 
     /// Reads the runs of `access` up to the end of the file, and says how many bytes that was.
-    fn read(&mut self, comm: Comm, access: &Access, memory: Arc<dyn RankMemory>) -> Result<u64>;
+    fn read(&mut self, comm: Comm, access: &ViewAccess, memory: Arc<dyn RankMemory>)
+    -> Result<u64>;
 
     /// Lets other processes see what the ranks of `comm` have written, and lets those ranks see
     /// what others have published. It need not be durable. Without this call a read may be stale.
@@ -132,9 +134,9 @@ pub trait Contents: Send {
 }
 
 /// Opens a file on all the ranks of `comm`.
-pub fn open(comm: Comm, name: &Name, mode: Mode) -> Result<Box<dyn Contents>> {
+pub fn open(comm: Comm, name: &FileAddress, mode: Mode) -> Result<Box<dyn FileContents>> {
     Ok(match name {
-        Name::Stored(name) => {
+        FileAddress::Stored(name) => {
             comm.lead(|| check_no_local_namesake(name, mode))?;
             let location = paths::flat_location(comm, name, mode)?;
             match location.map(|location| PathFile::open(comm, &location, mode)) {
@@ -146,7 +148,7 @@ pub fn open(comm: Comm, name: &Name, mode: Mode) -> Result<Box<dyn Contents>> {
                 _ => Box::new(draft::DraftContents::open(comm, name, mode)?),
             }
         }
-        Name::Path(location) => Box::new(PathFile::open(comm, location, mode)?),
+        FileAddress::Path(location) => Box::new(PathFile::open(comm, location, mode)?),
     })
 }
 
@@ -169,9 +171,9 @@ fn check_no_local_namesake(name: &FileName, mode: Mode) -> Result<()> {
 }
 
 /// Removes a file, with all its checkpoints.
-pub fn delete(name: &Name) -> Result<()> {
+pub fn delete(name: &FileAddress) -> Result<()> {
     match name {
-        Name::Stored(name) => draft::delete(name),
-        Name::Path(location) => paths::delete(location),
+        FileAddress::Stored(name) => draft::delete(name),
+        FileAddress::Path(location) => paths::delete(location),
     }
 }

@@ -17,12 +17,12 @@ pub enum Representation {
 
 /// A datatype's bytes, and how far apart MPI puts copies of it.
 #[derive(Clone)]
-pub struct Element {
+pub struct TypeLayout {
     pub layout: Layout,
     pub extent: i64,
 }
 
-impl Element {
+impl TypeLayout {
     pub fn of(datatype: Datatype, representation: Representation) -> Result<Self> {
         match representation {
             Representation::Native => Self::native(datatype),
@@ -52,7 +52,7 @@ impl Element {
 /// A datatype as it would be on a machine whose numbers had the sizes of `external32`, and needed no
 /// alignment. MPI cannot be asked for its bounds.
 struct External {
-    element: Element,
+    element: TypeLayout,
     lower_bound: i64,
     /// Whether its bounds were set. In a struct, those override the bounds of other parts.
     is_resized: bool,
@@ -63,7 +63,7 @@ impl External {
         let description = datatype.describe();
         if description.constructor == Constructor::Predefined {
             let size = Signature::predefined(description.fields)?.external;
-            let element = Element { layout: Layout::dense(size), extent: size as i64 };
+            let element = TypeLayout { layout: Layout::dense(size), extent: size as i64 };
             return Ok(Self { element, lower_bound: 0, is_resized: false });
         }
         let parts = description.parts().iter().map(|part| Self::of(*part));
@@ -80,16 +80,16 @@ impl External {
             Constructor::DistributedArray => whole_array(2),
             _ => Self::bounds(&description, &parts)?,
         };
-        Ok(Self { element: Element { layout, extent }, lower_bound, is_resized })
+        Ok(Self { element: TypeLayout { layout, extent }, lower_bound, is_resized })
     }
 
     /// Those of the same constructor, given parts that have bytes from one bound to the other.
     fn bounds(description: &Description, parts: &[Self]) -> Result<(i64, i64, bool)> {
         let is_resized = parts.iter().any(|part| part.is_resized);
         let filled =
-            |&Self { element: Element { extent, .. }, lower_bound, is_resized: counts }| {
+            |&Self { element: TypeLayout { extent, .. }, lower_bound, is_resized: counts }| {
                 let size = if counts == is_resized { extent.max(0) as u64 } else { 0 };
-                Element { layout: Layout::dense(size).shift(lower_bound), extent }
+                TypeLayout { layout: Layout::dense(size).shift(lower_bound), extent }
             };
         let outline =
             construct(description, &parts.iter().map(filled).collect::<Vec<_>>())?.outline();
@@ -97,7 +97,7 @@ impl External {
     }
 }
 
-fn construct(description: &Description, parts: &[Element]) -> Result<Layout> {
+fn construct(description: &Description, parts: &[TypeLayout]) -> Result<Layout> {
     use Constructor::*;
     let (constructor, numbers) = (description.constructor, description.numbers());
     let counts_elements = matches!(constructor, Vector | Indexed | IndexedBlock);
@@ -133,30 +133,30 @@ fn predefined(&Description { size, true_extent, .. }: &Description) -> Layout {
 
 /// Part of an array of `sizes`. Given a dimension and its element, `select` gives the part of it.
 fn array(
-    element: &Element,
+    element: &TypeLayout,
     sizes: &[i64],
     order: i64,
-    select: impl Fn(usize, &Element) -> Layout,
+    select: impl Fn(usize, &TypeLayout) -> Layout,
 ) -> Layout {
     let is_c = order == mpi::shim_order_c;
     let fastest_first = (0..sizes.len()).map(|n| if is_c { sizes.len() - 1 - n } else { n });
-    let widen = |inner: Element, dimension| Element {
+    let widen = |inner: TypeLayout, dimension| TypeLayout {
         layout: select(dimension, &inner),
         extent: inner.extent * sizes[dimension],
     };
     fastest_first.fold(element.clone(), widen).layout
 }
 
-fn subarray(element: &Element, numbers: &[i64]) -> Layout {
+fn subarray(element: &TypeLayout, numbers: &[i64]) -> Layout {
     let list = |index: usize| &numbers[1 + index * numbers[0] as usize..][..numbers[0] as usize];
     let (sizes, lengths, starts) = (list(0), list(1), list(2));
     let select =
-        |dimension: usize, inner: &Element| inner.stretch(starts[dimension], lengths[dimension]);
+        |dimension: usize, inner: &TypeLayout| inner.stretch(starts[dimension], lengths[dimension]);
     array(element, sizes, numbers[numbers.len() - 1], select)
 }
 
 /// Every distribution is a cyclic one, with the right block. Ranks are always in C's order.
-fn distributed_array(element: &Element, numbers: &[i64]) -> Layout {
+fn distributed_array(element: &TypeLayout, numbers: &[i64]) -> Layout {
     let list = |index: usize| &numbers[3 + index * numbers[2] as usize..][..numbers[2] as usize];
     let (rank, sizes, kinds, blocks, grid) = (numbers[1], list(0), list(1), list(2), list(3));
     array(element, sizes, numbers[numbers.len() - 1], |dimension, inner| {
@@ -173,7 +173,7 @@ fn distributed_array(element: &Element, numbers: &[i64]) -> Layout {
 }
 
 /// Of `size` elements, a `block` in every `period` from the `first`. The last may be cut short.
-fn cyclic(element: &Element, size: i64, first: i64, block: i64, period: i64) -> Layout {
+fn cyclic(element: &TypeLayout, size: i64, first: i64, block: i64, period: i64) -> Layout {
     let whole = (size - first - block + period).max(0) / period;
     let rest = first + whole * period;
     let blocks = element.stretch(first, block).repeat(whole, period * element.extent);

@@ -11,15 +11,15 @@
 //!
 //! The last three are in [`stored`]. *Publishing* moves bytes down until others see them: to the
 //! overlay if they are few, and otherwise to the draft. Small collective writes are not published
-//! when they are made, and [`order`] sees to it that the later of two writes still wins.
+//! when they are made, and [`order`] makes sure that the later of two writes still wins.
 
-mod ahead;
 mod buffer;
 mod exchanged;
 mod history;
 mod order;
 mod overlay;
 mod pending;
+mod read_ahead;
 mod stored;
 mod team;
 
@@ -29,17 +29,17 @@ use sheaf::RankMemory;
 use sheaf::drafts::{ByteRange, Draft, FIRST_REVISION, FileName, MAX_DEPTH, OpenFlags, RunId};
 use sheaf::drafts::{decode, encode};
 
-use self::ahead::Ahead;
-use self::buffer::Buffer;
-use self::order::Order;
-use self::stored::{Goal, Stored};
+use self::buffer::WriteBuffer;
+use self::order::WriteOrder;
+use self::read_ahead::ReadAhead;
+use self::stored::{PublishGoal, StoredBytes};
 pub use self::team::leave_idle_jobs;
-use crate::contents::{Contents, Runs};
+use crate::contents::{AccessRuns, FileContents};
 use crate::error::{Class, Error, Result};
 use crate::file::Mode;
 use crate::mpi::Comm;
 use crate::session;
-use crate::view::Access;
+use crate::view::ViewAccess;
 
 /// A collective call in which some rank moves this much is a save or a load, by the aggregators.
 const BULK: u64 = 16 << 20;
@@ -54,24 +54,24 @@ pub struct DraftContents {
     mode: Mode,
     /// On rank zero of the open.
     owned: Option<Draft>,
-    stored: Stored,
-    buffer: Buffer,
-    order: Order,
-    ahead: Ahead,
+    stored: StoredBytes,
+    buffer: WriteBuffer,
+    order: WriteOrder,
+    ahead: ReadAhead,
     /// Whether this process has made or changed the file.
     has_changed: bool,
-    /// Whether the first handle has been closed. Others may outlast it, and are of no more use.
+    /// Whether the first handle has been closed. Other handles may still exist, and calls on them fail.
     has_ended: bool,
 }
 
 /// Whether `runs` are too many and too short for a rank to store or fetch by itself.
-fn is_fine_grained(runs: &dyn Runs) -> bool {
+fn is_fine_grained(runs: &dyn AccessRuns) -> bool {
     let most = MANY_RUNS.max(runs.length() / SHORT_RUN);
     runs.length() > most && runs.spans().nth(most as usize).is_some()
 }
 
 /// From the first byte of `runs` to the last.
-fn hull_of(runs: &dyn Runs) -> ByteRange {
+fn hull_of(runs: &dyn AccessRuns) -> ByteRange {
     let ranges = runs.spans().map(|(piece, _)| ByteRange::at(piece.offset, piece.length));
     ranges.reduce(ByteRange::cover).unwrap_or_default()
 }
@@ -83,15 +83,16 @@ impl DraftContents {
             let Mode { create, exclusive, truncate, writes, .. } = mode;
             let (store, job) = (session.store(), session.job_draft(name, writes));
             let begun = store.draft_in(job, name, OpenFlags { create, exclusive, truncate });
-            let (draft, ticket) = session.wait(begun).map_err(|failure| match failure.into() {
+            let (draft, ticket) = session.wait(begun).map_err(|error| match error.into() {
                 Error { class: Class::FILE_IN_USE, .. } => Class::FILE_EXISTS.quietly(),
                 error => error,
             })?;
             owned = Some(draft);
             Ok(encode(&ticket))
         })?;
-        let stored = Stored::new(session, comm, decode(&ticket).expect("rank zero encoded it"));
-        let (revision, buffer) = (stored.revision(), Buffer::new(stored.id()));
+        let stored =
+            StoredBytes::new(session, comm, decode(&ticket).expect("rank zero encoded it"));
+        let (revision, buffer) = (stored.revision(), WriteBuffer::new(stored.id()));
         let has_changed = revision.checkpoint.number == FIRST_REVISION && !revision.is_committed;
         let (name, (order, ahead)) = (name.clone(), Default::default());
         let has_ended = false;
@@ -113,7 +114,7 @@ impl DraftContents {
     }
 
     /// Takes a write that only this rank need see for now.
-    fn write_alone(&mut self, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<()> {
+    fn write_alone(&mut self, runs: &dyn AccessRuns, memory: Arc<dyn RankMemory>) -> Result<()> {
         if is_fine_grained(runs) && !self.stored.is_late() {
             self.buffer.flush(&mut self.stored)?;
             self.stored.add_alone(false)?;
@@ -122,7 +123,11 @@ impl DraftContents {
         self.buffer.write(&mut self.stored, runs, &*memory)
     }
 
-    fn write_independent(&mut self, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<()> {
+    fn write_independent(
+        &mut self,
+        runs: &dyn AccessRuns,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<()> {
         if !self.stored.has_one_rank() && self.order.note_independent(hull_of(runs)) {
             self.buffer.flush(&mut self.stored)?;
             self.stored.become_late();
@@ -133,33 +138,33 @@ impl DraftContents {
     fn write_collective(
         &mut self,
         comm: Comm,
-        runs: &Access,
+        runs: &ViewAccess,
         memory: Arc<dyn RankMemory>,
     ) -> Result<()> {
         let is_large = runs.length() >= BULK || is_fine_grained(runs);
-        // No rank can have more than this without being large.
+        // One sum gives both answers, since the costs of small parts cannot add up to this much.
         let total = comm.sum(if is_large { BULK << 20 } else { overlay::cost_of(runs) });
         let fits_overlay = total <= overlay::MOST_AT_ONCE;
         if total >= BULK << 20 && exchanged::is_suitable(comm, runs) {
-            self.publish_all(comm, Goal::Visible)?;
+            self.publish_all(comm, PublishGoal::Visible)?;
             comm.agree(self.exchange(comm, runs, &*memory, true))?;
-            return self.publish_all(comm, Goal::Visible);
+            return self.publish_all(comm, PublishGoal::Visible);
         }
         if total >= BULK << 20 || !(fits_overlay || Self::may_interleave(comm)) {
-            self.publish_all(comm, Goal::Stored)?;
+            self.publish_all(comm, PublishGoal::Stored)?;
             return self.stored.save(comm, runs, memory);
         }
         let may_wait = !fits_overlay || self.order.has_deferred() || self.stored.has_overflowed();
         // Ranks that publish by themselves at a barrier do so in any order, and may then read.
         if !(may_wait && Self::may_interleave(comm) && self.mode.has_collective_barriers) {
-            self.publish_all(comm, Goal::Visible)?;
+            self.publish_all(comm, PublishGoal::Visible)?;
             comm.agree(self.write_alone(runs, memory))?;
-            return self.publish_all(comm, Goal::Visible);
+            return self.publish_all(comm, PublishGoal::Visible);
         }
-        let hulls = comm.gather(Order::claim(hull_of(runs)));
+        let hulls = comm.gather(WriteOrder::claim(hull_of(runs)));
         let must_follow = self.stored.is_late() || self.order.is_overwritten(comm.rank, &hulls);
         if comm.max(must_follow.into()) > 0 {
-            self.publish_all(comm, Goal::Visible)?;
+            self.publish_all(comm, PublishGoal::Visible)?;
         }
         self.order.note_deferred(comm.rank, &hulls);
         self.stored.keep_history();
@@ -167,7 +172,7 @@ impl DraftContents {
     }
 
     /// Publishes what all the ranks of the open have written.
-    fn publish_all(&mut self, comm: Comm, goal: Goal) -> Result<()> {
+    fn publish_all(&mut self, comm: Comm, goal: PublishGoal) -> Result<()> {
         let order = std::mem::take(&mut self.order);
         // The buffer lies above the rank's own segments, and the overlay below them.
         let flushed = match self.stored.has_segments() {
@@ -183,7 +188,7 @@ impl DraftContents {
                 comm.agree(self.buffer.flush(&mut self.stored))?;
                 status.has_segments = true;
             } else {
-                self.stored.add_all(comm, status, &order, Goal::Stored)?;
+                self.stored.add_all(comm, status, &order, PublishGoal::Stored)?;
                 let pending = Arc::new(self.buffer.take());
                 self.stored.save(comm, &*pending, pending.clone())?;
                 return self.publish_all(comm, goal);
@@ -193,7 +198,7 @@ impl DraftContents {
     }
 
     /// Publishes for any `comm`. Unless that has all the ranks of the open, each does so by itself.
-    fn publish_to(&mut self, comm: Comm, goal: Goal) -> Result<()> {
+    fn publish_to(&mut self, comm: Comm, goal: PublishGoal) -> Result<()> {
         if self.has_ended {
             return Ok(());
         }
@@ -202,8 +207,8 @@ impl DraftContents {
         }
         let mut alone = || {
             self.buffer.flush(&mut self.stored)?;
-            if goal != Goal::Visible || self.stored.has_segments() {
-                self.stored.add_alone(goal == Goal::Synced)?;
+            if goal != PublishGoal::Visible || self.stored.has_segments() {
+                self.stored.add_alone(goal == PublishGoal::Synced)?;
             }
             self.order.note_published(self.stored.revision().checkpoint.number.0);
             if self.order.has_deferred() {
@@ -217,11 +222,11 @@ impl DraftContents {
     }
 
     /// Whether a read is better made by the aggregators.
-    fn needs_load(&mut self, comm: Comm, runs: &dyn Runs) -> Result<bool> {
+    fn needs_load(&mut self, comm: Comm, runs: &dyn AccessRuns) -> Result<bool> {
         let is_scattered = || hull_of(runs).len() >= runs.length() + WASTED_BYTES;
         let is_shared_work = || match Self::may_interleave(comm) {
             true => runs.length() >= BULK || is_scattered(),
-            false => runs.length() > ahead::BLOCK || is_scattered(),
+            false => runs.length() > read_ahead::BLOCK || is_scattered(),
         };
         let is_direct = self.stored.can_read_directly()?;
         Ok(!is_direct || is_fine_grained(runs) || (comm.size > 1 && is_shared_work()))
@@ -230,7 +235,7 @@ impl DraftContents {
     fn read_stored(
         &mut self,
         comm: Comm,
-        runs: &Access,
+        runs: &ViewAccess,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let ready = self.stored.prepare_read(runs).and_then(|()| self.needs_load(comm, runs));
@@ -254,7 +259,7 @@ impl DraftContents {
         session.release_memory();
         let Some(mut draft) = self.owned.take() else { return comm.agree(Ok(())) };
         let ended = if has_changed { end(&mut draft) } else { Ok(()) };
-        // The job's next open must not find a writer here, whose draft it might have to pass by.
+        // Leave at once. Otherwise the job's next open might find this draft still in use and outdated.
         if self.mode.writes && !has_changed {
             session.wait(draft.leave(false));
         }
@@ -266,7 +271,7 @@ impl DraftContents {
     }
 }
 
-impl Contents for DraftContents {
+impl FileContents for DraftContents {
     fn id(&self) -> RunId {
         self.stored.id()
     }
@@ -278,11 +283,11 @@ impl Contents for DraftContents {
     fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
         self.unless_ended()?;
         self.has_changed = true;
-        self.publish_to(comm, Goal::Visible)?;
+        self.publish_to(comm, PublishGoal::Visible)?;
         self.stored.resize(comm, size, only_grows)
     }
 
-    fn write(&mut self, comm: Comm, runs: &Access, memory: Arc<dyn RankMemory>) -> Result<()> {
+    fn write(&mut self, comm: Comm, runs: &ViewAccess, memory: Arc<dyn RankMemory>) -> Result<()> {
         self.unless_ended()?;
         self.has_changed |= runs.length() > 0;
         if comm.size == 1 {
@@ -291,15 +296,15 @@ impl Contents for DraftContents {
         if self.stored.is_whole(comm) {
             return self.write_collective(comm, runs, memory);
         }
-        self.publish_to(comm, Goal::Visible)?;
+        self.publish_to(comm, PublishGoal::Visible)?;
         comm.agree(self.write_independent(runs, memory))?;
-        self.publish_to(comm, Goal::Visible)
+        self.publish_to(comm, PublishGoal::Visible)
     }
 
-    fn read(&mut self, comm: Comm, runs: &Access, memory: Arc<dyn RankMemory>) -> Result<u64> {
+    fn read(&mut self, comm: Comm, runs: &ViewAccess, memory: Arc<dyn RankMemory>) -> Result<u64> {
         self.unless_ended()?;
         if comm.size > 1 && self.mode.writes {
-            self.publish_to(comm, Goal::Visible)?;
+            self.publish_to(comm, PublishGoal::Visible)?;
         }
         let stored = self.read_stored(comm, runs, memory.clone())?;
         let above = [self.stored.overlay(), self.buffer.pending()];
@@ -308,19 +313,19 @@ impl Contents for DraftContents {
     }
 
     fn publish(&mut self, comm: Comm) -> Result<()> {
-        if self.mode.writes { self.publish_to(comm, Goal::Visible) } else { Ok(()) }
+        if self.mode.writes { self.publish_to(comm, PublishGoal::Visible) } else { Ok(()) }
     }
 
     fn sync(&mut self, comm: Comm) -> Result<()> {
         if self.mode.writes {
-            return self.publish_to(comm, Goal::Synced);
+            return self.publish_to(comm, PublishGoal::Synced);
         }
-        self.ahead = Ahead::default();
+        self.ahead = ReadAhead::default();
         self.stored.follow(comm, &self.name)
     }
 
     fn sync_for_close(&mut self, comm: Comm) -> Result<()> {
-        if self.mode.writes { self.publish_to(comm, Goal::Stored) } else { Ok(()) }
+        if self.mode.writes { self.publish_to(comm, PublishGoal::Stored) } else { Ok(()) }
     }
 
     fn commit(&mut self, comm: Comm, declared: u64) -> Result<()> {
@@ -347,7 +352,7 @@ impl Contents for DraftContents {
     }
 
     fn shrink(&mut self) -> Result<()> {
-        self.ahead = Ahead::default();
+        self.ahead = ReadAhead::default();
         self.buffer.flush(&mut self.stored)
     }
 }

@@ -12,16 +12,16 @@ use std::ops::Range;
 use sheaf::RankMemory;
 
 pub use self::window::WINDOW;
-use self::window::{Strided, Window};
-use crate::mapped::Mapped;
+use self::window::{ExchangeWindow, Strided};
+use crate::mapped::MappedBuffer;
 use crate::mpi::Comm;
-use crate::view::Access;
+use crate::view::ViewAccess;
 
 /// Stands for the next offset of a domain in which nothing is left.
 const NONE: i64 = i64::MAX;
 
 /// The file that an exchange reads or writes.
-pub trait Target {
+pub trait ExchangeFile {
     type Error;
 
     /// Fills `into` as far as the file goes, and says how far that was.
@@ -40,32 +40,32 @@ pub trait Target {
     }
 }
 
-pub struct Exchange<'a, T: Target> {
+pub struct Exchange<'a, T: ExchangeFile> {
     comm: Comm,
     file: &'a mut T,
-    access: &'a Access,
+    access: &'a ViewAccess,
     memory: &'a dyn RankMemory,
     writes: bool,
     /// For each domain, the positions of the access that are still to be moved.
     rest: Vec<Range<u64>>,
-    window: Window,
+    window: ExchangeWindow,
     /// The lists of runs, and the bytes, of this rank and of the one that it is meeting.
     lists: [Vec<Strided>; 2],
-    packed: [Mapped; 2],
-    /// The first failure. A rank that has failed goes on, since the others wait for it.
+    packed: [MappedBuffer; 2],
+    /// The first error. A rank that has failed goes on, since the others wait for it.
     outcome: Result<(), T::Error>,
 }
 
-impl<'a, T: Target> Exchange<'a, T> {
+impl<'a, T: ExchangeFile> Exchange<'a, T> {
     /// Moves the first `length` bytes of each rank's access. Domains end at multiples of `stripe`.
     pub fn run(
         (comm, stripe): (Comm, u64),
         file: &'a mut T,
-        (access, length): (&'a Access, u64),
+        (access, length): (&'a ViewAccess, u64),
         memory: &'a dyn RankMemory,
         writes: bool,
     ) -> Result<(), T::Error> {
-        let (rest, window) = (domains(comm, stripe, access, length), Window::new());
+        let (rest, window) = (domains(comm, stripe, access, length), ExchangeWindow::new());
         let (lists, packed, outcome) = (<_>::default(), <_>::default(), Ok(()));
         let mut exchange =
             Self { comm, file, access, memory, writes, rest, window, lists, packed, outcome };
@@ -181,7 +181,7 @@ impl<'a, T: Target> Exchange<'a, T> {
 }
 
 /// The positions of the first `length` bytes of `access` that are in each rank's domain.
-fn domains(comm: Comm, stripe: u64, access: &Access, length: u64) -> Vec<Range<u64>> {
+fn domains(comm: Comm, stripe: u64, access: &ViewAccess, length: u64) -> Vec<Range<u64>> {
     let offset = |position| access.run_at(position).0 as i64;
     let mut hull = if length == 0 { [NONE, 0] } else { [offset(0), -offset(length - 1)] };
     comm.least(&mut hull);

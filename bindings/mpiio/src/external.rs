@@ -22,11 +22,11 @@ pub struct Signature {
     /// How many bytes they have in memory, and in the file.
     native: u64,
     pub external: u64,
-    shape: Shape,
+    shape: SignatureShape,
 }
 
 #[derive(Clone)]
-enum Shape {
+enum SignatureShape {
     Run(Number),
     Repeat(Arc<Signature>),
     /// Parts that are not empty, each with the native and external sizes of those before it.
@@ -34,7 +34,7 @@ enum Shape {
 }
 
 /// A byte of the file's data, as part of a number.
-struct Position {
+struct NumberPosition {
     number: Number,
     /// Where that number starts among the bytes in memory.
     native: u64,
@@ -68,7 +68,7 @@ impl Signature {
         let one = |number: Number| Self {
             native: number.native.into(),
             external: number.external.into(),
-            shape: Shape::Run(number),
+            shape: SignatureShape::Run(number),
         };
         Ok(match first == second {
             true => one(first).times(2),
@@ -85,39 +85,39 @@ impl Signature {
         }
         match &listed[..] {
             [(.., only)] => only.clone(),
-            _ => Self { native, external, shape: Shape::Sequence(listed.into()) },
+            _ => Self { native, external, shape: SignatureShape::Sequence(listed.into()) },
         }
     }
 
     pub fn times(&self, count: u64) -> Self {
         let shape = match self.shape {
-            Shape::Sequence(_) => Shape::Repeat(self.clone().into()),
+            SignatureShape::Sequence(_) => SignatureShape::Repeat(self.clone().into()),
             _ => self.shape.clone(),
         };
         Self { native: self.native * count, external: self.external * count, shape }
     }
 
     /// The caller keeps `position` below the external size.
-    fn find(&self, position: u64) -> Position {
+    fn find(&self, position: u64) -> NumberPosition {
         let (native, external, part) = match &self.shape {
-            Shape::Run(number) => {
+            SignatureShape::Run(number) => {
                 let size = u64::from(number.external);
                 let (index, within) = (position / size, (position % size) as usize);
                 let (native, count) =
                     (index * u64::from(number.native), self.external / size - index);
-                return Position { number: *number, native, within, count };
+                return NumberPosition { number: *number, native, within, count };
             }
-            Shape::Repeat(part) => {
+            SignatureShape::Repeat(part) => {
                 let index = position / part.external;
                 (index * part.native, index * part.external, &**part)
             }
-            Shape::Sequence(parts) => {
+            SignatureShape::Sequence(parts) => {
                 let index = parts.partition_point(|(_, before, _)| *before <= position) - 1;
                 (parts[index].0, parts[index].1, &parts[index].2)
             }
         };
         let found = part.find(position - external);
-        Position { native: native + found.native, ..found }
+        NumberPosition { native: native + found.native, ..found }
     }
 }
 
@@ -161,7 +161,7 @@ impl Converted {
     }
 
     /// Stores whole numbers.
-    fn store(&self, at: &Position, external: &[u8]) {
+    fn store(&self, at: &NumberPosition, external: &[u8]) {
         let (mut native, number) = ([0; BATCH * WIDEST], at.number);
         let native =
             &mut native[..external.len() / number.external as usize * number.native as usize];
@@ -175,7 +175,7 @@ impl Converted {
     }
 
     /// Keeps part of a number until the rest has come, since a copy may end at any byte.
-    fn store_part(&self, at: &Position, part: &[u8]) {
+    fn store_part(&self, at: &NumberPosition, part: &[u8]) {
         let (mut incomplete, size) = (self.incomplete.lock(), usize::from(at.number.external));
         let (mut bytes, mut known) = incomplete.remove(&at.native).unwrap_or_default();
         bytes[at.within..][..part.len()].copy_from_slice(part);
@@ -191,7 +191,8 @@ impl RankMemory for Converted {
     fn read(&self, mut position: u64, mut into: &mut [u8]) {
         let (mut native, mut external) = ([0; BATCH * WIDEST], [0; BATCH * WIDEST]);
         while !into.is_empty() {
-            let Position { number, native: start, within, count } = self.signature.find(position);
+            let NumberPosition { number, native: start, within, count } =
+                self.signature.find(position);
             let (wide, narrow) = (usize::from(number.native), usize::from(number.external));
             let count =
                 (count.min(BATCH as u64) as usize).min((within + into.len()).div_ceil(narrow));

@@ -13,34 +13,34 @@ use sheaf::RankMemory;
 use sheaf::drafts::FileName;
 
 use crate::background::Completion;
-use crate::buffer::Given;
-use crate::contents::{self, Name};
-use crate::datatype::Element;
+use crate::contents::{self, FileAddress};
+use crate::datatype::TypeLayout;
 use crate::error::{Class, Result};
-use crate::file::{File, Mode, Transfer};
-use crate::handle::{self, Start, Whence};
+use crate::file::{Mode, OpenFile, Transfer};
+use crate::handle::{self, StartAt, Whence};
 use crate::mpi::{Comm, Datatype, note_reason};
-use crate::paths::{self, Location};
-use crate::view::Wanted;
+use crate::paths::{self, FileLocation};
+use crate::user_buffer::BufferArguments;
+use crate::view::ViewArguments;
 
 type Handle = Mutex<handle::Handle>;
 
 /// A read or a write, as the application asked for it.
 #[repr(C)]
-struct Call<'a> {
+struct TransferArguments<'a> {
     transfer: Transfer,
     /// Without one, it starts at a file pointer.
     offset: Option<&'a i64>,
     is_shared: bool,
-    buffer: Given,
+    buffer: BufferArguments,
 }
 
-impl Call<'_> {
-    fn start(&self) -> Start {
+impl TransferArguments<'_> {
+    fn start(&self) -> StartAt {
         match self.offset {
-            Some(offset) => Start::At(*offset),
-            None if self.is_shared => Start::Shared,
-            None => Start::Individual,
+            Some(offset) => StartAt::At(*offset),
+            None if self.is_shared => StartAt::Shared,
+            None => StartAt::Individual,
         }
     }
 }
@@ -55,30 +55,30 @@ fn guarded(body: impl FnOnce() -> Result<()>) -> c_int {
 
 /// # Safety
 /// `path` must be a terminated string.
-unsafe fn file_name(path: *const c_char) -> Result<Name> {
+unsafe fn file_name(path: *const c_char) -> Result<FileAddress> {
     // SAFETY: the caller sees to it.
     let path = unsafe { CStr::from_ptr(path) }.to_bytes();
     let Some(name) = path.strip_prefix(b"sheaf:") else {
         let moved = || Class::BAD_FILE.because("a path has just stopped being one of SHEAF_PATHS");
-        return Location::of(path).map(Name::Path).ok_or_else(moved);
+        return FileLocation::of(path).map(FileAddress::Path).ok_or_else(moved);
     };
     let text =
         str::from_utf8(name).map_err(|_| Class::BAD_FILE.because("a file name is not UTF-8"))?;
     FileName::new(text)
-        .map(Name::Stored)
-        .map_err(|failure| Class::BAD_FILE.because(failure.message))
+        .map(FileAddress::Stored)
+        .map_err(|error| Class::BAD_FILE.because(error.message))
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn core_is_in_paths(path: *const c_char) -> bool {
     // SAFETY: the shim passes a terminated string.
-    matches!(unsafe { file_name(path) }, Ok(Name::Path(_)))
+    matches!(unsafe { file_name(path) }, Ok(FileAddress::Path(_)))
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn core_is_being_written(path: *const c_char) -> bool {
     // SAFETY: the shim passes a terminated string.
-    matches!(unsafe { file_name(path) }, Ok(Name::Path(it)) if paths::is_being_written(&it))
+    matches!(unsafe { file_name(path) }, Ok(FileAddress::Path(it)) if paths::is_being_written(&it))
 }
 
 #[unsafe(no_mangle)]
@@ -90,7 +90,7 @@ unsafe extern "C" fn core_open(
 ) -> c_int {
     guarded(|| {
         // SAFETY: MPI requires a terminated string.
-        let file = File::open(comm, unsafe { file_name(name) }, mode)?;
+        let file = OpenFile::open(comm, unsafe { file_name(name) }, mode)?;
         *place = Some(Box::new(handle::Handle::new(file)?.into()));
         Ok(())
     })
@@ -98,12 +98,12 @@ unsafe extern "C" fn core_open(
 
 #[unsafe(no_mangle)]
 extern "C" fn core_close(file: Box<Handle>) -> c_int {
-    guarded(|| file.into_inner().end(File::close))
+    guarded(|| file.into_inner().end(OpenFile::close))
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn core_finalize(file: Box<Handle>) -> c_int {
-    guarded(|| file.into_inner().end(File::finalize))
+    guarded(|| file.into_inner().end(OpenFile::finalize))
 }
 
 #[unsafe(no_mangle)]
@@ -123,14 +123,18 @@ unsafe extern "C" fn core_delete(name: *const c_char) -> c_int {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn core_transfer(file: &Handle, call: &Call, moved: &mut u64) -> c_int {
+unsafe extern "C" fn core_transfer(
+    file: &Handle,
+    call: &TransferArguments,
+    moved: &mut u64,
+) -> c_int {
     guarded(|| file.lock().transfer(call.transfer, call.start(), call.buffer).map(|n| *moved = n))
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn core_start(
     file: &Handle,
-    call: &Call,
+    call: &TransferArguments,
     place: &mut Option<Box<Completion>>,
 ) -> c_int {
     guarded(|| {
@@ -151,14 +155,18 @@ extern "C" fn core_result(completion: Box<Completion>, moved: &mut u64) -> c_int
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn core_set_view(file: &Handle, wanted: &Wanted, displacement: &mut i64) -> c_int {
+extern "C" fn core_set_view(
+    file: &Handle,
+    wanted: &ViewArguments,
+    displacement: &mut i64,
+) -> c_int {
     guarded(|| file.lock().set_view(wanted).map(|found| *displacement = found))
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn core_type_extent(file: &Handle, datatype: Datatype, extent: &mut i64) -> c_int {
     let representation = file.lock().view.representation;
-    guarded(|| Element::of(datatype, representation).map(|element| *extent = element.extent))
+    guarded(|| TypeLayout::of(datatype, representation).map(|element| *extent = element.extent))
 }
 
 #[unsafe(no_mangle)]
@@ -213,10 +221,10 @@ extern "C" fn core_sync(file: &Handle) -> c_int {
 
 /// Waits for no other thread, since that may be in a collective call that waits for the barrier.
 #[unsafe(no_mangle)]
-extern "C" fn core_settle(file: &Handle, together: bool) -> c_int {
+extern "C" fn core_before_barrier(file: &Handle, together: bool) -> c_int {
     guarded(|| {
         if let Some(mut handle) = file.try_lock() {
-            handle.file.settle(together);
+            handle.file.publish_before_barrier(together);
         }
         Ok(())
     })
@@ -228,7 +236,7 @@ extern "C" fn core_capacity(file: &Handle, wanted: Option<&u64>) -> u64 {
 }
 
 /// The application's memory, in which positions are addresses. Only a
-/// [`Buffer`](crate::buffer::Buffer) makes one. It is used only until the call that was given that
+/// [`UserBuffer`](crate::user_buffer::Buffer) makes one. It is used only until the call that was given that
 /// buffer has ended, at the addresses that the call's arguments describe.
 pub struct Addresses;
 

@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use sheaf::RankMemory;
 use sheaf::drafts::{MAX_FILE_SIZE, RunId};
 
-use crate::budget::{self, State};
-use crate::contents::{self, Contents, Name};
+use crate::budget::{self, LockedState};
+use crate::contents::{self, FileAddress, FileContents};
 use crate::draft::leave_idle_jobs;
 use crate::error::{Class, Error, Result};
+use crate::file_state::FileState;
 use crate::mpi::Comm;
-use crate::share::Share;
-use crate::view::Access;
+use crate::view::ViewAccess;
 
 /// The drafts that this process is writing, the oldest first.
 static WRITING: Mutex<Vec<Arc<Common>>> = Mutex::new(Vec::new());
@@ -48,9 +48,9 @@ pub struct Transfer {
 
 /// What a process's handles on one draft have in common.
 struct Common {
-    name: Name,
+    name: FileAddress,
     draft: RunId,
-    state: Arc<State>,
+    state: Arc<LockedState>,
     handles: Mutex<Handles>,
 }
 
@@ -65,7 +65,7 @@ struct Handles {
     ranks: u32,
 }
 
-pub struct File {
+pub struct OpenFile {
     mode: Mode,
     comm: Comm,
     common: Arc<Common>,
@@ -73,8 +73,8 @@ pub struct File {
     number: u64,
 }
 
-impl File {
-    pub fn open(comm: Comm, name: Result<Name>, mode: Mode) -> Result<Self> {
+impl OpenFile {
+    pub fn open(comm: Comm, name: Result<FileAddress>, mode: Mode) -> Result<Self> {
         let valid = Class::MODE.unless(mode.is_valid, "the mode is contradictory");
         let name = comm.agree(valid.and(name))?;
         let is_same = comm.all_have(xxhash_rust::xxh3::xxh3_64(
@@ -91,7 +91,7 @@ impl File {
         };
         let mut file = Self { mode, comm, number: common.add_handle(comm), common };
         if !is_first {
-            file.with(true, Share::publish)?;
+            file.with(true, FileState::publish)?;
         }
         if mode.truncate && !is_first {
             file.resize(0, false)?;
@@ -102,7 +102,8 @@ impl File {
     /// Commits what was written, unless any rank has lost a write.
     pub fn close(mut self) -> Result<()> {
         let (is_kept, is_first) = (!self.mode.delete_on_close, self.is_first());
-        let synced = self.with(true, if is_first { Share::sync_for_close } else { Share::sync });
+        let synced =
+            self.with(true, if is_first { FileState::sync_for_close } else { FileState::sync });
         self.withdraw();
         let mut ended = self.with(true, |share, comm| {
             share.is_unsynced = false;
@@ -142,7 +143,7 @@ impl File {
         let mode = Mode { create: false, exclusive: false, truncate: false, ..self.mode };
         if let (Some(next), Ok(contents)) = (successor, contents::open(comm, &common.name, mode)) {
             budget::open(contents.id(), Arc::downgrade(&common.state));
-            let old = std::mem::replace(&mut *common.state.lock(), Share::new(contents, mode));
+            let old = std::mem::replace(&mut *common.state.lock(), FileState::new(contents, mode));
             budget::close(old.contents.id());
             let mut handles = common.handles.lock();
             handles.first = next;
@@ -165,7 +166,7 @@ impl File {
         if !self.mode.delete_on_close {
             self.with(false, |share, _| {
                 let synced = Class::IO.unless(!share.is_unsynced, "some writes were not synced");
-                share.or_lose(synced).ok()
+                share.note_loss(synced).ok()
             });
         }
         self.close().map_err(|Error { class, message }| Error {
@@ -204,25 +205,25 @@ impl File {
     }
 
     /// What another thread needs in order to read and write.
-    pub fn state(&self) -> Arc<State> {
+    pub fn state(&self) -> Arc<LockedState> {
         self.common.state.clone()
     }
 
     /// Lets other processes see this one's writes, and this one see those that they have published.
     pub fn publish(&mut self, together: bool) -> Result<()> {
-        self.with(together, Share::publish)
+        self.with(together, FileState::publish)
     }
 
     /// Saves what is pending on all ranks. Fails if any of them has ever lost a write.
     pub fn sync(&mut self) -> Result<()> {
-        self.with(true, Share::sync)
+        self.with(true, FileState::sync)
     }
 
-    /// Saves what is pending, ahead of a barrier. A failure is kept for the next call on the file.
-    /// If another thread is at work on the draft, that saves what came before it.
-    pub fn settle(&mut self, together: bool) {
+    /// Publishes pending writes. An error is kept for the next call on the file. Without the other
+    /// ranks it does not wait for another thread that is using the file, which could deadlock.
+    pub fn publish_before_barrier(&mut self, together: bool) {
         if together || !self.common.state.is_locked() {
-            self.with(together, Share::publish).ok();
+            self.with(together, FileState::publish).ok();
         }
     }
 
@@ -248,7 +249,7 @@ impl File {
     pub fn transfer(
         &mut self,
         Transfer { writes, together }: Transfer,
-        access: Result<Access>,
+        access: Result<ViewAccess>,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         self.with(together, |share, comm| share.transfer(comm, writes, access, memory))
@@ -261,12 +262,12 @@ impl File {
         }
     }
 
-    fn with<T>(&mut self, together: bool, work: impl FnOnce(&mut Share, Comm) -> T) -> T {
+    fn with<T>(&mut self, together: bool, work: impl FnOnce(&mut FileState, Comm) -> T) -> T {
         work(&mut self.common.state.lock(), self.comm_for(together))
     }
 }
 
-impl Drop for File {
+impl Drop for OpenFile {
     fn drop(&mut self) {
         self.withdraw();
         self.common.handles.lock().successors.retain(|number| *number != self.number);
@@ -275,11 +276,11 @@ impl Drop for File {
 }
 
 impl Common {
-    fn new(contents: Box<dyn Contents>, name: Name, mode: Mode) -> Arc<Self> {
+    fn new(contents: Box<dyn FileContents>, name: FileAddress, mode: Mode) -> Arc<Self> {
         // The opens of an ordinary file find each other through the file system.
         let may_be_shared = mode.writes && !contents.is_ordinary();
         let draft = contents.id();
-        let state = Arc::new(Mutex::new(Share::new(contents, mode)));
+        let state = Arc::new(Mutex::new(FileState::new(contents, mode)));
         budget::open(draft, Arc::downgrade(&state));
         let common = Arc::new(Self { name, draft, state, handles: Mutex::default() });
         WRITING.lock().extend(may_be_shared.then(|| common.clone()));
@@ -309,7 +310,7 @@ impl Drop for Common {
 }
 
 /// The draft of `name` that every rank is writing, if there is one and `mode` writes too.
-fn already_writing(comm: Comm, name: &Name, mode: Mode) -> Option<Arc<Common>> {
+fn already_writing(comm: Comm, name: &FileAddress, mode: Mode) -> Option<Arc<Common>> {
     let mine = WRITING.lock().iter().rfind(|common| mode.writes && common.name == *name).cloned();
     let is_common = comm.all_have(mine.as_ref().map_or(0, |common| common.draft.0));
     mine.filter(|_| is_common)

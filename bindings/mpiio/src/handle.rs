@@ -1,16 +1,16 @@
 //! What MPI keeps with a file's handle: the view, the two file pointers, and atomic mode.
 
-use crate::background::{Call, Completion, Worker};
-use crate::buffer::{Buffer, Given};
+use crate::background::{Completion, NonblockingCall, Worker};
 use crate::error::{Class, Result};
-use crate::file::{File, Transfer};
+use crate::file::{OpenFile, Transfer};
 use crate::hub::Hub;
 use crate::layout::Layout;
-use crate::view::{Access, View, Wanted};
+use crate::user_buffer::{BufferArguments, UserBuffer};
+use crate::view::{FileView, ViewAccess, ViewArguments};
 
 /// Where a transfer starts. At the shared pointer, a collective one is in the order of the ranks.
 #[derive(Clone, Copy)]
-pub enum Start {
+pub enum StartAt {
     At(i64),
     Individual,
     Shared,
@@ -34,8 +34,8 @@ pub struct Handle {
     has_started: bool,
     /// How many have started in all.
     started: u64,
-    pub file: File,
-    pub view: View,
+    pub file: OpenFile,
+    pub view: FileView,
     /// Whether this rank has written through that view in an independent call.
     has_written_alone: bool,
     /// Whether there has been a collective write, which other ranks may not have published.
@@ -50,12 +50,12 @@ pub struct Handle {
 }
 
 /// Whether moving its bytes alone costs a rank less than a collective call would.
-fn is_small_run(access: &Access) -> bool {
+fn is_small_run(access: &ViewAccess) -> bool {
     access.length <= 1 << 16 && access.run_at(0).1 >= access.length
 }
 
 impl Handle {
-    pub fn new(mut file: File) -> Result<Self> {
+    pub fn new(mut file: OpenFile) -> Result<Self> {
         let comm = file.comm();
         let position =
             if file.mode().append { comm.max(comm.agree(file.size())?) as i64 } else { 0 };
@@ -64,7 +64,7 @@ impl Handle {
             has_started: false,
             started: 0,
             file,
-            view: View::whole(),
+            view: FileView::whole(),
             has_written_alone: false,
             has_written_together: false,
             position,
@@ -76,7 +76,7 @@ impl Handle {
     }
 
     /// The file, for a blocking collective call. That comes after the nonblocking ones before it.
-    pub fn together(&mut self) -> &mut File {
+    pub fn together(&mut self) -> &mut OpenFile {
         if std::mem::take(&mut self.has_started) {
             // Another rank may need this one to make progress in MPI before it can start them.
             self.file.comm().max(0);
@@ -86,14 +86,14 @@ impl Handle {
     }
 
     /// Closes the file with `close`. The hub lasts until then, since other ranks may still need it.
-    pub fn end(mut self, close: fn(File) -> Result<()>) -> Result<()> {
+    pub fn end(mut self, close: fn(OpenFile) -> Result<()>) -> Result<()> {
         self.together();
         drop(self.worker);
         close(self.file)
     }
 
     /// Gives the displacement, which only a sequential file takes from the shared pointer.
-    pub fn set_view(&mut self, wanted: &Wanted) -> Result<i64> {
+    pub fn set_view(&mut self, wanted: &ViewArguments) -> Result<i64> {
         let (comm, mode) = (self.together().comm(), self.file.mode());
         let displacement = match mode.sequential {
             true => self.advance_in_order(0).and_then(|at| self.view.byte_offset(at)),
@@ -105,7 +105,7 @@ impl Handle {
                 "the displacement must be MPI_DISPLACEMENT_CURRENT for a sequential file, and for no other",
             )
             .and(displacement)
-            .and_then(|at| Ok((View::new(at as i64, wanted, mode.writes)?, at as i64)));
+            .and_then(|at| Ok((FileView::new(at as i64, wanted, mode.writes)?, at as i64)));
         let (view, displacement) = comm.agree(view)?;
         // HDF5 takes a change of view for a barrier, when it makes collective calls as independent
         // ones. Its metadata, which it writes with no view, can stay behind.
@@ -163,7 +163,12 @@ impl Handle {
     }
 
     /// Moves the bytes of a buffer, and says how many of them it did.
-    pub fn transfer(&mut self, transfer: Transfer, start: Start, given: Given) -> Result<u64> {
+    pub fn transfer(
+        &mut self,
+        transfer: Transfer,
+        start: StartAt,
+        given: BufferArguments,
+    ) -> Result<u64> {
         if transfer.together {
             self.together();
         }
@@ -171,20 +176,25 @@ impl Handle {
         self.has_written_together |= transfer.writes && transfer.together;
         let (access, buffer) = match self.prepare(transfer, start, given) {
             Ok((access, buffer)) => (Ok(access), buffer),
-            Err(error) => (Err(error), Buffer::empty()),
+            Err(error) => (Err(error), UserBuffer::empty()),
         };
         let moved = match self.needs_locks() {
             true => self.transfer_atomically(transfer, access, &buffer)?,
             false => self.file.transfer(transfer, access, buffer.memory())?,
         };
-        if let Start::Individual = start {
+        if let StartAt::Individual = start {
             self.position += self.view.units(moved);
         }
         Ok(buffer.bytes_in_memory(moved))
     }
 
     /// Starts a nonblocking collective call, and waits for no other rank to start it.
-    pub fn start(&mut self, writes: bool, start: Start, given: Given) -> Result<Completion> {
+    pub fn start(
+        &mut self,
+        writes: bool,
+        start: StartAt,
+        given: BufferArguments,
+    ) -> Result<Completion> {
         let Some(connection) = self.hub.connection_for_calls() else {
             let moved = self.transfer(Transfer { writes, together: false }, start, given)?;
             return Ok(Completion::new(Ok(moved).into()));
@@ -192,7 +202,7 @@ impl Handle {
         let number = self.started;
         (self.has_started, self.started) = (true, number + 1);
         let access = self.prepare(Transfer { writes, together: true }, start, given);
-        if let (Start::Individual, Ok((access, _))) = (start, &access) {
+        if let (StartAt::Individual, Ok((access, _))) = (start, &access) {
             self.position += self.view.units(access.length);
         }
         let state = self.file.state();
@@ -207,7 +217,7 @@ impl Handle {
                 let nothing = moved.clone().and(self.view.access(0, Layout::default()));
                 (
                     buffer.bytes_in_memory(moved.unwrap_or(0)),
-                    nothing.map(|it| (it, Buffer::empty())),
+                    nothing.map(|it| (it, UserBuffer::empty())),
                 )
             }
             access => (0, access),
@@ -220,7 +230,7 @@ impl Handle {
             none => none.insert(Worker::spawn(self.file.comm(), state, connection)?),
         };
         let (error, completion) = (access.as_ref().err().cloned(), Completion::default());
-        worker.start(Call {
+        worker.start(NonblockingCall {
             number,
             writes,
             access,
@@ -235,21 +245,21 @@ impl Handle {
     fn prepare(
         &mut self,
         transfer: Transfer,
-        start: Start,
-        given: Given,
-    ) -> Result<(Access, Buffer)> {
+        start: StartAt,
+        given: BufferArguments,
+    ) -> Result<(ViewAccess, UserBuffer)> {
         let buffer = self.file.permit(transfer.writes).and_then(|()| {
-            let buffer = Buffer::new(given, self.view.representation)?;
+            let buffer = UserBuffer::new(given, self.view.representation)?;
             Ok((self.view.whole_units(buffer.layout.size())?, buffer))
         });
         let (offset, buffer) = match start {
-            Start::At(offset) => (self.unless_sequential().map(|()| offset)?, buffer?.1),
-            Start::Individual => (self.unless_sequential().map(|()| self.position)?, buffer?.1),
-            Start::Shared if transfer.together => {
+            StartAt::At(offset) => (self.unless_sequential().map(|()| offset)?, buffer?.1),
+            StartAt::Individual => (self.unless_sequential().map(|()| self.position)?, buffer?.1),
+            StartAt::Shared if transfer.together => {
                 let (units, buffer) = self.file.comm().agree(buffer)?;
                 (self.advance_in_order(units)?, buffer)
             }
-            Start::Shared => {
+            StartAt::Shared => {
                 buffer.and_then(|(units, buffer)| Ok((self.advance(units)?, buffer)))?
             }
         };
@@ -265,8 +275,8 @@ impl Handle {
     fn transfer_atomically(
         &mut self,
         Transfer { writes, together }: Transfer,
-        access: Result<Access>,
-        buffer: &Buffer,
+        access: Result<ViewAccess>,
+        buffer: &UserBuffer,
     ) -> Result<u64> {
         let (comm, file) = (self.file.comm_for(together), &mut self.file);
         let access = comm.agree(access)?;

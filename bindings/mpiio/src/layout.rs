@@ -13,11 +13,11 @@ pub use self::runs::Strides;
 pub struct Layout {
     displacement: i64,
     size: u64,
-    shape: Shape,
+    shape: LayoutShape,
 }
 
 #[derive(Debug, Clone, Default)]
-enum Shape {
+enum LayoutShape {
     /// One run.
     #[default]
     Dense,
@@ -29,7 +29,7 @@ enum Shape {
 
 /// How the runs of a layout follow each other, from the strictest to the loosest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Order {
+pub enum RunOrder {
     Ascending,
     /// No run starts before the one ahead of it, but some start within it.
     Overlapping,
@@ -44,7 +44,7 @@ pub struct Outline {
     pub high: i64,
     /// Where the run that starts highest does.
     last: i64,
-    pub order: Order,
+    pub order: RunOrder,
 }
 
 impl Outline {
@@ -54,9 +54,9 @@ impl Outline {
 
     pub fn followed_by(self, next: Self) -> Self {
         let step = match next.low {
-            start if start < self.last => Order::Descending,
-            start if start < self.high => Order::Overlapping,
-            _ => Order::Ascending,
+            start if start < self.last => RunOrder::Descending,
+            start if start < self.high => RunOrder::Overlapping,
+            _ => RunOrder::Ascending,
         };
         Self {
             low: self.low.min(next.low),
@@ -85,12 +85,12 @@ impl Layout {
         }
         match listed.len() {
             0 | 1 => listed.pop().unwrap_or_default().1,
-            _ => Self { displacement: 0, size, shape: Shape::Sequence(listed.into()) },
+            _ => Self { displacement: 0, size, shape: LayoutShape::Sequence(listed.into()) },
         }
     }
 
     fn runs_into(&self, next: &Self) -> bool {
-        matches!((&self.shape, &next.shape), (Shape::Dense, Shape::Dense))
+        matches!((&self.shape, &next.shape), (LayoutShape::Dense, LayoutShape::Dense))
             && self.displacement + self.size as i64 == next.displacement
     }
 
@@ -99,8 +99,12 @@ impl Layout {
         match self.shape {
             _ if size == 0 => Self::default(),
             _ if count == 1 => self.clone(),
-            Shape::Dense if stride == self.size as i64 => Self { size, ..self.clone() },
-            _ => Self { displacement: 0, size, shape: Shape::Repeat(self.clone().into(), stride) },
+            LayoutShape::Dense if stride == self.size as i64 => Self { size, ..self.clone() },
+            _ => Self {
+                displacement: 0,
+                size,
+                shape: LayoutShape::Repeat(self.clone().into(), stride),
+            },
         }
     }
 
@@ -116,16 +120,16 @@ impl Layout {
     /// None if it has no bytes.
     pub fn outline(&self) -> Option<Outline> {
         let outline = match &self.shape {
-            Shape::Dense if self.size == 0 => return None,
-            Shape::Dense => {
-                Outline { low: 0, high: self.size as i64, last: 0, order: Order::Ascending }
+            LayoutShape::Dense if self.size == 0 => return None,
+            LayoutShape::Dense => {
+                Outline { low: 0, high: self.size as i64, last: 0, order: RunOrder::Ascending }
             }
-            Shape::Repeat(part, stride) => {
+            LayoutShape::Repeat(part, stride) => {
                 let (first, count) = (part.outline()?, (self.size / part.size) as i64);
                 let order = first.followed_by(first.shift(*stride)).order;
                 Outline { order, ..first.followed_by(first.shift((count - 1) * stride)) }
             }
-            Shape::Sequence(parts) => {
+            LayoutShape::Sequence(parts) => {
                 parts.iter().filter_map(|(_, part)| part.outline()).reduce(Outline::followed_by)?
             }
         };
@@ -136,12 +140,12 @@ impl Layout {
     /// `position` below the size.
     pub fn run_at(&self, position: u64) -> (i64, u64) {
         let (within, length) = match &self.shape {
-            Shape::Dense => (position as i64, self.size - position),
-            Shape::Repeat(part, stride) => {
+            LayoutShape::Dense => (position as i64, self.size - position),
+            LayoutShape::Repeat(part, stride) => {
                 let (within, length) = part.run_at(position % part.size);
                 ((position / part.size) as i64 * stride + within, length)
             }
-            Shape::Sequence(parts) => {
+            LayoutShape::Sequence(parts) => {
                 let index = parts.partition_point(|(before, _)| *before <= position) - 1;
                 parts[index].1.run_at(position - parts[index].0)
             }

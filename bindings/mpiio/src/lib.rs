@@ -1,10 +1,10 @@
 //! MPI-IO on Sheaf. An open file is a draft, and closing it commits the draft.
 //!
 //! This crate is the same for every MPI. The C files in `shim/` are compiled once for each: they
-//! export the `MPI_File_` functions and call [`ffi`], and lend this crate what is in [`mpi`].
+//! export the `MPI_File_` functions and call [`ffi`], and give this crate the functions in [`mpi`].
 //!
 //! The path of a write: [`datatype`] turns its types into [`layout`]s, and the [`view`] pairs them
-//! into spans. Those go through the process's [`share`] of the file to its [`contents`], such as a
+//! into spans. Those go through the process's [`file_state`] to the file's [`contents`], such as a
 //! [`draft`]. [`file`](mod@file) ties those together. All files share one [`budget`] for buffers.
 //!
 //! Above the file, a [`handle`] has the view, the file pointers and atomic mode. It leaves nonblocking
@@ -15,7 +15,6 @@
 
 mod background;
 mod budget;
-mod buffer;
 mod contents;
 mod datatype;
 mod draft;
@@ -24,6 +23,7 @@ mod exchange;
 mod external;
 mod ffi;
 mod file;
+mod file_state;
 mod handle;
 mod hub;
 mod layout;
@@ -31,7 +31,7 @@ mod mapped;
 mod memory;
 mod mpi;
 mod paths;
-mod share;
+mod user_buffer;
 mod view;
 
 use std::sync::OnceLock;
@@ -42,7 +42,7 @@ static SESSION: OnceLock<Result<Session, sheaf::SheafError>> = OnceLock::new();
 
 /// The process's connection, made when it first meets a path of Sheaf's.
 fn session() -> error::Result<&'static Session> {
-    SESSION.get_or_init(Session::from_env).as_ref().map_err(|failure| failure.clone().into())
+    SESSION.get_or_init(Session::from_env).as_ref().map_err(|error| error.clone().into())
 }
 
 /// Waits for what closes have left to be done behind the caller, since the process is about to end.

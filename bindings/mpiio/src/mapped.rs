@@ -5,12 +5,12 @@ use memmap2::{Advice, MmapMut};
 
 /// Like a `Vec<u8>`. Only the pages that have been written to take memory.
 #[derive(Default)]
-pub struct Mapped {
+pub struct MappedBuffer {
     pages: Option<MmapMut>,
     length: usize,
 }
 
-impl Mapped {
+impl MappedBuffer {
     /// Makes it `length` bytes long. The caller fills in those that are new.
     pub fn resize(&mut self, length: usize) {
         if length > self.pages.as_ref().map_or(0, |pages| pages.len()) {
@@ -24,7 +24,7 @@ impl Mapped {
     }
 }
 
-impl std::ops::Deref for Mapped {
+impl std::ops::Deref for MappedBuffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
@@ -32,7 +32,7 @@ impl std::ops::Deref for Mapped {
     }
 }
 
-impl std::ops::DerefMut for Mapped {
+impl std::ops::DerefMut for MappedBuffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         self.pages.as_mut().map_or(&mut [], |pages| &mut pages[..self.length])
     }

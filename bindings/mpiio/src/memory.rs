@@ -4,9 +4,9 @@ use parking_lot::Mutex;
 use sheaf::RankMemory;
 
 /// Bytes that are to be stored.
-pub struct Source<'a>(pub &'a [u8]);
+pub struct SourceBytes<'a>(pub &'a [u8]);
 
-impl RankMemory for Source<'_> {
+impl RankMemory for SourceBytes<'_> {
     fn read(&self, position: u64, into: &mut [u8]) {
         into.copy_from_slice(&self.0[position as usize..][..into.len()]);
     }
@@ -17,9 +17,9 @@ impl RankMemory for Source<'_> {
 }
 
 /// A place for bytes that are being fetched.
-pub struct Destination<T>(pub Mutex<T>);
+pub struct DestinationBytes<T>(pub Mutex<T>);
 
-impl<T: std::ops::DerefMut<Target = [u8]> + Send> RankMemory for Destination<T> {
+impl<T: std::ops::DerefMut<Target = [u8]> + Send> RankMemory for DestinationBytes<T> {
     fn read(&self, _: u64, _: &mut [u8]) {
         unreachable!("only pieces that overlap are read back, and this has one piece")
     }

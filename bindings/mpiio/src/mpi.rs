@@ -13,7 +13,7 @@ use bytemuck::Pod;
 
 use crate::background::exchange;
 use crate::error::{Class, Error, Result};
-use crate::hub::{Request, number};
+use crate::hub::{HubRequest, number};
 
 unsafe extern "C" {
     fn shim_reduce(comm: c_int, value: u64, adds: bool) -> u64;
@@ -77,7 +77,7 @@ impl Comm {
 
     fn reduce(self, value: u64, adds: bool) -> u64 {
         if self.is_without_mpi {
-            let request = if adds { Request::Sum } else { Request::Max };
+            let request = if adds { HubRequest::Sum } else { HubRequest::Max };
             return number(&exchange(request, &value.to_le_bytes()));
         }
         // SAFETY: a communicator of more than one rank came from the shim.
@@ -88,7 +88,7 @@ impl Comm {
     pub fn gather<T: Pod>(self, mine: T) -> Vec<T> {
         let mut all = vec![mine; self.size as usize];
         if self.is_without_mpi {
-            let joined = exchange(Request::Join, bytemuck::bytes_of(&mine));
+            let joined = exchange(HubRequest::Join, bytemuck::bytes_of(&mine));
             bytemuck::cast_slice_mut(&mut all).copy_from_slice(&joined);
         } else if self.size > 1 {
             let (from, into) = ((&raw const mine).cast(), all.as_mut_ptr().cast());
@@ -119,7 +119,7 @@ impl Comm {
         let received = if to_all || self.rank == 0 { &lengths[..] } else { &[] };
         let mut all = vec![0; received.iter().map(|length| *length as usize).sum()];
         if self.is_without_mpi {
-            all = exchange(Request::Join, mine);
+            all = exchange(HubRequest::Join, mine);
         } else {
             let (from, into) = (mine.as_ptr(), all.as_mut_ptr());
             // SAFETY: there is a length for each rank, and room for all the bytes where they go.
@@ -137,7 +137,7 @@ impl Comm {
         let mut bytes = Vec::new();
         let length = self.lead(|| work().map(|made| bytes = made).map(|()| bytes.len()))?;
         if self.is_without_mpi {
-            return Ok(exchange(Request::Join, &bytes));
+            return Ok(exchange(HubRequest::Join, &bytes));
         }
         bytes.resize(length, 0);
         if self.size > 1 {
@@ -167,7 +167,7 @@ impl Comm {
     pub fn broadcast<T: Pod>(self, mut value: T) -> T {
         if self.is_without_mpi {
             let mine = if self.rank == 0 { bytemuck::bytes_of(&value) } else { &[] };
-            value = bytemuck::pod_read_unaligned(&exchange(Request::Join, mine));
+            value = bytemuck::pod_read_unaligned(&exchange(HubRequest::Join, mine));
         } else if self.size > 1 {
             // SAFETY: any bytes make a `T`.
             unsafe { shim_broadcast(self.handle, (&raw mut value).cast(), size_of::<T>()) };

@@ -7,14 +7,14 @@ use std::ops::Range;
 use sheaf::Piece;
 use sheaf::drafts::{MAX_FILE_SIZE, MemorySpan};
 
-use crate::datatype::{Element, Representation};
+use crate::datatype::{Representation, TypeLayout};
 use crate::error::{Class, Result};
-use crate::layout::{Layout, Order, Outline};
+use crate::layout::{Layout, Outline, RunOrder};
 use crate::mpi::Datatype;
 
 /// The arguments of `MPI_File_set_view`.
 #[repr(C)]
-pub struct Wanted {
+pub struct ViewArguments {
     pub displacement: i64,
     pub is_at_shared_pointer: bool,
     elementary: Datatype,
@@ -22,7 +22,7 @@ pub struct Wanted {
     representation: Representation,
 }
 
-pub struct View {
+pub struct FileView {
     /// The file type, repeated to beyond the end of any file.
     tiles: Layout,
     /// The size of the elementary type, in which offsets are counted.
@@ -34,7 +34,7 @@ pub struct View {
 }
 
 /// Bytes of a view, paired with bytes of memory.
-pub struct Access {
+pub struct ViewAccess {
     file: Layout,
     start: u64,
     /// Its displacements are addresses.
@@ -42,7 +42,7 @@ pub struct Access {
     pub length: u64,
 }
 
-impl View {
+impl FileView {
     /// The whole file, in bytes.
     pub fn whole() -> Self {
         let tiles = Layout::dense(2 * MAX_FILE_SIZE);
@@ -50,17 +50,17 @@ impl View {
     }
 
     /// Only a view that is not `writable` may have a byte of the file twice.
-    pub fn new(displacement: i64, wanted: &Wanted, writable: bool) -> Result<Self> {
+    pub fn new(displacement: i64, wanted: &ViewArguments, writable: bool) -> Result<Self> {
         let representation = wanted.representation;
-        let elementary = Element::of(wanted.elementary, representation)?;
-        let tile = Element::of(wanted.tile, representation)?;
+        let elementary = TypeLayout::of(wanted.elementary, representation)?;
+        let tile = TypeLayout::of(wanted.tile, representation)?;
         let (unit, size) = (elementary.layout.size(), tile.layout.size());
         let is_within = (0..=MAX_FILE_SIZE as i64).contains(&displacement);
         Class::ARGUMENT.unless(is_within, "a view's displacement must be from 0 to 2^60")?;
         let is_whole = size.is_multiple_of(unit);
         Class::TYPE.unless(is_whole, "a file type must be made of whole elementary types")?;
 
-        let loosest = if writable { Order::Ascending } else { Order::Overlapping };
+        let loosest = if writable { RunOrder::Ascending } else { RunOrder::Overlapping };
         let outline = tile.layout.outline();
         [elementary.layout.outline(), outline]
             .iter()
@@ -108,7 +108,7 @@ impl View {
     }
 
     /// As many bytes from `offset` on as `memory` has. A view with no bytes moves none.
-    pub fn access(&self, offset: i64, memory: Layout) -> Result<Access> {
+    pub fn access(&self, offset: i64, memory: Layout) -> Result<ViewAccess> {
         let start = self.position(offset)?;
         let length = if self.tiles.size() == 0 { 0 } else { memory.size() };
         if length > 0 {
@@ -118,7 +118,7 @@ impl View {
             Class::IO
                 .unless(fits, "an access spans copies of a file type whose extent is too small")?;
         }
-        Ok(Access { file: self.tiles.clone(), start, memory, length })
+        Ok(ViewAccess { file: self.tiles.clone(), start, memory, length })
     }
 
     fn position(&self, offset: i64) -> Result<u64> {
@@ -134,15 +134,15 @@ impl View {
 }
 
 /// MPI names no class for these mistakes. This is ROMIO's.
-fn check(outline: &Outline, loosest: Order) -> Result<()> {
-    let is_ordered = outline.low >= 0 && outline.order < Order::Descending;
+fn check(outline: &Outline, loosest: RunOrder) -> Result<()> {
+    let is_ordered = outline.low >= 0 && outline.order < RunOrder::Descending;
     Class::IO
         .unless(is_ordered, "the displacements in a view must not be negative, nor decrease")?;
     Class::IO
         .unless(outline.order <= loosest, "the view of a writable file must not overlap itself")
 }
 
-impl Access {
+impl ViewAccess {
     /// The bytes of a writable file from its first to its last, gaps included.
     pub fn range(&self) -> Range<u64> {
         let byte = |position| self.file.run_at(self.start + position).0 as u64;

@@ -15,7 +15,7 @@ CLIENTS = Path(__file__).resolve().parent / "clients"
 BUILD = Path(os.environ["SHEAF_BUILD"]).resolve()
 MPIS = ["openmpi", "mpich"]
 # Only there so that a test which would hang fails instead.
-PATIENCE = 300
+TIMEOUT = 300
 # Under scripts/with-file-system each rank has a mount of its own, and each job starts at the next.
 TURNS = itertools.count()
 
@@ -69,7 +69,7 @@ class Rig(unittest.TestCase):
 
     def finish(self, process):
         """What a process that must succeed prints."""
-        output, errors = process.communicate(timeout=PATIENCE)
+        output, errors = process.communicate(timeout=TIMEOUT)
         self.assertEqual(process.returncode, 0, f"{process.args}:\n{output}\n{errors}")
         return output
 
@@ -137,7 +137,7 @@ class Rig(unittest.TestCase):
         return total
 
     def eventually(self, what, holds):
-        deadline = time.monotonic() + PATIENCE
+        deadline = time.monotonic() + TIMEOUT
         while not holds():
             self.assertLess(time.monotonic(), deadline, f"it never happened that {what}")
             time.sleep(0.2)

@@ -1,6 +1,6 @@
 """Files that are closed while the program exits, or never."""
 
-from rig import MPIS, PATIENCE, Rig
+from rig import MPIS, TIMEOUT, Rig
 
 KEPT = "previous checkpoint"
 
@@ -9,7 +9,7 @@ class Endings(Rig):
     def end(self, mpi, client, how, text):
         """Runs a client that must succeed. Gives the file, and what Sheaf said on stderr."""
         job = self.launch(mpi, 4, client, how, text)
-        _, errors = job.communicate(timeout=PATIENCE)
+        _, errors = job.communicate(timeout=TIMEOUT)
         self.assertEqual(job.returncode, 0, errors)
         said = [line for line in errors.splitlines() if "sheaf:" in line or "panicked" in line]
         return self.export("state").read_text(), said
@@ -52,5 +52,5 @@ class Endings(Rig):
     def test_finalizing_does_not_commit_a_file_that_was_only_clobbered(self):
         client = self.compile("mpicc.openmpi", "pnetcdf_create.c", "-lpnetcdf")
         job = self.launch("openmpi", 2, client, "sheaf:out.nc", "clobber", "leave-open")
-        self.assertIn(KEPT, job.communicate(timeout=PATIENCE)[1])
+        self.assertIn(KEPT, job.communicate(timeout=TIMEOUT)[1])
         self.assertEqual(self.checkpoints(), {"out.nc": [1]})

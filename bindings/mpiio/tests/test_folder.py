@@ -4,7 +4,7 @@ import sys
 
 import test_clients
 import test_promises
-from rig import PATIENCE, Rig
+from rig import TIMEOUT, Rig
 
 
 class Clients(test_clients.Clients):
@@ -27,7 +27,7 @@ class FlatClients(Rig):
     def write(self, letter, start, length):
         """What the close gave, and what the layer said."""
         job = self.launch("mpich", 2, "./client", "sheaf:state", letter, start, length)
-        output, errors = job.communicate(timeout=PATIENCE)
+        output, errors = job.communicate(timeout=TIMEOUT)
         return set(output.split()), errors
 
     def test_damage_is_not_inherited(self):
@@ -51,7 +51,7 @@ class FlatClients(Rig):
         (self.dir / "sheaf:state").write_text("serial")
         reader = "from mpi4py import MPI; MPI.File.Open(MPI.COMM_WORLD, 'sheaf:state')"
         job = self.launch("openmpi", 1, sys.executable, "-c", reader)
-        self.assertIn("a serial program has made", job.communicate(timeout=PATIENCE)[1])
+        self.assertIn("a serial program has made", job.communicate(timeout=TIMEOUT)[1])
         self.assertNotEqual(job.returncode, 0)
 
 

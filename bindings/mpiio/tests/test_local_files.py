@@ -1,6 +1,6 @@
 """A path in Sheaf never harms the local file that has the same name without the prefix."""
 
-from rig import MPIS, PATIENCE, Rig
+from rig import MPIS, TIMEOUT, Rig
 
 PRECIOUS = "a year of results"
 
@@ -30,7 +30,7 @@ class LocalFiles(Rig):
     def test_pnetcdf_linked_statically_is_refused_if_it_would_do_harm(self):
         client = self.compile("mpicc.openmpi", "pnetcdf_create.c", "-l:libpnetcdf.a")
         job = self.launch("openmpi", 2, client, "sheaf:out", "clobber")
-        output, errors = job.communicate(timeout=PATIENCE)
+        output, errors = job.communicate(timeout=TIMEOUT)
         self.assertEqual(self.local.read_text(), PRECIOUS)
         self.assertEqual(output.split(), ["NC_EFILE"])
         self.assertIn("the local file out", errors)

@@ -9,7 +9,7 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-from rig import PATIENCE, Rig, library
+from rig import TIMEOUT, Rig, library
 
 MB = 10**6
 PLACES = 4
@@ -97,7 +97,7 @@ class Memory(Rig):
         measure(ids)
         before = peak = measure(ids)
         self.release(job)
-        deadline, is_done = time.monotonic() + PATIENCE, False
+        deadline, is_done = time.monotonic() + TIMEOUT, False
         while not is_done:
             self.assertLess(time.monotonic(), deadline)
             is_done = select.select([job.stdout], [], [], 0.05)[0]

@@ -8,7 +8,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from rig import BUILD, CLIENTS, PATIENCE, Rig, library
+from rig import BUILD, CLIENTS, TIMEOUT, Rig, library
 from test_paths import MIB, PathRig, Writers
 
 OLD = b"old" * MIB
@@ -53,7 +53,7 @@ class Crashes(PathRig):
             return list(pool.map(lambda trap: check(Trial(self, mpi, trap, arguments)), traps))
 
     def survivor(self, trial, read=lambda file: file.read_bytes()):
-        trial.job.communicate(timeout=PATIENCE)
+        trial.job.communicate(timeout=TIMEOUT)
         self.assertNotEqual(trial.job.returncode, 0)
         if trial.file.read_bytes() == OLD:
             return "o"
@@ -183,7 +183,7 @@ class FlatCrashes(Rig):
         trap = [f"LD_PRELOAD={library('mpich')}:{self.dir}/trap.so", f"TRAP=0 {step} kill"]
         trap += [f"TRAP_LOG={log}", f"TRAP_FOLDER={store}"]
         job = self.launch("mpich", 2, *within, *trap, "./client", "sheaf:file", *UPDATE)
-        job.communicate(timeout=PATIENCE)
+        job.communicate(timeout=TIMEOUT)
         self.assertIn((store / "file").read_bytes(), [OLD, UPDATED])
         printed = self.job("mpich", 1, *within, "./client", "sheaf:file", "b", 0, 2)
         self.assertEqual(printed.split(), ["success"])

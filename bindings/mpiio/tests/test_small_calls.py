@@ -4,7 +4,7 @@ import re
 import sys
 from array import array
 
-from rig import CLIENTS, MPIS, PATIENCE, Rig
+from rig import CLIENTS, MPIS, TIMEOUT, Rig
 
 
 class SmallCalls(Rig):
@@ -26,7 +26,7 @@ class SmallCalls(Rig):
         self.env["SHEAF_LOG"] = "info"
         client = self.compile("mpicc.openmpi", "columns.c")
         job = self.launch("openmpi", 5, client, "sheaf:columns", 300000, "blocking")
-        log = job.communicate(timeout=PATIENCE)[1]
+        log = job.communicate(timeout=TIMEOUT)[1]
         self.assertEqual((job.returncode, re.findall(r"event\W+draft", log)), (0, []), log)
         self.assertTrue(self.export("columns").read_bytes() == array("q", range(1500000)).tobytes())
 
@@ -47,11 +47,11 @@ class SmallCalls(Rig):
                     self.sheaf("rm", name)
 
     def interleave(self, ranks, how, records, passes=1):
-        """Gives the size of the file, and how many times its draft was folded or saved to."""
+        """Gives the size of the file, and how many times its draft was compacted or saved to."""
         self.env["SHEAF_LOG"] = "info"
         client = self.compile("mpicc.openmpi", "layers.c")
         job = self.launch("openmpi", ranks, client, how, records, passes)
-        log = job.communicate(timeout=PATIENCE)[1]
+        log = job.communicate(timeout=TIMEOUT)[1]
         self.assertEqual(job.returncode, 0, log)
         expected = array("l", range(ranks * records * 5876)).tobytes()
         self.assertTrue(self.export("layers").read_bytes() == expected)
@@ -62,7 +62,7 @@ class SmallCalls(Rig):
         for how in ["alone", "together"]:
             self.assertEqual(self.interleave(4, how, 100)[1], 0)
 
-    def test_layers_that_pile_up_are_folded(self):
+    def test_layers_that_pile_up_are_compacted(self):
         self.assertIn(self.interleave(2, "zigzag", 150)[1], range(1, 5))
 
     def test_more_ranks_than_an_image_may_have_layers(self):

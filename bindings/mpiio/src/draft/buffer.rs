@@ -3,27 +3,27 @@
 use sheaf::RankMemory;
 use sheaf::drafts::RunId;
 
-use super::pending::Pending;
-use super::stored::Stored;
+use super::pending::PendingWrites;
+use super::stored::StoredBytes;
 use crate::budget::{self, BUDGET};
-use crate::contents::Runs;
+use crate::contents::AccessRuns;
 use crate::error::Result;
 
-pub struct Buffer {
+pub struct WriteBuffer {
     id: RunId,
-    pending: Pending,
+    pending: PendingWrites,
     /// How many bytes may be pending. If that is more than the budget, it is outside the budget.
     pub capacity: u64,
     /// What the budget has granted. A stream of writes keeps that, with its pages.
     reserved: u64,
 }
 
-impl Buffer {
+impl WriteBuffer {
     pub fn new(id: RunId) -> Self {
-        Self { id, pending: Pending::default(), capacity: BUDGET, reserved: 0 }
+        Self { id, pending: PendingWrites::default(), capacity: BUDGET, reserved: 0 }
     }
 
-    pub fn pending(&self) -> &Pending {
+    pub fn pending(&self) -> &PendingWrites {
         &self.pending
     }
 
@@ -32,14 +32,14 @@ impl Buffer {
     }
 
     /// Hands over what is pending, and gives its memory back to the budget.
-    pub fn take(&mut self) -> Pending {
+    pub fn take(&mut self) -> PendingWrites {
         self.reserved = 0;
         budget::release(self.id);
         std::mem::take(&mut self.pending)
     }
 
     /// Appends what is pending to the rank's segments, and gives up its memory.
-    pub fn flush(&mut self, stored: &mut Stored) -> Result<()> {
+    pub fn flush(&mut self, stored: &mut StoredBytes) -> Result<()> {
         let pending = self.take();
         stored.append(&pending, &pending)
     }
@@ -47,8 +47,8 @@ impl Buffer {
     /// Keeps a write or, if there is no room for it, appends it to the rank's segments.
     pub fn write(
         &mut self,
-        stored: &mut Stored,
-        runs: &dyn Runs,
+        stored: &mut StoredBytes,
+        runs: &dyn AccessRuns,
         memory: &dyn RankMemory,
     ) -> Result<()> {
         let length = runs.length();
@@ -68,7 +68,7 @@ impl Buffer {
         Ok(())
     }
 
-    fn make_room(&mut self, stored: &mut Stored) -> Result<()> {
+    fn make_room(&mut self, stored: &mut StoredBytes) -> Result<()> {
         let appended = stored.append(&self.pending, &self.pending);
         self.pending.clear();
         appended

@@ -9,16 +9,16 @@ use sheaf::{Piece, RankMemory};
 
 use super::DraftContents;
 use crate::error::{Error, Result};
-use crate::exchange::{Exchange, Target, WINDOW};
-use crate::memory::{Destination, Source};
+use crate::exchange::{Exchange, ExchangeFile, WINDOW};
+use crate::memory::{DestinationBytes, SourceBytes};
 use crate::mpi::Comm;
-use crate::view::Access;
+use crate::view::ViewAccess;
 
 /// Promise 6 allows a rank 32 bytes a piece. For this many pieces that covers an exchange's buffers.
 const LEAST_RUNS: usize = 1 << 17;
 
 /// Collective. Whether every rank has many pieces, and all of those together leave no gap.
-pub fn is_suitable(comm: Comm, access: &Access) -> bool {
+pub fn is_suitable(comm: Comm, access: &ViewAccess) -> bool {
     if !comm.can_exchange() || !DraftContents::may_interleave(comm) {
         return false;
     }
@@ -29,7 +29,11 @@ pub fn is_suitable(comm: Comm, access: &Access) -> bool {
 
 impl DraftContents {
     /// Collective. Whether every rank's `access` is within a revision that it can read by itself.
-    pub(super) fn can_all_read_directly(&mut self, comm: Comm, access: &Access) -> Result<bool> {
+    pub(super) fn can_all_read_directly(
+        &mut self,
+        comm: Comm,
+        access: &ViewAccess,
+    ) -> Result<bool> {
         let is_direct = comm.agree(self.stored.can_read_directly())?;
         let is_within = access.range().end <= self.stored.revision().checkpoint.size;
         Ok(comm.max((!(is_direct && is_within)).into()) == 0)
@@ -39,7 +43,7 @@ impl DraftContents {
     pub(super) fn exchange(
         &mut self,
         comm: Comm,
-        access: &Access,
+        access: &ViewAccess,
         memory: &dyn RankMemory,
         writes: bool,
     ) -> Result<()> {
@@ -47,16 +51,16 @@ impl DraftContents {
     }
 }
 
-impl Target for DraftContents {
+impl ExchangeFile for DraftContents {
     type Error = Error;
 
     fn read(&mut self, offset: u64, into: &mut [u8]) -> Result<usize> {
         let span = (Piece { offset, length: into.len() as u64 }, 0);
-        Ok(self.stored.read_directly(&span, &Destination(Mutex::new(into)))? as usize)
+        Ok(self.stored.read_directly(&span, &DestinationBytes(Mutex::new(into)))? as usize)
     }
 
     fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<()> {
         let span = (Piece { offset, length: bytes.len() as u64 }, 0);
-        self.buffer.write(&mut self.stored, &span, &Source(bytes))
+        self.buffer.write(&mut self.stored, &span, &SourceBytes(bytes))
     }
 }

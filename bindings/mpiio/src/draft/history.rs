@@ -17,7 +17,7 @@ use sheaf::drafts::Segment;
 
 /// What one rank has done since all ranks last published together.
 #[derive(Serialize, Deserialize)]
-pub struct History<S = Arc<Segment>> {
+pub struct RankHistory<S = Arc<Segment>> {
     /// The revision by which the rank's deferred writes were in the draft. The most, if they are not.
     pub deferred_until: u64,
     /// Whether the rank has written over another rank's deferred write.
@@ -34,7 +34,7 @@ pub struct History<S = Arc<Segment>> {
     pub late: Vec<S>,
 }
 
-impl<S> Default for History<S> {
+impl<S> Default for RankHistory<S> {
     fn default() -> Self {
         let (deferred_until, has_overwritten, has_resized, revisions, added, early, late) =
             Default::default();
@@ -43,10 +43,10 @@ impl<S> Default for History<S> {
 }
 
 /// The segments to add to the revision with the number `newest`, the lowest first.
-pub fn segments_in_order<S>(ranks: Vec<History<S>>, newest: u64) -> Vec<S> {
+pub fn segments_in_order<S>(ranks: Vec<RankHistory<S>>, newest: u64) -> Vec<S> {
     let first = first_to_repeat(&ranks, newest).unwrap_or(u64::MAX);
     let mut all = Vec::new();
-    for History { added, early, late, .. } in ranks {
+    for RankHistory { added, early, late, .. } in ranks {
         all.extend(early.into_iter().map(|segment| (0, segment)));
         all.extend(added.into_iter().filter(|(revision, _)| *revision >= first));
         all.extend(late.into_iter().map(|segment| (u64::MAX, segment)));
@@ -56,7 +56,7 @@ pub fn segments_in_order<S>(ranks: Vec<History<S>>, newest: u64) -> Vec<S> {
 }
 
 /// The revision from which on late segments are added again, if any are.
-fn first_to_repeat<S>(ranks: &[History<S>], newest: u64) -> Option<u64> {
+fn first_to_repeat<S>(ranks: &[RankHistory<S>], newest: u64) -> Option<u64> {
     let deferred_until = ranks.iter().map(|rank| rank.deferred_until).max()?;
     let overwrites = ranks.iter().filter(|rank| rank.has_overwritten).flat_map(|rank| &rank.added);
     let first =
@@ -73,11 +73,15 @@ mod tests {
 
     /// One rank overwrites and publishes in revision 2. The other publishes its deferred write in
     /// revision 3, and a newer write in revision 4.
-    fn two_ranks() -> Vec<History<&'static str>> {
+    fn two_ranks() -> Vec<RankHistory<&'static str>> {
         let added = vec![(2, "overwrite")];
-        let first = History { has_overwritten: true, revisions: vec![2], added, ..<_>::default() };
+        let first =
+            RankHistory { has_overwritten: true, revisions: vec![2], added, ..<_>::default() };
         let added = vec![(4, "newer")];
-        vec![History { deferred_until: 3, revisions: vec![3, 4], added, ..<_>::default() }, first]
+        vec![
+            RankHistory { deferred_until: 3, revisions: vec![3, 4], added, ..<_>::default() },
+            first,
+        ]
     }
 
     #[test]

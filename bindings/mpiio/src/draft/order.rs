@@ -11,7 +11,7 @@
 
 use sheaf::drafts::ByteRange;
 
-use super::history::History;
+use super::history::RankHistory;
 
 /// Beyond this many ranges, the closest are joined.
 const MAX_RANGES: usize = 256;
@@ -51,7 +51,7 @@ type Claim = [u64; 2];
 
 /// What has happened since all ranks last published together.
 #[derive(Default)]
-pub struct Order {
+pub struct WriteOrder {
     /// What this rank has written.
     own: Ranges,
     /// What other ranks have deferred.
@@ -63,7 +63,7 @@ pub struct Order {
     deferred_until: u64,
 }
 
-impl Order {
+impl WriteOrder {
     pub fn claim(hull: ByteRange) -> Claim {
         [hull.start, hull.end]
     }
@@ -79,8 +79,8 @@ impl Order {
     }
 
     /// Adds what is known here to this rank's `history`.
-    pub fn complete(&self, history: History) -> History {
-        History {
+    pub fn complete(&self, history: RankHistory) -> RankHistory {
+        RankHistory {
             deferred_until: self.deferred_until,
             has_overwritten: self.has_overwritten,
             ..history
@@ -138,7 +138,7 @@ mod tests {
     #[test]
     fn ranks_that_stream_through_records_or_blocks_never_have_to_publish() {
         for (rank_step, call_step) in [(100, 400), (1 << 30, 100)] {
-            let mut order = Order::default();
+            let mut order = WriteOrder::default();
             for call in 0..2000 {
                 let starts = (0..4).map(|rank| rank * rank_step + call * call_step);
                 let claims: Vec<_> = starts.map(|start| [start, start + 100]).collect();

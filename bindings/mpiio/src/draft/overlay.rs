@@ -10,8 +10,8 @@ use bytes::Bytes;
 use sheaf::drafts::{Revision, decode, encode};
 use sheaf::{Piece, RankMemory};
 
-use super::pending::{Pending, RUN_BYTES};
-use crate::contents::Runs;
+use super::pending::{PendingWrites, RUN_BYTES};
+use crate::contents::AccessRuns;
 use crate::mpi::Comm;
 
 /// The most that all ranks together add in one call.
@@ -22,14 +22,14 @@ const MOST_IN_ALL: u64 = 512 << 10;
 static IN_ALL: AtomicU64 = AtomicU64::new(0);
 
 /// What `runs` would take of an overlay.
-pub fn cost_of(runs: &dyn Runs) -> u64 {
+pub fn cost_of(runs: &dyn AccessRuns) -> u64 {
     let count = if runs.length() <= MOST_AT_ONCE { runs.spans().count() as u64 } else { 0 };
     runs.length() + RUN_BYTES * count
 }
 
 #[derive(Default)]
 pub struct Overlay {
-    pub pending: Pending,
+    pub pending: PendingWrites,
     /// The size that the file has at least. Making it longer is a change like any other.
     pub least_size: u64,
     pub generation: u64,
@@ -39,7 +39,7 @@ pub struct Overlay {
 
 impl Overlay {
     /// Adds every rank's `own` writes. Says whether this process now has too much in overlays.
-    pub fn exchange(&mut self, comm: Comm, own: &Pending) -> bool {
+    pub fn exchange(&mut self, comm: Comm, own: &PendingWrites) -> bool {
         let with_bytes = |(piece, position): (Piece, u64)| {
             let mut bytes = vec![0; piece.length as usize];
             own.read(position, &mut bytes);

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use sheaf::drafts::MemorySpan;
 use sheaf::{Piece, RankMemory};
 
-use crate::contents::Runs;
-use crate::mapped::Mapped;
+use crate::contents::AccessRuns;
+use crate::mapped::MappedBuffer;
 
 /// The most runs that are kept, which bounds the map as the capacity bounds the bytes.
 const MOST_RUNS: usize = 1 << 15;
@@ -14,20 +14,20 @@ const MOST_RUNS: usize = 1 << 15;
 pub const RUN_BYTES: u64 = 16;
 
 #[derive(Default)]
-pub struct Pending {
+pub struct PendingWrites {
     /// Everything that was written, in the order in which it was.
-    bytes: Mapped,
+    bytes: MappedBuffer,
     /// What still counts of that, by offset in the file. Disjoint.
-    runs: BTreeMap<u64, Run>,
+    runs: BTreeMap<u64, PendingRun>,
 }
 
 #[derive(Clone, Copy)]
-struct Run {
+struct PendingRun {
     end: u64,
     position: u64,
 }
 
-impl Pending {
+impl PendingWrites {
     pub fn has_room(&self, length: u64, capacity: u64) -> bool {
         self.bytes.len() as u64 + length <= capacity && self.runs.len() < MOST_RUNS
     }
@@ -69,7 +69,7 @@ impl Pending {
             {
                 run.end = end
             }
-            _ => _ = self.runs.insert(offset, Run { end, position }),
+            _ => _ = self.runs.insert(offset, PendingRun { end, position }),
         }
         &mut self.bytes[position as usize..]
     }
@@ -79,7 +79,7 @@ impl Pending {
         if let Some((start, run)) = self.runs.range_mut(..offset).next_back()
             && run.end > offset
         {
-            let tail = Run { end: run.end, position: run.position + (offset - start) };
+            let tail = PendingRun { end: run.end, position: run.position + (offset - start) };
             run.end = offset;
             self.runs.insert(offset, tail);
         }
@@ -91,7 +91,7 @@ impl Pending {
     }
 
     pub fn spans(&self) -> impl Iterator<Item = MemorySpan> {
-        let piece = |offset, run: &Run| Piece { offset, length: run.end - offset };
+        let piece = |offset, run: &PendingRun| Piece { offset, length: run.end - offset };
         self.runs.iter().map(move |(offset, run)| (piece(*offset, run), run.position))
     }
 
@@ -109,9 +109,9 @@ impl Pending {
 /// Completes a read of which the first `stored` bytes are in `memory`, from a file of `size` bytes
 /// with `layers` of writes on top, the lowest first. Says how many bytes have been read in all.
 pub fn read_over(
-    layers: [&Pending; 2],
+    layers: [&PendingWrites; 2],
     size: u64,
-    runs: &dyn Runs,
+    runs: &dyn AccessRuns,
     stored: u64,
     memory: &dyn RankMemory,
 ) -> u64 {
@@ -131,13 +131,13 @@ pub fn read_over(
     moved
 }
 
-impl Runs for Pending {
+impl AccessRuns for PendingWrites {
     fn spans(&self) -> Box<dyn Iterator<Item = MemorySpan> + Send + '_> {
         Box::new(self.spans())
     }
 }
 
-impl RankMemory for Pending {
+impl RankMemory for PendingWrites {
     fn read(&self, position: u64, into: &mut [u8]) {
         into.copy_from_slice(&self.bytes[position as usize..][..into.len()]);
     }
@@ -157,7 +157,7 @@ mod tests {
     proptest! {
         #[test]
         fn the_last_write_of_each_byte_is_kept(writes in vec((0..60u64, 1..20u64), 0..30)) {
-            let (mut pending, mut expected) = (Pending::default(), BTreeMap::new());
+            let (mut pending, mut expected) = (PendingWrites::default(), BTreeMap::new());
             for (index, (offset, length)) in writes.into_iter().enumerate() {
                 for (at, byte) in (offset..).zip(pending.add(Piece { offset, length })) {
                     *byte = (index as u64 * 83 + at) as u8;

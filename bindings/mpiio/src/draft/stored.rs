@@ -8,22 +8,22 @@ use sheaf::drafts::{
 use sheaf::drafts::{RunId, Segment, Session, decode, encode};
 use sheaf::{Rank, RankMemory};
 
-use super::history::{self, History};
+use super::history::{self, RankHistory};
 use super::hull_of;
-use super::order::Order;
+use super::order::WriteOrder;
 use super::overlay::Overlay;
-use super::pending::Pending;
+use super::pending::PendingWrites;
 use super::team::Team;
-use crate::contents::Runs;
+use crate::contents::AccessRuns;
 use crate::error::{Class, Result};
 use crate::mpi::Comm;
 
-/// A rank that has this many segments adds them to the draft, where the keeper repairs them.
+/// A rank that has this many segments adds them to the draft, where maintenance repairs them.
 const MAX_SEGMENTS: usize = 32;
 
 /// How far publishing must go.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Goal {
+pub enum PublishGoal {
     /// The ranks of the open see it.
     Visible,
     /// The draft has it.
@@ -34,13 +34,13 @@ pub enum Goal {
 
 /// What holds for any of the ranks that publish together.
 #[derive(Clone, Copy)]
-pub struct Status {
+pub struct PublishStatus {
     pub has_buffered: bool,
     pub has_segments: bool,
     has_full_overlay: bool,
 }
 
-pub struct Stored {
+pub struct StoredBytes {
     pub session: &'static Session,
     id: RunId,
     /// How many ranks the open has.
@@ -57,12 +57,12 @@ pub struct Stored {
     /// If the rank is [late](super::order), how many of the appender's segments are from before that.
     early_count: Option<usize>,
     /// It is kept from the first deferred write until all ranks next publish together.
-    history: Option<History>,
+    history: Option<RankHistory>,
     /// One for each communicator that has saved or loaded.
     teams: Vec<Team>,
 }
 
-impl Stored {
+impl StoredBytes {
     pub fn new(session: &'static Session, comm: Comm, ticket: DraftTicket) -> Self {
         let access = session.store().access(&ticket, Rank(comm.rank));
         Self {
@@ -99,7 +99,7 @@ impl Stored {
         &self.revision
     }
 
-    pub fn overlay(&self) -> &Pending {
+    pub fn overlay(&self) -> &PendingWrites {
         &self.overlay.pending
     }
 
@@ -173,7 +173,7 @@ impl Stored {
 }
 
 /// Writing.
-impl Stored {
+impl StoredBytes {
     pub fn is_late(&self) -> bool {
         self.early_count.is_some()
     }
@@ -201,7 +201,7 @@ impl Stored {
         self.appender.count() > 0 || self.is_late()
     }
 
-    pub fn append(&mut self, runs: &dyn Runs, memory: &dyn RankMemory) -> Result<()> {
+    pub fn append(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<()> {
         self.appender.write(runs.spans(), runs.length(), memory)?;
         if self.appender.count() > MAX_SEGMENTS { self.add_alone(false) } else { Ok(()) }
     }
@@ -224,14 +224,19 @@ impl Stored {
             self.adopt_from(Comm::ALONE, |it| it.apply(change))?;
         }
         let number = self.revision.checkpoint.number.0;
-        if let Some(History { added, .. }) = &mut self.history {
+        if let Some(RankHistory { added, .. }) = &mut self.history {
             added.extend(late.into_iter().map(|segment| (number, segment)));
         }
         Ok(())
     }
 
     /// Brings all the ranks of the open to one revision, unless one has `failed` to write.
-    pub fn status(&mut self, comm: Comm, failed: Result<()>, has_buffered: bool) -> Result<Status> {
+    pub fn status(
+        &mut self,
+        comm: Comm,
+        failed: Result<()>,
+        has_buffered: bool,
+    ) -> Result<PublishStatus> {
         let number = self.revision.checkpoint.number.0;
         let flags = [failed.is_err(), self.is_stale, has_buffered, self.has_segments()];
         let [a, b, c, d] = flags.map(u64::from);
@@ -244,29 +249,36 @@ impl Stored {
             self.adopt_from(comm, Self::newest)?;
         }
         let (has_buffered, has_segments) = (has_buffered > 0, has_segments > 0);
-        Ok(Status { has_buffered, has_segments, has_full_overlay: false })
+        Ok(PublishStatus { has_buffered, has_segments, has_full_overlay: false })
     }
 
     /// Adds every rank's `own` small writes to the overlay.
-    pub fn exchange(&mut self, comm: Comm, own: &Pending, status: &mut Status) {
+    pub fn exchange(&mut self, comm: Comm, own: &PendingWrites, status: &mut PublishStatus) {
         status.has_full_overlay = comm.max(self.overlay.exchange(comm, own).into()) > 0;
         self.has_overflowed |= status.has_full_overlay;
     }
 
     /// Adds the overlay and the segments of all ranks to the draft, if `status` or `goal` needs it.
-    pub fn add_all(&mut self, comm: Comm, status: Status, order: &Order, goal: Goal) -> Result<()> {
+    pub fn add_all(
+        &mut self,
+        comm: Comm,
+        status: PublishStatus,
+        order: &WriteOrder,
+        goal: PublishGoal,
+    ) -> Result<()> {
         let history = order.complete(self.history.take().unwrap_or_default());
-        let stores_overlay = self.overlay.is_unstored && goal != Goal::Visible;
+        let stores_overlay = self.overlay.is_unstored && goal != PublishGoal::Visible;
         if !(status.has_segments
             || status.has_full_overlay
             || stores_overlay
-            || goal == Goal::Synced)
+            || goal == PublishGoal::Synced)
         {
             return Ok(());
         }
         self.appender.end_segment();
-        let change = (comm.rank == 0).then(|| self.change(goal == Goal::Synced));
-        let own = self.finish_segments().map(|[early, late]| History { early, late, ..history });
+        let change = (comm.rank == 0).then(|| self.change(goal == PublishGoal::Synced));
+        let own =
+            self.finish_segments().map(|[early, late]| RankHistory { early, late, ..history });
         self.early_count = None;
         let (change, own) = comm.agree(change.transpose().and_then(|change| Ok((change, own?))))?;
         let messages = comm.gather_bytes(&encode(&own), false);
@@ -286,13 +298,13 @@ impl Stored {
         if self.overlay.is_unstored {
             let Overlay { pending, least_size, generation, .. } = &self.overlay;
             let mut appender = Appender::new(self.session, self.access.clone());
-            appender.write(pending.spans(), Runs::length(pending), pending)?;
+            appender.write(pending.spans(), AccessRuns::length(pending), pending)?;
             change.overlay = Some((*generation, *least_size, appender.finish()?));
         }
         Ok(change)
     }
 
-    /// Makes revisions until they have all of `change`. A save of nothing folds what has piled up.
+    /// Makes revisions until they have all of `change`. A save of no bytes compacts the layers that have piled up.
     fn apply(&mut self, mut change: DraftChange) -> Result<Revision> {
         let mut revision = self.revision.clone();
         loop {
@@ -302,7 +314,7 @@ impl Stored {
                 self.note_revisions([revision.checkpoint.number.0]);
             }
             while excess > 0 {
-                self.with_team(Comm::ALONE, Team::fold)?;
+                self.with_team(Comm::ALONE, Team::compact)?;
                 revision = self.newest()?;
                 let left = self.session.wait(self.access.excess(&revision))?;
                 excess = if left < excess { left } else { 0 };
@@ -314,7 +326,12 @@ impl Stored {
     }
 
     /// Has the aggregators store `runs`. The draft must have all that the ranks wrote before.
-    pub fn save(&mut self, comm: Comm, runs: &dyn Runs, memory: Arc<dyn RankMemory>) -> Result<()> {
+    pub fn save(
+        &mut self,
+        comm: Comm,
+        runs: &dyn AccessRuns,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<()> {
         self.is_stale = true;
         self.with_team(comm, |team| team.write(runs.spans(), memory))
     }
@@ -340,9 +357,9 @@ impl Stored {
 }
 
 /// Reading from the revision. The caller puts the overlay on top.
-impl Stored {
-    /// Sees to it that the revision has all of `runs` that this rank has stored.
-    pub fn prepare_read(&mut self, runs: &dyn Runs) -> Result<()> {
+impl StoredBytes {
+    /// Makes sure that the revision has all of `runs` that this rank has stored.
+    pub fn prepare_read(&mut self, runs: &dyn AccessRuns) -> Result<()> {
         if self.appender.hull().is_some_and(|own| own.intersect(hull_of(runs)).is_some()) {
             self.add_alone(false)?;
         }
@@ -353,7 +370,7 @@ impl Stored {
         self.with_reader(|reader| Ok(reader.is_some()))
     }
 
-    pub fn read_directly(&mut self, runs: &dyn Runs, memory: &dyn RankMemory) -> Result<u64> {
+    pub fn read_directly(&mut self, runs: &dyn AccessRuns, memory: &dyn RankMemory) -> Result<u64> {
         let read =
             self.with_reader(|it| Ok(it.map(|it| it.read(runs.spans(), memory)).transpose()?));
         match read? {
@@ -362,17 +379,17 @@ impl Stored {
         }
     }
 
-    /// A revision that has been replaced or repaired may be reclaimed, so a failure counts only if
+    /// A revision that has been replaced or repaired may be reclaimed, so an error counts only if
     /// the revision is still the newest.
     fn with_reader<T>(&mut self, work: impl Fn(Option<&DirectReader>) -> Result<T>) -> Result<T> {
         loop {
-            let failure = match self.open_reader().and_then(&work) {
+            let error = match self.open_reader().and_then(&work) {
                 Ok(done) => return Ok(done),
-                Err(failure) => failure,
+                Err(error) => error,
             };
             let newest = self.newest()?;
             if newest.checkpoint == self.revision.checkpoint {
-                return Err(failure);
+                return Err(error);
             }
             self.adopt(newest);
         }
@@ -391,7 +408,7 @@ impl Stored {
     pub fn load(
         &mut self,
         comm: Comm,
-        runs: &dyn Runs,
+        runs: &dyn AccessRuns,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
         let size = self.revision.checkpoint.size;

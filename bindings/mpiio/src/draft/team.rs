@@ -10,13 +10,13 @@ use sheaf::drafts::{DraftAccess, MemorySpan, PermitHolder, RunId, SpanBatch, Tra
 use sheaf::{Member, Piece, Rank, RankMemory, SheafError, Status};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::pending::Pending;
+use super::pending::PendingWrites;
 use crate::error::{Class, Error, Result};
 use crate::mpi::Comm;
 use crate::session;
 
-/// The most bytes that a rank moves without a [`TransferPermit`]. Its own share covers so few.
-const MODEST: u64 = 1 << 18;
+/// The most bytes that a rank moves without a [`TransferPermit`]. The rank's own 4 MB cover that many.
+const MOST_WITHOUT_PERMIT: u64 = 1 << 18;
 
 /// Jobs of this process alone that no call is using. Each has a leader and its connections, so all
 /// files share them.
@@ -44,9 +44,9 @@ impl Team {
         IDLE.lock().extend(self.member.take());
     }
 
-    /// Saves nothing, which folds the layers of the draft wherever they are due for that.
-    pub fn fold(&mut self) -> Result<()> {
-        self.save(&SpanBatch::default(), &(Arc::new(Pending::default()) as _), 0)
+    /// Saves nothing, which compacts the layers of the draft wherever that is due.
+    pub fn compact(&mut self) -> Result<()> {
+        self.save(&SpanBatch::default(), &(Arc::new(PendingWrites::default()) as _), 0)
     }
 
     /// Saves `spans`. Where those of several ranks overlap, each byte is that of one of them.
@@ -56,7 +56,7 @@ impl Team {
         memory: Arc<dyn RankMemory>,
     ) -> Result<()> {
         while let Some(batch) = self.next_batch(&mut spans) {
-            let _place = self.place_for(&batch)?;
+            let _permit = self.permit_for(&batch)?;
             match self.extend(&batch, &memory) {
                 Err(overlap) if overlap.class == Class::ARGUMENT && self.comm.size > 1 => {
                     let batch = if self.repeats_a_lower_rank(&batch) {
@@ -85,9 +85,9 @@ impl Team {
         };
         let mut spans = spans.map_while(cut).fuse();
         while let Some(batch) = self.next_batch(&mut spans) {
-            let _place = self.place_for(&batch)?;
+            let _permit = self.permit_for(&batch)?;
             let outcome = session()?.read(self.member()?, draft, &batch, memory.clone());
-            self.told_once(outcome)?;
+            self.report_once(outcome)?;
             moved += batch.length;
         }
         Ok(moved)
@@ -99,13 +99,13 @@ impl Team {
         (self.comm.max(batch.count as u64) > 0).then_some(batch)
     }
 
-    /// Waits for room on all the team's nodes, if the batch is large. One rank of each holds it.
+    /// Waits for room on all the team's nodes, if the batch is large. One rank on each node holds the permit.
     ///
-    /// A team waits for one node at a time, and meanwhile holds places only on nodes with higher
+    /// A team waits for one node at a time, and meanwhile holds permits only on nodes with higher
     /// numbers. So no two teams wait for each other.
-    fn place_for(&mut self, batch: &SpanBatch) -> Result<Option<TransferPermit>> {
-        let (session, comm, mut place) = (session()?, self.comm, None);
-        if comm.max(batch.length) <= MODEST {
+    fn permit_for(&mut self, batch: &SpanBatch) -> Result<Option<TransferPermit>> {
+        let (session, comm, mut permit) = (session()?, self.comm, None);
+        if comm.max(batch.length) <= MOST_WITHOUT_PERMIT {
             return Ok(None);
         }
         let (node, holder) =
@@ -113,14 +113,14 @@ impl Team {
         let is_first = || !comm.gather(node)[..comm.rank as usize].contains(&node);
         let is_holder = *self.is_first_on_node.get_or_insert_with(is_first);
         loop {
-            if is_holder && place.as_ref().is_none_or(TransferPermit::has_expired) {
-                place = session.try_take_permit(holder);
+            if is_holder && permit.as_ref().is_none_or(TransferPermit::has_expired) {
+                permit = session.try_take_permit(holder);
             }
-            let awaited = comm.max(if is_holder && place.is_none() { node } else { 0 });
+            let awaited = comm.max(if is_holder && permit.is_none() { node } else { 0 });
             match node.cmp(&awaited) {
-                _ if awaited == 0 => return Ok(place),
-                Ordering::Less => place = None,
-                Ordering::Equal if is_holder => place = Some(session.take_permit(holder)),
+                _ if awaited == 0 => return Ok(permit),
+                Ordering::Less => permit = None,
+                Ordering::Equal if is_holder => permit = Some(session.take_permit(holder)),
                 _ => {}
             }
             // The other nodes try again only once that wait is over.
@@ -162,7 +162,7 @@ impl Team {
         }
     }
 
-    /// Makes the next revision. A conflict means that another team has, so someone always gets on.
+    /// Makes the next revision. A conflict means that another team has made it, so some team always progresses.
     fn save(
         &mut self,
         batch: &SpanBatch,
@@ -178,7 +178,7 @@ impl Team {
             })?;
             let outcome =
                 session.write(self.member()?, (draft, number, size), batch, memory.clone());
-            match self.told_once(outcome) {
+            match self.report_once(outcome) {
                 Err(conflict) if conflict.class == Class::FILE_IN_USE => {}
                 result => return result.map(|_| self.revisions.push(number)),
             }
@@ -198,13 +198,13 @@ impl Team {
         Ok(self.member.insert(member))
     }
 
-    /// All ranks have the same failure, so only the first keeps its message.
-    fn told_once<T>(&mut self, outcome: Result<T, SheafError>) -> Result<T> {
+    /// All ranks have the same error, so only the first keeps its message.
+    fn report_once<T>(&mut self, outcome: Result<T, SheafError>) -> Result<T> {
         // A lost job fails every call, so it must not be passed on to another file.
-        let is_lost = outcome.as_ref().is_err_and(|failure| failure.status == Status::PeerLost);
+        let is_lost = outcome.as_ref().is_err_and(|error| error.status == Status::PeerLost);
         leave(self.member.take_if(|_| is_lost && self.comm.size == 1));
         let tell = |error: Error| if self.comm.rank == 0 { error } else { error.class.quietly() };
-        outcome.map_err(|failure| tell(failure.into()))
+        outcome.map_err(|error| tell(error.into()))
     }
 }
 

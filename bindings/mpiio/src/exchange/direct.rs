@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use sheaf::RankMemory;
 
-use super::Target;
-use crate::mapped::Mapped;
-use crate::view::Access;
+use super::ExchangeFile;
+use crate::mapped::MappedBuffer;
+use crate::view::ViewAccess;
 
 /// The most of the file that is taken at a time, unless its bytes lie in a row in memory too.
 const STEP: u64 = 1 << 20;
@@ -19,7 +19,7 @@ const LONGEST_GAP: u64 = 32 << 10;
 
 /// A buffer that the allocator provides if it is small, since a mapping costs more than a small call.
 #[derive(Default)]
-struct Scratch(Vec<u8>, Mapped);
+struct Scratch(Vec<u8>, MappedBuffer);
 
 impl Scratch {
     fn of(&mut self, length: u64) -> &mut [u8] {
@@ -34,13 +34,13 @@ impl Scratch {
 
 /// The next runs of the file, which ascend and lie close together.
 #[derive(Default)]
-struct Batch {
+struct CloseRuns {
     runs: Vec<Range<u64>>,
     length: u64,
 }
 
-impl Batch {
-    fn take(&mut self, access: &Access, positions: Range<u64>) {
+impl CloseRuns {
+    fn take(&mut self, access: &ViewAccess, positions: Range<u64>) {
         self.runs.clear();
         self.length = 0;
         while positions.start + self.length < positions.end && self.runs.len() < MOST_RUNS {
@@ -64,7 +64,7 @@ impl Batch {
 }
 
 /// The offset, address and length of the first `positions`, if those can be moved where they lie.
-fn in_a_row(access: &Access, positions: &Range<u64>) -> Option<(u64, u64, u64)> {
+fn in_a_row(access: &ViewAccess, positions: &Range<u64>) -> Option<(u64, u64, u64)> {
     let ((offset, in_file), (address, in_memory)) =
         (access.run_at(positions.start), access.address_at(positions.start));
     let rest = positions.end - positions.start;
@@ -72,13 +72,13 @@ fn in_a_row(access: &Access, positions: &Range<u64>) -> Option<(u64, u64, u64)> 
     (length >= rest.min(LONG_RUN)).then_some((offset, address, length))
 }
 
-pub fn write<T: Target>(
+pub fn write<T: ExchangeFile>(
     file: &mut T,
-    access: &Access,
+    access: &ViewAccess,
     mut positions: Range<u64>,
     memory: &dyn RankMemory,
 ) -> Result<(), T::Error> {
-    let (mut batch, mut scratch) = (Batch::default(), Scratch::default());
+    let (mut batch, mut scratch) = (CloseRuns::default(), Scratch::default());
     while !positions.is_empty() {
         if let Some((offset, address, length)) = in_a_row(access, &positions)
             && let Some(lent) = memory.lend(address, length)
@@ -101,13 +101,13 @@ pub fn write<T: Target>(
 }
 
 /// Reads up to the end of the file, and gives the position at which it stopped.
-pub fn read<T: Target>(
+pub fn read<T: ExchangeFile>(
     file: &mut T,
-    access: &Access,
+    access: &ViewAccess,
     mut positions: Range<u64>,
     memory: &dyn RankMemory,
 ) -> Result<u64, T::Error> {
-    let (mut batch, mut scratch) = (Batch::default(), Scratch::default());
+    let (mut batch, mut scratch) = (CloseRuns::default(), Scratch::default());
     while !positions.is_empty() {
         let mut in_place = None;
         if let Some((offset, address, length)) = in_a_row(access, &positions) {
@@ -132,9 +132,9 @@ pub fn read<T: Target>(
 }
 
 /// Reads the runs with their gaps in one request, and then closes the gaps.
-fn read_batch<'a, T: Target>(
+fn read_batch<'a, T: ExchangeFile>(
     file: &mut T,
-    batch: &Batch,
+    batch: &CloseRuns,
     scratch: &'a mut Scratch,
 ) -> Result<&'a [u8], T::Error> {
     let hull = batch.hull();

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use super::Target;
+use super::ExchangeFile;
 use crate::layout::Strides;
-use crate::mapped::Mapped;
+use crate::mapped::MappedBuffer;
 
 /// Bytes in a window. Windows start at multiples of this.
 pub const WINDOW: u64 = 1 << 20;
@@ -64,15 +64,15 @@ impl Strided {
     }
 }
 
-pub struct Window {
-    bytes: Mapped,
+pub struct ExchangeWindow {
+    bytes: MappedBuffer,
     /// A bit for each byte that has been given.
     given: Vec<u64>,
 }
 
-impl Window {
+impl ExchangeWindow {
     pub fn new() -> Self {
-        let mut bytes = Mapped::default();
+        let mut bytes = MappedBuffer::default();
         bytes.resize(WINDOW as usize);
         Self { bytes, given: vec![0; WINDOW as usize / 64] }
     }
@@ -96,7 +96,7 @@ impl Window {
     }
 
     /// Reads the bytes from `within` on of the window at `offset`.
-    pub fn load<T: Target>(
+    pub fn load<T: ExchangeFile>(
         &mut self,
         file: &mut T,
         offset: u64,
@@ -108,7 +108,7 @@ impl Window {
     }
 
     /// Writes the bytes that have been given, and no others, to the window at `offset`.
-    pub fn store<T: Target>(&mut self, file: &mut T, offset: u64) -> Result<(), T::Error> {
+    pub fn store<T: ExchangeFile>(&mut self, file: &mut T, offset: u64) -> Result<(), T::Error> {
         let (count, start, end) = self.runs().fold((0, usize::MAX, 0), |(count, start, _), run| {
             (count + 1, start.min(run.start), run.end)
         });

@@ -12,7 +12,7 @@ use crate::error::{Class, Result};
 /// The most bytes that a rank may bring to a round.
 pub const MAX_VALUE: u64 = 1 << 26;
 
-pub type Secret = [u8; 16];
+pub type HubSecret = [u8; 16];
 
 /// An address that can be sent as it is. The port is zero if its process could not listen.
 #[repr(C)]
@@ -45,27 +45,27 @@ pub struct Invitation {
     pub endpoint: Endpoint,
     /// Not zero if the hub can have a connection from every rank for nonblocking calls.
     pub has_room_for_all: u16,
-    pub secret: Secret,
+    pub secret: HubSecret,
 }
 
 #[repr(C)]
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 pub struct Hello {
-    pub secret: Secret,
+    pub secret: HubSecret,
     pub rank: u64,
 }
 
 /// A request, and the length of the value that follows it.
 #[repr(C)]
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
-pub struct Header {
+pub struct RequestHeader {
     words: [u64; 3],
     pub length: u64,
 }
 
-/// [`Group`](super::group::Group) says what each does.
+/// [`HubState`](super::state::Group) says what each does.
 #[derive(Clone, Copy)]
-pub enum Request {
+pub enum HubRequest {
     Advance {
         epoch: u64,
         by: u64,
@@ -90,7 +90,7 @@ pub enum Request {
     Check,
 }
 
-impl Request {
+impl HubRequest {
     fn encode(self) -> [u64; 3] {
         match self {
             Self::Advance { epoch, by } => [0, epoch, by],
@@ -105,7 +105,7 @@ impl Request {
         }
     }
 
-    pub fn decode(header: Header) -> Option<Self> {
+    pub fn decode(header: RequestHeader) -> Option<Self> {
         Some(match header.words {
             [0, epoch, by] => Self::Advance { epoch, by },
             [1, start, end] => Self::LockToRead { start, end },
@@ -122,19 +122,19 @@ impl Request {
 }
 
 /// It is made at the first request. No request is repeated, since it may have taken effect.
-pub struct Connection {
+pub struct HubConnection {
     invitation: Invitation,
     rank: u32,
     stream: Option<TcpStream>,
 }
 
-impl Connection {
+impl HubConnection {
     pub fn new(invitation: Invitation, rank: u32) -> Self {
         Self { invitation, rank, stream: None }
     }
 
-    pub fn ask(&mut self, request: Request, value: &[u8]) -> Result<Vec<u8>> {
-        let header = Header { words: request.encode(), length: value.len() as u64 };
+    pub fn ask(&mut self, request: HubRequest, value: &[u8]) -> Result<Vec<u8>> {
+        let header = RequestHeader { words: request.encode(), length: value.len() as u64 };
         let reply = self.stream.take().map_or_else(|| self.connect(), Ok).and_then(|mut stream| {
             let reply = exchange(&mut stream, &[bytemuck::bytes_of(&header), value].concat())?;
             self.stream = Some(stream);

@@ -5,9 +5,9 @@
 //! The hub stores nothing that outlasts the open. Bulk data does not pass through it.
 
 mod connection;
-mod group;
 mod peers;
 mod service;
+mod state;
 
 use std::io::{self, Read};
 use std::net::Ipv4Addr;
@@ -17,27 +17,27 @@ use std::sync::{Arc, LazyLock};
 use parking_lot::Mutex;
 use sheaf_net::os::{descriptor_limit, ip_for_job, parse_variable};
 
-pub use self::connection::{Connection, Request};
-use self::connection::{Invitation, Secret};
-use self::group::Group;
-pub use self::group::number;
+pub use self::connection::{HubConnection, HubRequest};
+use self::connection::{HubSecret, Invitation};
 pub use self::peers::Peers;
+use self::state::HubState;
+pub use self::state::number;
 use crate::error::Result;
 use crate::mpi::Comm;
 
-/// One rank's way to the hub of one open file.
+/// One rank's access to the hub of one open file.
 pub struct Hub {
     invitation: Invitation,
     rank: u32,
-    connection: Connection,
+    connection: HubConnection,
     /// On rank zero.
-    own: Option<Arc<Mutex<Group>>>,
+    own: Option<Arc<Mutex<HubState>>>,
 }
 
 impl Hub {
     /// Collective. If rank zero cannot listen, only the calls that need the hub fail.
     pub fn new(comm: Comm) -> Self {
-        let own = (comm.rank == 0).then(|| Arc::new(Mutex::new(Group::new(comm.size))));
+        let own = (comm.rank == 0).then(|| Arc::new(Mutex::new(HubState::new(comm.size))));
         let is_one_machine = comm.all_have(*NETWORK_STACK);
         let offered = own.as_ref().filter(|_| comm.size > 1);
         let invite = || offered.and_then(|group| invite(group, comm.size, is_one_machine).ok());
@@ -45,7 +45,7 @@ impl Hub {
         Self {
             invitation,
             rank: comm.rank,
-            connection: Connection::new(invitation, comm.rank),
+            connection: HubConnection::new(invitation, comm.rank),
             own,
         }
     }
@@ -54,7 +54,7 @@ impl Hub {
     pub fn advance(&mut self, epoch: u64, by: u64) -> Result<u64> {
         match &self.own {
             Some(group) => Ok(group.lock().advance(epoch, by)),
-            None => Ok(number(&self.connection.ask(Request::Advance { epoch, by }, &[])?)),
+            None => Ok(number(&self.connection.ask(HubRequest::Advance { epoch, by }, &[])?)),
         }
     }
 
@@ -66,19 +66,20 @@ impl Hub {
         work: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
         let lock = match writes {
-            true => Request::LockToWrite { start, end },
-            false => Request::LockToRead { start, end },
+            true => HubRequest::LockToWrite { start, end },
+            false => HubRequest::LockToRead { start, end },
         };
         self.connection.ask(lock, &[])?;
         let result = work();
         // If this fails, the lock may have been lost before the work was done.
-        self.connection.ask(Request::Unlock, &[])?;
+        self.connection.ask(HubRequest::Unlock, &[])?;
         result
     }
 
     /// A second connection, for nonblocking calls. Either all ranks get one, or none.
-    pub fn connection_for_calls(&self) -> Option<Connection> {
-        (self.invitation.has_room_for_all != 0).then(|| Connection::new(self.invitation, self.rank))
+    pub fn connection_for_calls(&self) -> Option<HubConnection> {
+        (self.invitation.has_room_for_all != 0)
+            .then(|| HubConnection::new(self.invitation, self.rank))
     }
 }
 
@@ -90,15 +91,15 @@ static NETWORK_STACK: LazyLock<u64> = LazyLock::new(|| {
     xxhash_rust::xxh3::xxh3_64(format!("{boot:?}{namespace:?}{host:?}").as_bytes())
 });
 
-fn invite(group: &Arc<Mutex<Group>>, size: u32, is_one_machine: bool) -> io::Result<Invitation> {
+fn invite(group: &Arc<Mutex<HubState>>, size: u32, is_one_machine: bool) -> io::Result<Invitation> {
     let ip = match is_one_machine {
         true => Ipv4Addr::LOCALHOST.into(),
         false => {
             let interface = parse_variable(&sheaf_net::os::environment, "SHEAF_INTERFACE");
-            ip_for_job(interface.map_err(|failure| io::Error::other(failure.message))?.as_ref())?
+            ip_for_job(interface.map_err(|error| io::Error::other(error.message))?.as_ref())?
         }
     };
-    let mut secret = Secret::default();
+    let mut secret = HubSecret::default();
     std::fs::File::open("/dev/urandom")?.read_exact(&mut secret)?;
     let endpoint = service::offer(ip, secret, group)?.into();
     // Rank zero may need four descriptors for each rank. As many are left to the program, and to the calls themselves.
@@ -112,30 +113,30 @@ mod tests {
 
     #[test]
     fn only_the_secret_lets_a_rank_in_and_its_lock_ends_with_its_connection() {
-        let group = Arc::new(Mutex::new(Group::new(2)));
+        let group = Arc::new(Mutex::new(HubState::new(2)));
         let invitation = invite(&group, 2, true).expect("loopback is there");
-        let lock = Request::LockToWrite { start: 0, end: 1 };
-        let guessed = Invitation { secret: Secret::default(), ..invitation };
-        assert!(Connection::new(guessed, 1).ask(lock, &[]).is_err());
+        let lock = HubRequest::LockToWrite { start: 0, end: 1 };
+        let guessed = Invitation { secret: HubSecret::default(), ..invitation };
+        assert!(HubConnection::new(guessed, 1).ask(lock, &[]).is_err());
         for rank in 0..2 {
-            assert!(Connection::new(invitation, rank).ask(lock, &[]).is_ok());
+            assert!(HubConnection::new(invitation, rank).ask(lock, &[]).is_ok());
         }
     }
 
     #[test]
     fn peers_swap_and_none_waits_for_a_rank_that_has_left() {
-        let group = Arc::new(Mutex::new(Group::new(3)));
+        let group = Arc::new(Mutex::new(HubState::new(3)));
         let invitation = invite(&group, 3, true).expect("loopback is there");
         let run = |rank: u32| {
-            let mut hub = Connection::new(invitation, rank);
-            hub.ask(Request::Start { call: 0, needs_others: true }, &[])?;
+            let mut hub = HubConnection::new(invitation, rank);
+            hub.ask(HubRequest::Start { call: 0, needs_others: true }, &[])?;
             let mut peers = Peers::new(&mut hub)?.expect("each reaches the next");
             // More than the sockets hold, so that sending first would hang.
             let (sent, mut received) = (vec![rank as u8; 16 << 20], vec![9; 16 << 20]);
             let (next, previous) = ((rank + 1) % 3, (rank + 2) % 3);
             peers.swap(&mut hub, (next, &sent), (previous, &mut received))?;
             assert!(received.iter().all(|byte| u32::from(*byte) == previous));
-            hub.ask(Request::Max, &[])?;
+            hub.ask(HubRequest::Max, &[])?;
             // Rank 2 leaves. Rank 0 has a connection from it, and rank 1 has none.
             assert!(rank == 2 || peers.swap(&mut hub, (0, &[]), (2, &mut [0])).is_err());
             Result::<()>::Ok(())

@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::timeout;
 
-use super::connection::{Connection, Endpoint, Hello, Request};
+use super::connection::{Endpoint, Hello, HubConnection, HubRequest};
 use super::{number, service};
 use crate::error::{Class, Result};
 
@@ -24,19 +24,19 @@ use crate::error::{Class, Result};
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Peers {
-    outgoing: Outgoing,
-    incoming: Incoming,
+    outgoing: OutgoingStreams,
+    incoming: IncomingStreams,
     // Declared last, so that it outlasts the sockets.
     runtime: Runtime,
 }
 
-struct Outgoing {
+struct OutgoingStreams {
     hello: Hello,
     endpoints: Vec<Endpoint>,
     streams: HashMap<u32, TcpStream>,
 }
 
-struct Incoming {
+struct IncomingStreams {
     hello: Hello,
     listener: TcpListener,
     streams: HashMap<u32, TcpStream>,
@@ -44,10 +44,10 @@ struct Incoming {
 
 impl Peers {
     /// Collective. All ranks get none unless each can reach the next, as a firewall may prevent.
-    pub fn new(hub: &mut Connection) -> Result<Option<Self>> {
+    pub fn new(hub: &mut HubConnection) -> Result<Option<Self>> {
         let listening = Self::listen(hub).ok();
         let own = listening.as_ref().map(|(_, address)| Endpoint::from(*address));
-        let endpoints = hub.ask(Request::Join, bytes_of(&own.unwrap_or_default()))?;
+        let endpoints = hub.ask(HubRequest::Join, bytes_of(&own.unwrap_or_default()))?;
         let peers = listening.and_then(|(mut peers, _)| {
             let Self { outgoing, runtime, .. } = &mut peers;
             outgoing.endpoints =
@@ -55,25 +55,26 @@ impl Peers {
             let next = (outgoing.hello.rank as usize + 1) % outgoing.endpoints.len();
             runtime.block_on(outgoing.stream(next as u32)).is_ok().then_some(peers)
         });
-        let any_failed = number(&hub.ask(Request::Max, &u64::from(peers.is_none()).to_le_bytes())?);
+        let any_failed =
+            number(&hub.ask(HubRequest::Max, &u64::from(peers.is_none()).to_le_bytes())?);
         Ok(peers.filter(|_| any_failed == 0))
     }
 
     /// Listens on the address from which this rank reaches the hub.
-    fn listen(hub: &Connection) -> io::Result<(Self, SocketAddr)> {
+    fn listen(hub: &HubConnection) -> io::Result<(Self, SocketAddr)> {
         let (runtime, hello) = (Builder::new_current_thread().enable_all().build()?, hub.hello());
         let listener = service::bind(hub.own_ip()?)?;
         let address = listener.local_addr()?;
         let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
-        let outgoing = Outgoing { hello, endpoints: Vec::new(), streams: HashMap::new() };
-        let incoming = Incoming { hello, listener, streams: HashMap::new() };
+        let outgoing = OutgoingStreams { hello, endpoints: Vec::new(), streams: HashMap::new() };
+        let incoming = IncomingStreams { hello, listener, streams: HashMap::new() };
         Ok((Self { outgoing, incoming, runtime }, address))
     }
 
     /// Sends and receives at once. Only the ranks named take part, and nothing empty is sent.
     pub fn swap(
         &mut self,
-        hub: &mut Connection,
+        hub: &mut HubConnection,
         (to, sent): (u32, &[u8]),
         (from, received): (u32, &mut [u8]),
     ) -> Result<()> {
@@ -89,7 +90,7 @@ impl Peers {
     }
 }
 
-impl Outgoing {
+impl OutgoingStreams {
     async fn send(&mut self, to: u32, bytes: &[u8]) -> io::Result<()> {
         if bytes.is_empty() { Ok(()) } else { self.stream(to).await?.write_all(bytes).await }
     }
@@ -112,10 +113,10 @@ impl Outgoing {
     }
 }
 
-impl Incoming {
+impl IncomingStreams {
     async fn receive(
         &mut self,
-        hub: &mut Connection,
+        hub: &mut HubConnection,
         from: u32,
         into: &mut [u8],
     ) -> io::Result<()> {
@@ -128,7 +129,7 @@ impl Incoming {
                 Ok(Ok((stream, _))) => self.admit(stream).await,
                 Ok(Err(error)) if failures > 2 => return Err(explain_shortage(error)),
                 Ok(Err(error)) => (_, failures) = (explain_shortage(error), failures + 1),
-                Err(_) if hub.ask(Request::Check, &[]).is_ok() => {}
+                Err(_) if hub.ask(HubRequest::Check, &[]).is_ok() => {}
                 Err(_) => return Err(io::Error::other("a rank has left")),
             }
         }

@@ -14,16 +14,20 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
-use super::connection::{Header, Hello, MAX_VALUE, Request, Secret};
-use super::group::{Combination, Group, Reply};
+use super::connection::{Hello, HubRequest, HubSecret, MAX_VALUE, RequestHeader};
+use super::state::{Combination, HubReply, HubState};
 
 /// So much of a reply is copied, to go in one packet with its length.
 const SENT_WITH_LENGTH: usize = 1024;
 
-static GROUPS: Mutex<BTreeMap<Secret, Weak<Mutex<Group>>>> = Mutex::new(BTreeMap::new());
+static GROUPS: Mutex<BTreeMap<HubSecret, Weak<Mutex<HubState>>>> = Mutex::new(BTreeMap::new());
 
 /// Lets in those who show `secret`, for as long as the group exists. Says where they must connect.
-pub fn offer(ip: IpAddr, secret: Secret, group: &Arc<Mutex<Group>>) -> io::Result<SocketAddr> {
+pub fn offer(
+    ip: IpAddr,
+    secret: HubSecret,
+    group: &Arc<Mutex<HubState>>,
+) -> io::Result<SocketAddr> {
     static LISTENING: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
     let (mut listening, mut groups) = (LISTENING.lock(), GROUPS.lock());
     groups.retain(|_, group| group.strong_count() > 0);
@@ -74,15 +78,16 @@ async fn serve(mut stream: TcpStream) -> io::Result<()> {
     let group = GROUPS.lock().get(&hello.secret).and_then(Weak::upgrade);
     let group = group.ok_or(io::ErrorKind::PermissionDenied)?;
     stream.set_nodelay(true)?;
-    let mut peer = Peer { group, rank: hello.rank as u32, holds_lock: false, has_started: false };
-    let mut reply = Reply::default();
+    let mut peer =
+        ConnectedRank { group, rank: hello.rank as u32, holds_lock: false, has_started: false };
+    let mut reply = HubReply::default();
     loop {
         let (start, rest) = reply.split_at(reply.len().min(SENT_WITH_LENGTH));
         stream.write_all(&[&(reply.len() as u64).to_le_bytes(), start].concat()).await?;
         stream.write_all(rest).await?;
-        let mut header = Header::default();
+        let mut header = RequestHeader::default();
         stream.read_exact(bytemuck::bytes_of_mut(&mut header)).await?;
-        let request = Request::decode(header).filter(|_| header.length <= MAX_VALUE);
+        let request = HubRequest::decode(header).filter(|_| header.length <= MAX_VALUE);
         let request = request.ok_or(io::ErrorKind::InvalidData)?;
         let mut value = vec![0; header.length as usize];
         stream.read_exact(&mut value).await?;
@@ -91,31 +96,35 @@ async fn serve(mut stream: TcpStream) -> io::Result<()> {
 }
 
 /// One connection of one rank. Whatever it holds is given up when the connection ends.
-struct Peer {
-    group: Arc<Mutex<Group>>,
+struct ConnectedRank {
+    group: Arc<Mutex<HubState>>,
     rank: u32,
     holds_lock: bool,
     has_started: bool,
 }
 
-impl Peer {
-    async fn answer(&mut self, request: Request, value: Vec<u8>) -> Option<Reply> {
+impl ConnectedRank {
+    async fn answer(&mut self, request: HubRequest, value: Vec<u8>) -> Option<HubReply> {
         let (group, rank) = (&self.group, self.rank);
         let contribute = |how| group.lock().contribute(rank, value, how);
         let reply = match request {
-            Request::Advance { epoch, by } => {
+            HubRequest::Advance { epoch, by } => {
                 return Some(group.lock().advance(epoch, by).to_le_bytes().into());
             }
-            Request::LockToRead { start, end } | Request::LockToWrite { start, end } => {
+            HubRequest::LockToRead { start, end } | HubRequest::LockToWrite { start, end } => {
                 self.holds_lock = true;
-                group.lock().lock(rank, start..end, matches!(request, Request::LockToWrite { .. }))
+                group.lock().lock(
+                    rank,
+                    start..end,
+                    matches!(request, HubRequest::LockToWrite { .. }),
+                )
             }
-            Request::Unlock => {
+            HubRequest::Unlock => {
                 self.holds_lock = false;
                 group.lock().unlock(rank);
-                return Some(Reply::default());
+                return Some(HubReply::default());
             }
-            Request::Start { call, needs_others } => {
+            HubRequest::Start { call, needs_others } => {
                 self.has_started = true;
                 let mut decision = group.lock().start(call, needs_others);
                 if let Ok(decided) = timeout(timeouts::NONBLOCKING_START, &mut decision).await {
@@ -124,16 +133,16 @@ impl Peer {
                 group.lock().stop_waiting(call);
                 decision
             }
-            Request::Check => return (!group.lock().is_broken).then(Reply::default),
-            Request::Max => contribute(Combination::Max),
-            Request::Sum => contribute(Combination::Sum),
-            Request::Join => contribute(Combination::Joined),
+            HubRequest::Check => return (!group.lock().is_broken).then(HubReply::default),
+            HubRequest::Max => contribute(Combination::Max),
+            HubRequest::Sum => contribute(Combination::Sum),
+            HubRequest::Join => contribute(Combination::Joined),
         };
         reply.await.ok()
     }
 }
 
-impl Drop for Peer {
+impl Drop for ConnectedRank {
     fn drop(&mut self) {
         let mut group = self.group.lock();
         if self.holds_lock {

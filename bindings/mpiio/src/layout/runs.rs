@@ -1,6 +1,6 @@
 //! Walking over many runs of a layout, without a search for each.
 
-use super::{Layout, Shape};
+use super::{Layout, LayoutShape};
 
 /// `count` runs of `length` bytes, the first at `start` and the others a `stride` apart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,17 +27,17 @@ impl Layout {
         let origin = origin + self.displacement;
         match &self.shape {
             _ if from >= to => {}
-            Shape::Dense => visit(Strides {
+            LayoutShape::Dense => visit(Strides {
                 start: origin + from as i64,
                 length: to - from,
                 stride: 0,
                 count: 1,
             }),
-            &Shape::Repeat(ref part, stride) => {
+            &LayoutShape::Repeat(ref part, stride) => {
                 while from < to {
                     let (within, count) = (from % part.size, (to - from) / part.size);
                     let origin = origin + (from / part.size) as i64 * stride;
-                    if matches!(part.shape, Shape::Dense) && within == 0 && count > 0 {
+                    if matches!(part.shape, LayoutShape::Dense) && within == 0 && count > 0 {
                         let start = origin + part.displacement;
                         visit(Strides { start, length: part.size, stride, count });
                         from += count * part.size;
@@ -48,7 +48,7 @@ impl Layout {
                     }
                 }
             }
-            Shape::Sequence(parts) => {
+            LayoutShape::Sequence(parts) => {
                 let first = parts.partition_point(|(before, _)| *before <= from) - 1;
                 for (before, part) in parts[first..].iter().take_while(|(before, _)| *before < to) {
                     let end = part.size.min(to - before);

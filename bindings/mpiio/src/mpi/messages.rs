@@ -12,11 +12,11 @@ use crate::background;
 unsafe extern "C" {
     fn shim_least(comm: c_int, values: *mut i64, count: usize);
     fn shim_transpose(comm: c_int, mine: *const u64, theirs: *mut u64);
-    fn shim_swap(comm: c_int, to: u32, sent: Bytes, from: u32, received: Bytes);
+    fn shim_swap(comm: c_int, to: u32, sent: RawBytes, from: u32, received: RawBytes);
 }
 
 #[repr(C)]
-struct Bytes(*mut c_void, usize);
+struct RawBytes(*mut c_void, usize);
 
 impl Comm {
     /// Whether the other methods here may be used.
@@ -50,8 +50,8 @@ impl Comm {
         if self.is_without_mpi {
             return background::swap((to, sent), (from, received));
         }
-        let sent = Bytes(sent.as_ptr().cast_mut().cast(), sent.len());
-        let received = Bytes(received.as_mut_ptr().cast(), received.len());
+        let sent = RawBytes(sent.as_ptr().cast_mut().cast(), sent.len());
+        let received = RawBytes(received.as_mut_ptr().cast(), received.len());
         // SAFETY: the shim reads the first, and writes within the second.
         unsafe { shim_swap(self.handle, to, sent, from, received) }
     }

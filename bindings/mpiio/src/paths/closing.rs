@@ -7,22 +7,22 @@ use std::time::{Duration, Instant};
 use super::data::DataFile;
 use super::draft::{Base, Membership};
 use super::flat::{HeldAttempt, Segments, take_checksums};
-use super::location::Location;
-use super::opening::{Opened, Writer};
+use super::location::FileLocation;
+use super::opening::{DraftWriter, OpenedPath};
 use super::state::Flag;
-use super::{Pause, is_absence, job};
+use super::{Backoff, is_absence, job};
 use crate::error::{Class, Error, Result};
 use crate::mpi::Comm;
 
 /// If copying what was not overwritten takes longer than this, the user is told why.
 const SLOW_COPY: Duration = Duration::from_secs(10);
 
-impl Opened {
+impl OpenedPath {
     /// Leaves the draft, which this rank `has_changed`. If no other open has it, commits it.
     pub fn close(
         &mut self,
         comm: Comm,
-        location: &Location,
+        location: &FileLocation,
         has_changed: bool,
         declared: u64,
     ) -> Result<()> {
@@ -42,7 +42,7 @@ impl Opened {
             take_checksums(
                 comm,
                 location,
-                writer.as_ref().and_then(Writer::attempt),
+                writer.as_ref().and_then(DraftWriter::attempt),
                 &mut self.bytes.data,
             )
         });
@@ -58,13 +58,13 @@ impl Opened {
         })
     }
 
-    fn copy_rest(&mut self, comm: Comm, location: &Location) -> Result<()> {
+    fn copy_rest(&mut self, comm: Comm, location: &FileLocation) -> Result<()> {
         static TOLD: Once = Once::new();
         if self.bytes.inherited.is_none() {
             return Ok(());
         }
         let (began, copied) = (Instant::now(), self.bytes.copy_rest(comm, self.version.inherited));
-        let megabytes = comm.sum(comm.agree(copied.map_err(location.failure("copy")))?) / 1_000_000;
+        let megabytes = comm.sum(comm.agree(copied.map_err(location.cannot("copy")))?) / 1_000_000;
         if comm.rank == 0 && megabytes > 0 && began.elapsed() > SLOW_COPY {
             let notice = format!(
                 "closing {location} took {} s to copy the {megabytes} MB that were not \
@@ -78,7 +78,7 @@ impl Opened {
 
     /// Leaves the draft, and makes sure that no other open commits it.
     pub fn abandon(&mut self) {
-        if let Some(Writer { membership, .. }) = self.writer.take() {
+        if let Some(DraftWriter { membership, .. }) = self.writer.take() {
             membership.revoke();
             if membership.leave().unwrap_or(true) {
                 membership.end(Vec::new());
@@ -87,7 +87,7 @@ impl Opened {
     }
 }
 
-impl Writer {
+impl DraftWriter {
     fn attempt(&self) -> Option<&HeldAttempt> {
         match &self.base {
             Base::Checkpoint(attempt) => Some(attempt),
@@ -98,7 +98,7 @@ impl Writer {
     /// Makes the finished `draft` the file. Gives the other drafts, which can then never be committed.
     fn commit(
         &self,
-        location: &Location,
+        location: &FileLocation,
         draft: &DataFile,
         declared: u64,
         segments: Segments,
@@ -146,7 +146,7 @@ impl Writer {
     /// An open that is not the last may find that no other is left either. Then another open is about
     /// to commit the draft and raises its flag, or the draft is being removed and is revoked.
     fn check_left_to_others(&mut self) -> io::Result<()> {
-        let mut pause = Pause::default();
+        let mut backoff = Backoff::default();
         while self.state.has(Flag::Changed)? {
             let is_revoked = self.membership.is_revoked();
             if !(is_revoked || self.membership.is_ending())
@@ -158,13 +158,13 @@ impl Writer {
             if is_revoked {
                 return Err(ErrorKind::NotFound.into());
             }
-            pause.wait();
+            backoff.wait();
         }
         Ok(())
     }
 
     /// Why the draft could not become the file.
-    fn explain(&self, location: &Location, error: io::Error) -> Error {
+    fn explain(&self, location: &FileLocation, error: io::Error) -> Error {
         let is_replaced = || location.inode().is_ok_and(|now| now != 0 && now != self.inode);
         if error.kind() == ErrorKind::AlreadyExists || (is_absence(&error) && is_replaced()) {
             return Class::FILE_IN_USE.because(format!(
@@ -179,6 +179,6 @@ impl Writer {
                  on it has failed, or another job has taken this one for dead"
             ));
         }
-        location.failure("replace")(error)
+        location.cannot("replace")(error)
     }
 }

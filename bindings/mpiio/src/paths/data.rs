@@ -13,7 +13,7 @@ use nix::fcntl::{FallocateFlags, FcntlArg, OFlag, copy_file_range, fallocate, fc
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::unistd::{Whence, lseek};
 
-use super::file_system::Kind;
+use super::file_system::FileSystemKind;
 use super::sys;
 
 /// After this many bytes have gone into the page cache, they start for the disk.
@@ -24,7 +24,7 @@ const LEAST_MAPPED_PIECES: u64 = 32;
 
 pub struct DataFile {
     pub file: File,
-    kind: Kind,
+    kind: FileSystemKind,
     /// What has been written since writeback was last started, and how many bytes that has.
     dirty: (Range<u64>, u64),
 }
@@ -32,7 +32,7 @@ pub struct DataFile {
 impl DataFile {
     pub fn open(path: &Path, writes: bool) -> io::Result<Self> {
         let file = File::options().read(true).write(writes).open(path)?;
-        let kind = Kind::of(&file)?;
+        let kind = FileSystemKind::of(&file)?;
         if !writes {
             posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_SEQUENTIAL).ok();
         }

@@ -14,17 +14,17 @@ use nix::unistd::{AccessFlags, eaccess};
 use sheaf_core::timeouts;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::directory;
 use super::flat::{Flat, HeldAttempt, version_of};
-use super::hidden::{HiddenDir, KeepAlive, ids_in, is_missing, make_dir_like};
+use super::hidden::{DraftKeepAlive, HiddenDir, ids_in, is_missing, make_dir_like};
 use super::inherited::CHUNK;
 use super::job::{self, JOB, STARTED};
-use super::location::Location;
-use super::names;
-use super::state::State;
-use super::{Pause, if_present, is_absence, sys};
+use super::location::FileLocation;
+use super::state::StateFile;
+use super::{Backoff, if_present, is_absence, sys};
 use crate::error::Class;
 
-/// What an open began with. While it is held, no other version is known by the same number.
+/// The version of the file that an open began with. Holding it keeps its number from being used again.
 pub enum Base {
     /// The file that was at the path, if there was one.
     File(Option<File>),
@@ -32,9 +32,9 @@ pub enum Base {
 }
 
 impl Base {
-    /// Holds what is at `location` now. Also gives the number for it, as [`Location::inode`] does,
+    /// Holds what is at `location` now. Also gives the number for it, as [`FileLocation::inode`] does,
     /// and its size.
-    pub fn hold(location: &Location) -> io::Result<(Self, u64, u64)> {
+    pub fn hold(location: &FileLocation) -> io::Result<(Self, u64, u64)> {
         if let Some(attempt) = location.flat.as_ref().map(Flat::begin).transpose()? {
             let (number, size) =
                 (version_of(attempt.base()), attempt.base().map_or(0, |it| it.size));
@@ -52,7 +52,7 @@ impl Base {
 
 /// What the link to a draft says of it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Label {
+pub struct DraftLabel {
     pub id: u64,
     /// When it was made.
     made: u64,
@@ -62,7 +62,7 @@ pub struct Label {
     stamp: u64,
 }
 
-impl Label {
+impl DraftLabel {
     fn text(self) -> String {
         format!("{:016x}.{:x}.{:x}.{:x}", self.id, self.made, self.inherited, self.stamp)
     }
@@ -77,35 +77,35 @@ impl Label {
 }
 
 /// The place for this job's draft of one version of a file.
-pub struct Slot {
+pub struct DraftSlot {
     pub dir: HiddenDir,
     link: PathBuf,
     /// The draft that is in it.
-    pub label: Option<Label>,
+    pub label: Option<DraftLabel>,
 }
 
-impl Slot {
+impl DraftSlot {
     /// Finds the slot for the file with this `inode`, which is zero if there is no file. It passes
     /// over the drafts of earlier jobs that had the same name, and over those that were revoked.
-    pub fn find(location: &Location, inode: u64) -> io::Result<Self> {
+    pub fn find(location: &FileLocation, inode: u64) -> io::Result<Self> {
         let (dir, mut number) = (HiddenDir::of(location), 0);
         loop {
             let link = dir.join(format!("{:016x}.{inode:x}.{number}", *JOB));
-            let label = Label::read(&link)?;
-            let is_live = |Label { id, made, .. }| {
-                (made >= *STARTED || KeepAlive::covers(&dir.state(id)))
+            let label = DraftLabel::read(&link)?;
+            let is_live = |DraftLabel { id, made, .. }| {
+                (made >= *STARTED || DraftKeepAlive::covers(&dir.state(id)))
                     && !(is_missing(&dir.data(id)) && is_missing(&dir.closing_data(id)))
             };
             if label.is_none_or(is_live) {
                 return Ok(Self { dir, link, label });
             }
             // A draft that has just ended takes its link with it, and that slot is free again.
-            number += u32::from(Label::read(&link)? == label);
+            number += u32::from(DraftLabel::read(&link)? == label);
         }
     }
 
     /// Takes the draft that is in the slot. Fails with `NotFound` if that is being committed.
-    pub fn take(self, label: Label) -> io::Result<Membership> {
+    pub fn take(self, label: DraftLabel) -> io::Result<Membership> {
         fs::symlink_metadata(self.dir.handles(label.id))?;
         Ok(Membership::new(self, label))
     }
@@ -114,11 +114,12 @@ impl Slot {
     /// `AlreadyExists` if another open has been quicker.
     pub fn create(self, parent: &Path, old: &Base, inherited: u64) -> io::Result<Membership> {
         let stamp = if let Base::File(Some(old)) = old { stamp(old)? } else { 0 };
-        let label = Label { id: job::random(), made: job::now(), inherited, stamp };
+        let label = DraftLabel { id: job::random(), made: job::now(), inherited, stamp };
         let built = self.build(&fs::metadata(parent)?, old, label);
-        match built.and_then(|()| names::change(&self.link, |link| symlink(label.text(), link))) {
+        match built.and_then(|()| directory::change(&self.link, |link| symlink(label.text(), link)))
+        {
             // A request that was sent twice reports failure although it has succeeded.
-            Err(error) if Label::read(&self.link).ok() != Some(Some(label)) => {
+            Err(error) if DraftLabel::read(&self.link).ok() != Some(Some(label)) => {
                 self.dir.clear(&[label.id]);
                 Err(error)
             }
@@ -126,13 +127,13 @@ impl Slot {
         }
     }
 
-    fn build(&self, parent: &Metadata, old: &Base, label: Label) -> io::Result<()> {
-        let (dir, Label { id, inherited, .. }) = (&self.dir, label);
+    fn build(&self, parent: &Metadata, old: &Base, label: DraftLabel) -> io::Result<()> {
+        let (dir, DraftLabel { id, inherited, .. }) = (&self.dir, label);
         dir.make(parent)?;
         for subdirectory in ["", "new", "handles"] {
             make_dir_like(&dir.draft(id).join(subdirectory), parent)?;
         }
-        State::create(&dir.state(id), inherited.div_ceil(CHUNK))?;
+        StateFile::create(&dir.state(id), inherited.div_ceil(CHUNK))?;
         match old {
             Base::File(old) => {
                 // A draft of an existing file is private until it is given that file's permissions.
@@ -140,11 +141,11 @@ impl Slot {
                 let create = |path: &Path| {
                     File::options().write(true).create_new(true).mode(mode).open(path)
                 };
-                names::change(&dir.data(id), create)?;
+                directory::change(&dir.data(id), create)?;
             }
             Base::Checkpoint(attempt) => {
                 fs::write(dir.base(id), attempt.encoded_base())?;
-                names::change(&dir.data(id), sheaf_net::os::create_shared)?;
+                directory::change(&dir.data(id), sheaf_net::os::create_shared)?;
             }
         }
         if inherited > 0 {
@@ -164,15 +165,15 @@ fn stamp(file: &File) -> io::Result<u64> {
 pub struct Membership {
     pub dir: HiddenDir,
     link: PathBuf,
-    pub label: Label,
+    pub label: DraftLabel,
     open: u64,
-    _keep_alive: KeepAlive,
+    _keep_alive: DraftKeepAlive,
 }
 
 impl Membership {
-    fn new(Slot { dir, link, .. }: Slot, label: Label) -> Self {
+    fn new(DraftSlot { dir, link, .. }: DraftSlot, label: DraftLabel) -> Self {
         let open = job::random();
-        let _keep_alive = KeepAlive::start(open, dir.state(label.id));
+        let _keep_alive = DraftKeepAlive::start(open, dir.state(label.id));
         Self { dir, link, label, open, _keep_alive }
     }
 
@@ -184,12 +185,12 @@ impl Membership {
     /// being committed. It must be the last step of an open that can fail, since an open that had
     /// entered might be left with the duty to commit what the others wrote.
     pub fn enter(&self) -> io::Result<()> {
-        names::create_file(&self.handle())
+        directory::create_file(&self.handle())
     }
 
     /// Ends the draft unless some open has entered it. This one must not have.
     pub fn withdraw(&self) {
-        if names::remove_dir(&self.dir.handles(self.label.id)).is_ok() {
+        if directory::remove_dir(&self.dir.handles(self.label.id)).is_ok() {
             self.end(Vec::new());
         }
     }
@@ -207,8 +208,8 @@ impl Membership {
     /// Says whether this was the last open. If so, no other can join, and the caller must [end](Self::end)
     /// the draft.
     pub fn leave(&self) -> io::Result<bool> {
-        if_present(names::remove_file(&self.handle()))?;
-        match names::remove_dir(&self.dir.handles(self.label.id)) {
+        if_present(directory::remove_file(&self.handle()))?;
+        match directory::remove_dir(&self.dir.handles(self.label.id)) {
             Ok(()) => Ok(true),
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(false),
             // Another open left at the same time, or the draft has been removed.
@@ -226,8 +227,8 @@ impl Membership {
 
     /// Removes what is left of the draft, and the `losers` with it.
     pub fn end(&self, mut losers: Vec<u64>) {
-        if Label::read(&self.link).ok() == Some(Some(self.label)) {
-            names::remove_file(&self.link).ok();
+        if DraftLabel::read(&self.link).ok() == Some(Some(self.label)) {
+            directory::remove_file(&self.link).ok();
         }
         losers.retain(|id| *id != self.label.id);
         losers.push(self.label.id);
@@ -239,7 +240,7 @@ impl Membership {
     /// `AlreadyExists` if another file is there, and with `NotFound` if the draft has been revoked.
     pub fn replace(
         &self,
-        location: &Location,
+        location: &FileLocation,
         old: Option<&File>,
         new: &File,
     ) -> io::Result<Vec<u64>> {
@@ -247,10 +248,10 @@ impl Membership {
         old.map(|old| copy_permissions(old, new)).transpose()?;
         new.sync_all()?;
         let parent = open_to_sync(location.dir())?;
-        self.become_the_one_closing(|| check_unreplaced(target, old))?;
+        self.take_turn_to_replace(|| check_unreplaced(target, old))?;
         check_unreplaced(target, old)?;
         let losers = dir.drafts();
-        if let Err(error) = names::rename(&dir.closing_data(self.label.id), target)
+        if let Err(error) = directory::rename(&dir.closing_data(self.label.id), target)
             && inode_at(target)? != new.metadata()?.ino()
         {
             return Err(error);
@@ -261,23 +262,23 @@ impl Membership {
 
     /// A directory can be renamed onto another only if that is empty. So one draft at a time is in
     /// `closing`, and it stays there until it is the file or has been revoked.
-    fn become_the_one_closing(&self, may_win: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        let (dir, id, mut pause) = (&self.dir, self.label.id, Pause::default());
+    fn take_turn_to_replace(&self, may_win: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        let (dir, id, mut backoff) = (&self.dir, self.label.id, Backoff::default());
         loop {
-            let Err(error) = names::rename(&dir.draft(id).join("new"), &dir.closing()) else {
+            let Err(error) = directory::rename(&dir.draft(id).join("new"), &dir.closing()) else {
                 return Ok(());
             };
             if !matches!(error.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists) {
                 return if is_missing(&dir.closing_data(id)) { Err(error) } else { Ok(()) };
             }
             may_win()?;
-            if pause.total > timeouts::PATH_BUSY {
+            if backoff.total > timeouts::PATH_BUSY {
                 return Err(ErrorKind::ResourceBusy.into());
             }
-            if pause.total > timeouts::PATH_REPLACE {
+            if backoff.total > timeouts::PATH_REPLACE {
                 ids_in(&dir.closing()).into_iter().for_each(|other| dir.revoke(other));
             }
-            pause.wait();
+            backoff.wait();
         }
     }
 }
@@ -291,8 +292,8 @@ fn open_to_sync(dir: &Path) -> io::Result<Option<File>> {
 }
 
 /// The file has been replaced, so the close can no longer fail. It waits until the name is durable.
-fn sync_new_name(location: &Location, parent: &File) {
-    let mut pause = Pause::default();
+fn sync_new_name(location: &FileLocation, parent: &File) {
+    let mut backoff = Backoff::default();
     while let Err(error) = parent.sync_all() {
         // The directory is gone, or cannot be synced, or not by this user.
         if is_absence(&error)
@@ -300,11 +301,11 @@ fn sync_new_name(location: &Location, parent: &File) {
         {
             return;
         }
-        if pause.total.is_zero() {
+        if backoff.total.is_zero() {
             let why = format!("{location} is replaced, and waits for its directory to be synced");
             Class::IO.because(format!("{why}: {error}")).print();
         }
-        pause.wait();
+        backoff.wait();
     }
 }
 

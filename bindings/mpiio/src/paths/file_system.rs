@@ -13,9 +13,9 @@ const CEPH: FsType = FsType(0x00C3_6400);
 const ZFS: FsType = FsType(0x2FC1_2FC1);
 
 #[derive(Clone, Copy)]
-pub struct Kind(FsType);
+pub struct FileSystemKind(FsType);
 
-impl Kind {
+impl FileSystemKind {
     pub fn of(file: &File) -> io::Result<Self> {
         Ok(Self(fstatfs(file)?.filesystem_type()))
     }
@@ -26,7 +26,8 @@ impl Kind {
             || [statfs::BTRFS_SUPER_MAGIC, statfs::OVERLAYFS_SUPER_MAGIC, ZFS].contains(&self.0)
     }
 
-    /// Elsewhere a mapping may not be coherent between nodes, or may find no space for a store.
+    /// Whether writing through a mapping is safe. On other file systems a mapping may not be coherent
+    /// between nodes, or a full disk may kill the process with a signal.
     pub fn may_be_mapped(self) -> bool {
         [statfs::EXT4_SUPER_MAGIC, statfs::XFS_SUPER_MAGIC, statfs::TMPFS_MAGIC].contains(&self.0)
     }
@@ -35,7 +36,8 @@ impl Kind {
         self.0 == statfs::FUSE_SUPER_MAGIC
     }
 
-    /// Others take a lock on the whole file for `copy_file_range`, or copy a few pages at a time.
+    /// Whether `copy_file_range` is fast. Other file systems lock the whole file for it, or copy a few
+    /// pages at a time.
     pub fn copies_well(self) -> bool {
         self.is_local() || self.0 == statfs::NFS_SUPER_MAGIC
     }
@@ -50,7 +52,7 @@ impl Kind {
 /// Whether every node is known to see at once the sizes and names that another has changed in `dir`.
 pub fn is_coherent(dir: &Path) -> bool {
     let Ok(dir) = File::open(dir) else { return false };
-    Kind::of(&dir).is_ok_and(|kind| match kind.0 {
+    FileSystemKind::of(&dir).is_ok_and(|kind| match kind.0 {
         statfs::FUSE_SUPER_MAGIC => is_ceph_fuse(&dir).unwrap_or(false),
         other => kind.is_local() || [LUSTRE, GPFS, CEPH].contains(&other),
     })

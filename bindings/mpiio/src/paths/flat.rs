@@ -21,11 +21,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::data::DataFile;
 use super::file_system::is_coherent;
-use super::location::Location;
+use super::location::FileLocation;
 use super::{is_being_written, share_of};
 use crate::error::{Class, Result};
 use crate::file::Mode;
-use crate::mapped::Mapped;
+use crate::mapped::MappedBuffer;
 use crate::mpi::Comm;
 
 /// Bytes in an entry of the index, and entries in a segment.
@@ -46,9 +46,9 @@ fn store() -> &'static Path {
     session().folder().expect("a flat file is in a folder")
 }
 
-/// Carries a failure of the store's through code that deals in those of the file system.
-fn wrapped(failure: SheafError) -> io::Error {
-    io::Error::other(failure)
+/// Wraps an error of the store, so that it can pass through code that returns I/O errors.
+fn wrapped(error: SheafError) -> io::Error {
+    io::Error::other(error)
 }
 
 /// What stands for the inode of a checkpoint, or of none.
@@ -57,11 +57,12 @@ pub fn version_of(checkpoint: Option<&KeptCheckpoint>) -> u64 {
 }
 
 /// The location of `name`, if it is a flat file that is to be written, or that this job is writing.
-pub fn flat_location(comm: Comm, name: &FileName, mode: Mode) -> Result<Option<Location>> {
+pub fn flat_location(comm: Comm, name: &FileName, mode: Mode) -> Result<Option<FileLocation>> {
     let session = comm.agree(crate::session())?;
     let Some(store) = session.folder() else { return Ok(None) };
     let target = store.join(OPEN_DIR).join(format!("{:032x}", xxh3_128(name.as_str().as_bytes())));
-    let location = Location { given: name.as_str().into(), target, flat: Some(Flat(name.clone())) };
+    let location =
+        FileLocation { given: name.as_str().into(), target, flat: Some(Flat(name.clone())) };
     let is_hidden = comm.lead(|| {
         let Some(newest) = session.wait(session.store().flat_newest(name))? else {
             return Ok(0);
@@ -161,13 +162,13 @@ pub type Segments = Vec<Arc<Segment>>;
 /// `attempt`, is given the segments.
 pub fn take_checksums(
     comm: Comm,
-    location: &Location,
+    location: &FileLocation,
     attempt: Option<&HeldAttempt>,
     draft: &mut DataFile,
 ) -> Result<Segments> {
     let [run, call, size] = comm.lead(|| {
         let AttemptId { run, call } = attempt.expect("rank zero has the attempt").id();
-        Ok([run.0, call.0, draft.size().map_err(location.failure("read"))?])
+        Ok([run.0, call.0, draft.size().map_err(location.cannot("read"))?])
     })?;
     let (attempt, share) = (
         AttemptId { run: RunId(run), call: Call(call) },
@@ -175,7 +176,7 @@ pub fn take_checksums(
     );
     let range = share.start * LEAST_SHARE..size.min(share.end * LEAST_SHARE);
     let own =
-        comm.agree(index(attempt, comm.rank, draft, range).map_err(location.failure("index")))?;
+        comm.agree(index(attempt, comm.rank, draft, range).map_err(location.cannot("index")))?;
     let decoded = |message: Vec<u8>| decode::<Segments>(&message).expect("a rank encoded it");
     Ok(comm.gather_bytes(&encode(&own), false).into_iter().flat_map(decoded).collect())
 }
@@ -186,7 +187,7 @@ fn index(
     draft: &mut DataFile,
     mut range: Range<u64>,
 ) -> io::Result<Segments> {
-    let (store, mut window) = (session().store(), Mapped::default());
+    let (store, mut window) = (session().store(), MappedBuffer::default());
     let (mut segments, mut entries) = (Vec::new(), Vec::new());
     let mut finish = |entries: Vec<_>| {
         let stored = store.flat_segment(attempt, (rank, segments.len() as u32), &entries);
@@ -212,12 +213,12 @@ fn index(
 }
 
 /// The checkpoint that a draft inherits from. Its manifest is read only if that is needed.
-pub struct OldCheckpoint {
+pub struct PreviousCheckpoint {
     root: Root,
     image: Option<CheckedImage>,
 }
 
-impl OldCheckpoint {
+impl PreviousCheckpoint {
     pub fn new(encoded: &[u8]) -> io::Result<Self> {
         Ok(Self { root: decode(encoded).map_err(|_| ErrorKind::NotFound)?, image: None })
     }

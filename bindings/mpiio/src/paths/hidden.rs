@@ -3,7 +3,7 @@
 //! | name in `.sheaf-open.HASH/` | contents |
 //! | --- | --- |
 //! | `ID/new/ID` | a draft: what will be the file |
-//! | `ID/state` | what its handles tell each other. Its date shows that the job is alive |
+//! | `ID/state` | what its handles tell each other. Its modification time shows that the job is alive |
 //! | `ID/base` | for a flat file in a store, where the checkpoint that it inherits from is |
 //! | `ID/handles/` | a file for each open that is writing it |
 //! | `JOB.INODE.N` | a symbolic link that names a job's draft of the file with that inode |
@@ -29,19 +29,19 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use sheaf_core::timeouts;
 
-use super::location::Location;
-use super::names;
+use super::directory;
+use super::location::FileLocation;
 
 const PREFIX: &str = ".sheaf-open.";
 
-/// The state files that this process dates, by the numbers of the opens that want that.
+/// The state files that this process touches regularly, by the number of the open that asked for it.
 static KEPT_ALIVE: Mutex<BTreeMap<u64, PathBuf>> = Mutex::new(BTreeMap::new());
 
 #[derive(Debug, Clone)]
 pub struct HiddenDir(PathBuf);
 
 impl HiddenDir {
-    pub fn of(location: &Location) -> Self {
+    pub fn of(location: &FileLocation) -> Self {
         let hash = xxh3_128(location.target.file_name().unwrap_or_default().as_bytes());
         Self(location.dir().join(format!("{PREFIX}{hash:032x}")))
     }
@@ -82,7 +82,7 @@ impl HiddenDir {
         self.closing().join(format!("{id:016x}"))
     }
 
-    /// Makes it, unless it is there. Where all users may make files, it must not be another's.
+    /// Makes the directory, unless it exists. In a sticky directory it must not belong to another user.
     pub fn make(&self, parent: &fs::Metadata) -> io::Result<()> {
         match make_dir_like(&self.0, parent) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
@@ -107,27 +107,27 @@ impl HiddenDir {
     /// Makes sure that a draft never becomes the file, unless it has already.
     pub fn revoke(&self, id: u64) {
         // In the order in which the draft has these names.
-        names::remove_file(&self.data(id)).ok();
-        names::remove_file(&self.closing_data(id)).ok();
+        directory::remove_file(&self.data(id)).ok();
+        directory::remove_file(&self.closing_data(id)).ok();
     }
 
     /// Removes `drafts` and then whatever is no longer needed, which may be the directory itself.
     pub fn clear(&self, drafts: &[u64]) {
         for &id in drafts {
             self.revoke(id);
-            names::remove_tree(&self.draft(id)).ok();
+            directory::remove_tree(&self.draft(id)).ok();
         }
-        names::remove_dir(&self.closing()).ok();
-        if names::remove_dir(&self.0).is_ok() {
+        directory::remove_dir(&self.closing()).ok();
+        if directory::remove_dir(&self.0).is_ok() {
             return;
         }
         for entry in entries(&self.0) {
             let named = fs::read_link(entry.path()).ok().and_then(|text| parse_id(&text));
             if named.is_some_and(|id| drafts.contains(&id) || is_missing(&self.draft(id))) {
-                names::remove_file(&entry.path()).ok();
+                directory::remove_file(&entry.path()).ok();
             }
         }
-        names::remove_dir(&self.0).ok();
+        directory::remove_dir(&self.0).ok();
     }
 
     /// Removes the drafts of all files in the same directory that have been silent for so long.
@@ -168,7 +168,7 @@ pub fn is_missing(path: &Path) -> bool {
 
 /// Makes a directory that whoever may replace files in `parent` may also clear.
 pub fn make_dir_like(dir: &Path, parent: &fs::Metadata) -> io::Result<()> {
-    names::create_dir(dir)?;
+    directory::create_dir(dir)?;
     if parent.mode() & 0o022 != 0 && !is_sticky(parent) {
         std::os::unix::fs::lchown(dir, None, Some(parent.gid())).ok();
         fs::set_permissions(dir, Permissions::from_mode(parent.mode() | 0o700)).ok();
@@ -195,10 +195,10 @@ fn touch(path: &Path) {
     utimensat(AT_FDCWD, path, now, now, UtimensatFlags::NoFollowSymlink).ok();
 }
 
-/// Dates a state file from another thread, until it is dropped.
-pub struct KeepAlive(u64);
+/// Touches a state file regularly from another thread, until it is dropped.
+pub struct DraftKeepAlive(u64);
 
-impl KeepAlive {
+impl DraftKeepAlive {
     pub fn start(open: u64, state: PathBuf) -> Self {
         static THREAD: Once = Once::new();
         KEPT_ALIVE.lock().insert(open, state);
@@ -212,7 +212,7 @@ impl KeepAlive {
     }
 }
 
-impl Drop for KeepAlive {
+impl Drop for DraftKeepAlive {
     fn drop(&mut self) {
         KEPT_ALIVE.lock().remove(&self.0);
     }

@@ -4,7 +4,7 @@
 //! write to a part of that chunk, or else at the close. A chunk that one write covers is never
 //! copied. Until then, reads of the chunk go to the old file.
 //!
-//! A chunk changes hands under the lock of its group, which is a file that exists while it is held.
+//! A chunk is copied under the lock of its group, which is a file that exists while it is held.
 //! Nobody takes a lock away: its holder is in the same job, and holds it only for one copy.
 
 use std::collections::BTreeSet;
@@ -13,10 +13,10 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use super::data::DataFile;
-use super::names;
-use super::old::Old;
-use super::state::{Flag, State};
-use super::{Pause, share_of};
+use super::directory;
+use super::previous::PreviousVersion;
+use super::state::{Flag, StateFile};
+use super::{Backoff, share_of};
 use crate::mpi::Comm;
 
 pub const CHUNK: u64 = 1 << 20;
@@ -25,8 +25,8 @@ const GROUP: usize = 16;
 const GROUP_BYTES: u64 = GROUP as u64 * CHUNK;
 
 pub struct Inherited {
-    old: Old,
-    state: State,
+    old: PreviousVersion,
+    state: StateFile,
     /// Where the locks are made.
     dir: PathBuf,
     /// Nothing is inherited from this offset on.
@@ -36,13 +36,13 @@ pub struct Inherited {
 }
 
 /// Which chunks of one group are inherited.
-struct Group {
+struct ChunkGroup {
     start: u64,
     /// As in the state file, and as far as that goes.
     bytes: Vec<u8>,
 }
 
-impl Group {
+impl ChunkGroup {
     /// The range of each chunk that is inherited and meets `range`, with its place in the group.
     fn meeting(&self, range: Range<u64>) -> impl Iterator<Item = (usize, Range<u64>)> {
         let chunk =
@@ -59,7 +59,7 @@ fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
 
 impl Inherited {
     /// The first `length` bytes of `old`.
-    pub fn new(old: Old, length: u64, state: State, dir: PathBuf) -> Self {
+    pub fn new(old: PreviousVersion, length: u64, state: StateFile, dir: PathBuf) -> Self {
         Self { old, state, dir, end: length, copied: BTreeSet::new() }
     }
 
@@ -72,7 +72,7 @@ impl Inherited {
         }
     }
 
-    fn group(&mut self, number: u64) -> io::Result<Group> {
+    fn group(&mut self, number: u64) -> io::Result<ChunkGroup> {
         let (start, mut bytes) = (number * GROUP_BYTES, Vec::new());
         if start < self.end && !self.copied.contains(&number) {
             bytes.resize(GROUP, 0);
@@ -85,7 +85,7 @@ impl Inherited {
                 self.copied.insert(number);
             }
         }
-        Ok(Group { start, bytes })
+        Ok(ChunkGroup { start, bytes })
     }
 
     /// Copies the chunks that meet `hull`, except for the part `overwritten`, which the caller then
@@ -97,20 +97,20 @@ impl Inherited {
         overwritten: Range<u64>,
     ) -> io::Result<()> {
         for number in self.groups_in(&hull) {
-            let mut pause = Pause::default();
+            let mut backoff = Backoff::default();
             while self.group(number)?.meeting(hull.clone()).next().is_some() {
                 let lock = self.dir.join(format!("lock.{number}"));
-                match names::create_file(&lock) {
+                match directory::create_file(&lock) {
                     Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                         if self.state.has(Flag::LockStuck)? {
                             return Err(io::Error::other("another rank could not release a lock"));
                         }
-                        pause.wait();
+                        backoff.wait();
                     }
                     locked => {
                         locked?;
                         let copied = self.copy_chunks(new, number, &hull, &overwritten);
-                        let unlocked = names::remove_file(&lock);
+                        let unlocked = directory::remove_file(&lock);
                         unlocked
                             .inspect_err(|_| _ = self.state.raise(Flag::LockStuck))
                             .and(copied)?;

@@ -35,8 +35,8 @@ fn age() -> Option<Duration> {
     uptime.checked_sub(Duration::from_millis(start * 10))
 }
 
-/// Whether this process is one of the few in the job that do what not all need do.
-pub fn is_one_of_few() -> bool {
+/// Whether this process is one of the few that look for dead jobs' drafts: one rank in 64.
+pub fn looks_for_dead_drafts() -> bool {
     sheaf::launch_rank().is_none_or(|rank| rank.0.is_multiple_of(64))
 }
 

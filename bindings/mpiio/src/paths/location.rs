@@ -23,7 +23,7 @@ static FOLDERS: LazyLock<Vec<PathBuf>> = LazyLock::new(|| {
 
 /// A file under one of the folders. It need not exist.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Location {
+pub struct FileLocation {
     /// The absolute path that the program gave, which may be a symbolic link.
     pub given: PathBuf,
     /// The path of the file itself, without links.
@@ -32,7 +32,7 @@ pub struct Location {
     pub flat: Option<Flat>,
 }
 
-impl Location {
+impl FileLocation {
     /// Where `path` leads, unless it is outside the folders or is not a regular file.
     pub fn of(path: &[u8]) -> Option<Self> {
         Self::under(&FOLDERS, path)
@@ -100,7 +100,7 @@ mod tests {
         }
         let target = |driver: &str, path: &str| {
             let path = format!("{driver}{}/{path}", root.display());
-            Location::under(&[root.join("alias")], path.as_bytes()).map(|found| found.target)
+            FileLocation::under(&[root.join("alias")], path.as_bytes()).map(|found| found.target)
         };
         for path in ["in/f", "alias/f", "to", "in/sub/../f", "inside/../in/./f"] {
             assert_eq!(target("", path), Some(root.join("in/f")), "{path}");

@@ -10,19 +10,19 @@
 //! Nothing waits in a buffer of this library's. The page cache gathers small writes, and so all the
 //! handles on a draft see each other's writes as soon as they would on any other file.
 
-mod bytes;
 mod closing;
 mod data;
+mod directory;
 mod draft;
+mod file_bytes;
 mod file_system;
 mod flat;
 mod hidden;
 mod inherited;
 mod job;
 mod location;
-mod names;
-mod old;
 mod opening;
+mod previous;
 mod state;
 mod sys;
 
@@ -35,24 +35,24 @@ use std::time::Duration;
 use sheaf::RankMemory;
 use sheaf::drafts::RunId;
 
-use self::draft::{Slot, inode_at};
+use self::draft::{DraftSlot, inode_at};
 pub use self::flat::flat_location;
 use self::hidden::HiddenDir;
-pub use self::location::Location;
-use self::opening::Opened;
-use self::state::{Flag, State};
-use crate::contents::Contents;
+pub use self::location::FileLocation;
+use self::opening::OpenedPath;
+use self::state::{Flag, StateFile};
+use crate::contents::FileContents;
 use crate::error::{Class, Error, Result};
 use crate::exchange::{Exchange, direct};
 use crate::file::Mode;
 use crate::mpi::Comm;
-use crate::view::Access;
+use crate::view::ViewAccess;
 
 /// One open of a file. A method that takes a `comm` is collective, and fails on all ranks or none.
 pub struct PathFile {
-    location: Location,
+    location: FileLocation,
     mode: Mode,
-    opened: Opened,
+    opened: OpenedPath,
     /// The same on all ranks of this open, and no other's.
     id: u64,
     stripe: u64,
@@ -62,8 +62,8 @@ pub struct PathFile {
 }
 
 impl PathFile {
-    pub fn open(comm: Comm, location: &Location, mode: Mode) -> Result<Self> {
-        let opened = Opened::new(comm, location, mode)?;
+    pub fn open(comm: Comm, location: &FileLocation, mode: Mode) -> Result<Self> {
+        let opened = OpenedPath::new(comm, location, mode)?;
         if comm.rank == 0 && comm.size > 1 && mode.writes {
             warn_unless_coherent(location);
         }
@@ -77,12 +77,12 @@ impl PathFile {
         Ok(file)
     }
 
-    fn is_exchanged(&self, comm: Comm, access: &Access) -> bool {
+    fn is_exchanged(&self, comm: Comm, access: &ViewAccess) -> bool {
         comm.can_exchange() && has_many_short_runs(access, self.opened.bytes.data.is_local())
     }
 
-    /// Ends a call with one reduction, if no rank has failed and none needs an exchange. If one
-    /// does need that, this gives `result` back.
+    /// Agrees, with one reduction, on how a call goes on after its direct part. It fails if any rank has
+    /// failed, gives `result` back if some rank needs an exchange, and gives nothing if the call is over.
     fn after_direct(
         &self,
         comm: Comm,
@@ -93,18 +93,18 @@ impl PathFile {
         match comm.max(if result.is_err() { 2 } else { is_exchanged.into() }) {
             0 => Ok(None),
             1 => Ok(Some(result)),
-            _ => comm.agree(result.map_err(self.location.failure(verb))).map(|()| None),
+            _ => comm.agree(result.map_err(self.location.cannot(verb))).map(|()| None),
         }
     }
 
     fn flush(&mut self, comm: Comm) -> Result<()> {
         let needs_flush = std::mem::take(&mut self.needs_flush);
         let flushed = if needs_flush { self.opened.bytes.data.flush() } else { Ok(()) };
-        comm.agree(flushed.map_err(self.location.failure("sync")))
+        comm.agree(flushed.map_err(self.location.cannot("sync")))
     }
 }
 
-impl Contents for PathFile {
+impl FileContents for PathFile {
     fn id(&self) -> RunId {
         RunId(self.id)
     }
@@ -113,7 +113,12 @@ impl Contents for PathFile {
         true
     }
 
-    fn write(&mut self, comm: Comm, access: &Access, memory: Arc<dyn RankMemory>) -> Result<()> {
+    fn write(
+        &mut self,
+        comm: Comm,
+        access: &ViewAccess,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<()> {
         let memory = &*memory;
         self.has_changed |= access.length > 0;
         self.needs_flush |= access.length > 0;
@@ -130,10 +135,15 @@ impl Contents for PathFile {
         let exchanged = (access, if is_exchanged { access.length } else { 0 });
         let stored =
             Exchange::run((comm, self.stripe), &mut self.opened.bytes, exchanged, memory, true);
-        comm.agree(written.and(stored).map_err(self.location.failure("write")))
+        comm.agree(written.and(stored).map_err(self.location.cannot("write")))
     }
 
-    fn read(&mut self, comm: Comm, access: &Access, memory: Arc<dyn RankMemory>) -> Result<u64> {
+    fn read(
+        &mut self,
+        comm: Comm,
+        access: &ViewAccess,
+        memory: Arc<dyn RankMemory>,
+    ) -> Result<u64> {
         let memory = &*memory;
         let (is_exchanged, all) = (self.is_exchanged(comm, access), 0..access.length);
         let bytes = &mut self.opened.bytes;
@@ -148,11 +158,11 @@ impl Contents for PathFile {
         let exchanged = (access, if is_exchanged { length } else { 0 });
         let loaded =
             Exchange::run((comm, self.stripe), &mut self.opened.bytes, exchanged, memory, false);
-        comm.agree(found.and(loaded).map_err(self.location.failure("read"))).map(|()| length)
+        comm.agree(found.and(loaded).map_err(self.location.cannot("read"))).map(|()| length)
     }
 
     fn size(&mut self) -> Result<u64> {
-        self.opened.bytes.data.size().map_err(self.location.failure("read"))
+        self.opened.bytes.data.size().map_err(self.location.cannot("read"))
     }
 
     fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
@@ -162,7 +172,7 @@ impl Contents for PathFile {
             let old = self.size()?;
             if size > old || (size < old && !only_grows) {
                 (self.has_changed, self.needs_flush) = (true, true);
-                self.opened.bytes.resize(size).map_err(self.location.failure("resize"))?;
+                self.opened.bytes.resize(size).map_err(self.location.cannot("resize"))?;
             }
             Ok(())
         })
@@ -181,7 +191,7 @@ impl Contents for PathFile {
         let is_outdated =
             || opening::find(&self.location).is_ok_and(|it| it != self.opened.version);
         if comm.lead(|| Ok(u8::from(is_outdated())))? > 0
-            && let Ok(newer) = Opened::new(comm, &self.location, self.mode)
+            && let Ok(newer) = OpenedPath::new(comm, &self.location, self.mode)
         {
             self.opened = newer;
         }
@@ -206,7 +216,7 @@ impl Contents for PathFile {
 }
 
 /// Whether an access has so many short runs that an exchange is likely to pay.
-fn has_many_short_runs(access: &Access, is_local: bool) -> bool {
+fn has_many_short_runs(access: &ViewAccess, is_local: bool) -> bool {
     // On a shared file system, writers of one stripe also take its lock from each other.
     let (runs, within) = if is_local { (64, 1 << 20) } else { (8, 4 << 20) };
     let mut position = 0;
@@ -217,7 +227,7 @@ fn has_many_short_runs(access: &Access, is_local: bool) -> bool {
     })
 }
 
-fn warn_unless_coherent(location: &Location) {
+fn warn_unless_coherent(location: &FileLocation) {
     static CHECKED: Once = Once::new();
     CHECKED.call_once(|| {
         if !file_system::is_coherent(location.dir()) {
@@ -231,30 +241,32 @@ fn warn_unless_coherent(location: &Location) {
 }
 
 /// Removes a file, and this job's draft of it.
-pub fn delete(location: &Location) -> Result<()> {
+pub fn delete(location: &FileLocation) -> Result<()> {
     let delete = || {
-        let Slot { dir, label, .. } = Slot::find(location, inode_at(&location.target)?)?;
-        let removed = names::remove_file(&location.given);
+        let DraftSlot { dir, label, .. } = DraftSlot::find(location, inode_at(&location.target)?)?;
+        let removed = directory::remove_file(&location.given);
         let is_gone = removed.as_ref().err().is_none_or(is_absence);
         let Some(label) = label.filter(|_| is_gone) else { return removed };
-        if_present(State::open(&dir.state(label.id), true).and_then(|it| it.raise(Flag::Deleted)))?;
+        if_present(
+            StateFile::open(&dir.state(label.id), true).and_then(|it| it.raise(Flag::Deleted)),
+        )?;
         dir.revoke(label.id);
         Ok(())
     };
-    delete().map_err(location.failure("delete"))
+    delete().map_err(location.cannot("delete"))
 }
 
 /// Whether this job is writing the file, so that what is at its path is out of date.
-pub fn is_being_written(location: &Location) -> bool {
+pub fn is_being_written(location: &FileLocation) -> bool {
     HiddenDir::of(location).exists() && opening::find(location).is_ok_and(|found| found.draft != 0)
 }
 
-impl Location {
+impl FileLocation {
     /// What the program is told when the layer could not `verb` this file.
-    fn failure<'a>(&'a self, verb: &'a str) -> impl Fn(io::Error) -> Error + 'a {
+    fn cannot<'a>(&'a self, verb: &'a str) -> impl Fn(io::Error) -> Error + 'a {
         move |error| {
             let error = match error.downcast::<sheaf::SheafError>() {
-                Ok(failure) => return failure.into(),
+                Ok(error) => return error.into(),
                 Err(error) => error,
             };
             let class = match error.kind() {
@@ -282,13 +294,13 @@ impl Location {
     }
 }
 
-impl fmt::Display for Location {
+impl fmt::Display for FileLocation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.given.display().fmt(formatter)
     }
 }
 
-/// NFS calls a name that is gone stale.
+/// Whether `error` means that a file does not exist. NFS reports a removed file as a stale handle.
 fn is_absence(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
 }
@@ -300,7 +312,7 @@ fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// This rank's part of `count` things.
+/// The numbers below `count` that this rank deals with, when they are divided evenly.
 fn share_of(count: u64, comm: Comm) -> Range<u64> {
     let each = count.div_ceil(comm.size.into());
     count.min(each * u64::from(comm.rank))..count.min(each * u64::from(comm.rank + 1))
@@ -308,11 +320,11 @@ fn share_of(count: u64, comm: Comm) -> Range<u64> {
 
 /// Waits between tries, for longer each time.
 #[derive(Default)]
-struct Pause {
+struct Backoff {
     total: Duration,
 }
 
-impl Pause {
+impl Backoff {
     fn wait(&mut self) {
         let time = (self.total / 4).clamp(Duration::from_micros(50), Duration::from_millis(200));
         std::thread::sleep(time);

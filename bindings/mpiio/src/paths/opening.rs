@@ -8,16 +8,16 @@ use bytemuck::{Pod, Zeroable};
 
 use sheaf_core::timeouts;
 
-use super::bytes::Bytes;
 use super::data::DataFile;
-use super::draft::{Base, Membership, Slot};
-use super::flat::OldCheckpoint;
+use super::draft::{Base, DraftSlot, Membership};
+use super::file_bytes::FileBytes;
+use super::flat::PreviousCheckpoint;
 use super::hidden::{HiddenDir, is_missing};
 use super::inherited::Inherited;
-use super::location::Location;
-use super::old::Old;
-use super::state::State;
-use super::{Pause, if_present, is_absence, job};
+use super::location::FileLocation;
+use super::previous::PreviousVersion;
+use super::state::StateFile;
+use super::{Backoff, if_present, is_absence, job};
 use crate::error::{Class, Result};
 use crate::exchange::WINDOW;
 use crate::file::Mode;
@@ -29,7 +29,7 @@ const LARGEST_STRIPE: u64 = 16 << 20;
 /// What rank zero has found, and tells the others.
 #[repr(C)]
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
-pub struct Version {
+pub struct FileVersion {
     /// Of the file at the path, or zero.
     pub inode: u64,
     /// The job's draft of it, or zero.
@@ -39,33 +39,33 @@ pub struct Version {
 }
 
 /// One rank's part in an open.
-pub struct Opened {
-    pub version: Version,
-    pub bytes: Bytes,
+pub struct OpenedPath {
+    pub version: FileVersion,
+    pub bytes: FileBytes,
     /// On rank zero of an open for writing.
-    pub writer: Option<Writer>,
+    pub writer: Option<DraftWriter>,
 }
 
-pub struct Writer {
+pub struct DraftWriter {
     pub membership: Membership,
-    pub state: State,
+    pub state: StateFile,
     pub base: Base,
-    /// The number for that.
+    /// The number of the base, as [`FileLocation::inode`] gives it.
     pub inode: u64,
 }
 
-impl Opened {
-    pub fn new(comm: Comm, location: &Location, mode: Mode) -> Result<Self> {
-        let (mut writer, mut pause) = (None, Pause::default());
+impl OpenedPath {
+    pub fn new(comm: Comm, location: &FileLocation, mode: Mode) -> Result<Self> {
+        let (mut writer, mut backoff) = (None, Backoff::default());
         loop {
             let version = comm.lead(|| match &writer {
                 Some((version, _)) => Ok(*version),
                 None if mode.writes => Ok(writer.insert(begin(comm, location, mode)?).0),
-                None => find(location).map_err(location.failure("open")),
+                None => find(location).map_err(location.cannot("open")),
             })?;
             let bytes = match open_bytes(location, version, mode.writes) {
                 // The file has just been replaced, or this node's cache is stale.
-                Err(error) if is_absence(&error) && pause.total < timeouts::PATH_CACHE_STALE => {
+                Err(error) if is_absence(&error) && backoff.total < timeouts::PATH_CACHE_STALE => {
                     Ok(None)
                 }
                 Err(error) if is_absence(&error) => Err(Class::IO.because(format!(
@@ -73,7 +73,7 @@ impl Opened {
                      the folders in SHEAF_PATHS must be shared by all nodes",
                     comm.rank
                 ))),
-                opened => opened.map(Some).map_err(location.failure("open")),
+                opened => opened.map(Some).map_err(location.cannot("open")),
             };
             let agreed = match bytes {
                 _ if comm.max(u64::from(!matches!(bytes, Ok(Some(_))))) > 0 => {
@@ -92,7 +92,7 @@ impl Opened {
                     entered.map(drop)
                 }
             };
-            let is_outdated = |(version, writer): &mut (Version, Writer)| {
+            let is_outdated = |(version, writer): &mut (FileVersion, DraftWriter)| {
                 agreed.is_err()
                     || writer.membership.is_revoked()
                     || writer.membership.is_ending()
@@ -100,7 +100,7 @@ impl Opened {
             };
             writer.take_if(is_outdated).inspect(|(_, writer)| writer.membership.withdraw());
             agreed?;
-            pause.wait();
+            backoff.wait();
         }
     }
 
@@ -112,47 +112,50 @@ impl Opened {
 }
 
 /// Has rank zero, which has the `writer`, enter the draft. Says whether the draft was still open.
-fn enter(comm: Comm, location: &Location, writer: Option<&Writer>) -> Result<bool> {
+fn enter(comm: Comm, location: &FileLocation, writer: Option<&DraftWriter>) -> Result<bool> {
     let enter = || if_present(writer.map_or(Ok(()), |writer| writer.membership.enter()));
-    let entered = comm.lead(|| Ok(u8::from(enter().map_err(location.failure("open"))?.is_some())));
+    let entered = comm.lead(|| Ok(u8::from(enter().map_err(location.cannot("open"))?.is_some())));
     Ok(entered? > 0)
 }
 
 /// What a reader gets: the job's draft if it has one, and otherwise the file.
-pub fn find(location: &Location) -> io::Result<Version> {
+pub fn find(location: &FileLocation) -> io::Result<FileVersion> {
     loop {
         let inode = location.inode()?;
-        match Slot::find(location, inode)?.label {
-            Some(it) => return Ok(Version { inode, draft: it.id, inherited: it.inherited }),
+        match DraftSlot::find(location, inode)?.label {
+            Some(it) => return Ok(FileVersion { inode, draft: it.id, inherited: it.inherited }),
             // A draft has become the file between the two looks.
             None if location.inode()? != inode => {}
             // A checkpoint in a store is not read through here.
             None if inode == 0 || location.flat.is_some() => return Err(ErrorKind::NotFound.into()),
-            None => return Ok(Version { inode, ..Version::default() }),
+            None => return Ok(FileVersion { inode, ..FileVersion::default() }),
         }
     }
 }
 
 /// Joins the job's draft, or makes it. If that is being committed, this waits for the new file.
-fn begin(comm: Comm, location: &Location, mode: Mode) -> Result<(Version, Writer)> {
-    let mut pause = Pause::default();
+fn begin(comm: Comm, location: &FileLocation, mode: Mode) -> Result<(FileVersion, DraftWriter)> {
+    let mut backoff = Backoff::default();
     let (version, writer) = loop {
-        match try_begin(location, mode).map_err(location.failure("open"))? {
+        match try_begin(location, mode).map_err(location.cannot("open"))? {
             Some(begun) => break begun,
-            None => pause.wait(),
+            None => backoff.wait(),
         }
     };
     // Where each rank has a file of its own, a few of them are enough to look.
     let dir = &writer.membership.dir;
-    if (comm.size > 1 || job::is_one_of_few()) && dir.is_first_visit() {
+    if (comm.size > 1 || job::looks_for_dead_drafts()) && dir.is_first_visit() {
         dir.remove_dead_neighbours(version.draft, timeouts::PATH_DRAFT_SILENCE);
     }
     Ok((version, writer))
 }
 
-fn try_begin(location: &Location, mode: Mode) -> io::Result<Option<(Version, Writer)>> {
+fn try_begin(
+    location: &FileLocation,
+    mode: Mode,
+) -> io::Result<Option<(FileVersion, DraftWriter)>> {
     let (base, inode, length) = Base::hold(location)?;
-    let slot = Slot::find(location, inode)?;
+    let slot = DraftSlot::find(location, inode)?;
     let is_current = || location.inode().map(|now| now == inode);
     match inode != 0 || slot.label.is_some() {
         true if mode.exclusive => return Err(ErrorKind::AlreadyExists.into()),
@@ -165,9 +168,9 @@ fn try_begin(location: &Location, mode: Mode) -> io::Result<Option<(Version, Wri
         None => slot.create(location.dir(), &base, length),
     };
     let opened = membership.and_then(|membership| {
-        let state = State::open(&membership.dir.state(membership.label.id), true);
+        let state = StateFile::open(&membership.dir.state(membership.label.id), true);
         let state = state.inspect_err(|_| membership.withdraw())?;
-        Ok(Writer { membership, state, base, inode })
+        Ok(DraftWriter { membership, state, base, inode })
     });
     let writer = match opened {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => return Ok(None),
@@ -180,11 +183,15 @@ fn try_begin(location: &Location, mode: Mode) -> io::Result<Option<(Version, Wri
         return outdated.map(|_| None);
     }
     let label = writer.membership.label;
-    Ok(Some((Version { inode, draft: label.id, inherited: label.inherited }, writer)))
+    Ok(Some((FileVersion { inode, draft: label.id, inherited: label.inherited }, writer)))
 }
 
-fn open_bytes(location: &Location, version: Version, writes: bool) -> io::Result<Bytes> {
-    let Version { inode, draft, inherited } = version;
+fn open_bytes(
+    location: &FileLocation,
+    version: FileVersion,
+    writes: bool,
+) -> io::Result<FileBytes> {
+    let FileVersion { inode, draft, inherited } = version;
     let open_old = || {
         let old = DataFile::open(&location.target, false)?;
         if old.file.metadata()?.ino() == inode {
@@ -194,18 +201,20 @@ fn open_bytes(location: &Location, version: Version, writes: bool) -> io::Result
         }
     };
     if draft == 0 {
-        return Ok(Bytes { data: open_old()?, inherited: None, draft: None });
+        return Ok(FileBytes { data: open_old()?, inherited: None, draft: None });
     }
     let dir = HiddenDir::of(location);
     let data = DataFile::open_shared(&dir.data(draft), writes)?;
     let inherit = || {
-        let state = State::open(&dir.state(draft), writes)?;
+        let state = StateFile::open(&dir.state(draft), writes)?;
         let old = match location.flat {
-            Some(_) => Old::Checkpoint(OldCheckpoint::new(&fs::read(dir.base(draft))?)?.into()),
-            None => Old::File(open_old()?),
+            Some(_) => PreviousVersion::Checkpoint(
+                PreviousCheckpoint::new(&fs::read(dir.base(draft))?)?.into(),
+            ),
+            None => PreviousVersion::File(open_old()?),
         };
         io::Result::Ok(Inherited::new(old, inherited, state, dir.draft(draft)))
     };
     let inherited = (inherited > 0).then(inherit).transpose()?;
-    Ok(Bytes { data, inherited, draft: Some((dir, draft)) })
+    Ok(FileBytes { data, inherited, draft: Some((dir, draft)) })
 }

@@ -25,9 +25,9 @@ pub enum Flag {
     LockStuck,
 }
 
-pub struct State(DataFile);
+pub struct StateFile(DataFile);
 
-impl State {
+impl StateFile {
     pub fn create(path: &Path, chunks: u64) -> io::Result<()> {
         File::create_new(path)?.set_len(CHUNKS_AT + chunks)
     }

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use sheaf::RankMemory;
 
-use super::Access;
+use super::ViewAccess;
 use crate::layout::Strides;
 
-impl Access {
+impl ViewAccess {
     /// The offset in the file of the byte at `position`, and how many bytes follow it there.
     pub fn run_at(&self, position: u64) -> (u64, u64) {
         let (offset, length) = self.file.run_at(self.start + position);

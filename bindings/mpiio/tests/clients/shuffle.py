@@ -16,21 +16,21 @@ SPACE = 6 << 20
 LENGTHS = [1, 30, 900, 20_000, 150_000, 1_300_000]
 NEW = MPI.MODE_CREATE | MPI.MODE_RDWR
 world = MPI.COMM_WORLD
-dice = random.Random(int(sys.argv[1]))
+rng = random.Random(int(sys.argv[1]))
 copy = bytearray()
 
 
 def draw(start=0, end=SPACE):
     """Pieces between `start` and `end`: one, or many that are evenly spaced."""
-    length = min(dice.choice(LENGTHS), end - start)
-    offset = dice.randrange(start, dice.choice([end, min(end, start + 2 * length)]) - length + 1)
-    count = min(dice.choice([1, 1, 1, 7, 20_000]), (end - offset + length) // (2 * length))
+    length = min(rng.choice(LENGTHS), end - start)
+    offset = rng.randrange(start, rng.choice([end, min(end, start + 2 * length)]) - length + 1)
+    count = min(rng.choice([1, 1, 1, 7, 20_000]), (end - offset + length) // (2 * length))
     return offset, length, count
 
 
 def put(pieces):
     offset, length, count = pieces
-    data = dice.randbytes(length * count)
+    data = rng.randbytes(length * count)
     copy.extend(bytes(max(0, offset + length * (2 * count - 1) - len(copy))))
     for index in range(count):
         start = offset + 2 * length * index
@@ -58,8 +58,8 @@ def check(handle, read, pieces):
 
 def for_each_rank():
     """Pieces for each rank, of which no two ranks' overlap."""
-    span = dice.choice([4000, 400_000, SPACE // world.size])
-    start, slots = dice.choice([0, SPACE - span * world.size]), dice.sample(range(4), 4)
+    span = rng.choice([4000, 400_000, SPACE // world.size])
+    start, slots = rng.choice([0, SPACE - span * world.size]), rng.sample(range(4), 4)
     return [draw(start + slot * span, start + (slot + 1) * span) for slot in slots]
 
 
@@ -69,9 +69,9 @@ class Steps:
         self.own = MPI.File.Open(MPI.COMM_SELF, "sheaf:shuffled", NEW)
 
     def publish(self):
-        if dice.random() < 0.5:
+        if rng.random() < 0.5:
             return world.Barrier()
-        if dice.random() < 0.5:
+        if rng.random() < 0.5:
             return self.file.Sync()
         self.own.Sync()
         world.allreduce(0)
@@ -85,15 +85,15 @@ class Steps:
 
     def write_alone(self):
         """One rank writes, perhaps over a collective write that has not been published."""
-        writer = dice.randrange(world.size)
-        for pieces in [draw() for _ in range(dice.choice([1, 2, 9]))]:
-            data, reads_back = put(pieces), dice.random() < 0.3
+        writer = rng.randrange(world.size)
+        for pieces in [draw() for _ in range(rng.choice([1, 2, 9]))]:
+            data, reads_back = put(pieces), rng.random() < 0.3
             if world.rank == writer:
                 view(self.own, pieces)
                 self.own.Write_at(0, data)
                 if reads_back:
                     check(self.own, self.own.Read_at, pieces)
-        dice.choice([self.publish, self.write_together_and_publish, self.read_together])()
+        rng.choice([self.publish, self.write_together_and_publish, self.read_together])()
 
     def write_together_and_publish(self):
         self.write_together()
@@ -109,21 +109,21 @@ class Steps:
     def read_evenly(self):
         """Reads that the layer comes to expect, up to the end of the file and past it."""
         self.publish()
-        length, gap = dice.choice([9000, 47_008, 1_300_000]), dice.choice([0, 1, 100_000])
-        for offset in range(dice.randrange(SPACE // 2) + world.rank, SPACE, length + gap):
+        length, gap = rng.choice([9000, 47_008, 1_300_000]), rng.choice([0, 1, 100_000])
+        for offset in range(rng.randrange(SPACE // 2) + world.rank, SPACE, length + gap):
             check(self.own, self.own.Read_at, (offset, length, 1))
 
     def move_columns(self):
         """Tiny pieces that are dealt to the ranks in turn, and so leave no gap."""
-        length, count = dice.choice([1, 3, 8]), dice.randrange(1 << 17, 150_000)
+        length, count = rng.choice([1, 3, 8]), rng.randrange(1 << 17, 150_000)
         size, tile = length * count * world.size, MPI.BYTE.Create_contiguous(length)
-        offset = dice.randrange(SPACE - size)
+        offset = rng.randrange(SPACE - size)
         tile = tile.Create_resized(0, length * world.size).Commit()
         self.file.Set_view(offset + world.rank * length, MPI.BYTE, tile)
-        writes, status = dice.random() < 0.5, MPI.Status()
+        writes, status = rng.random() < 0.5, MPI.Status()
         if writes:
             copy.extend(bytes(max(0, offset + size - len(copy))))
-            copy[offset : offset + size] = dice.randbytes(size)
+            copy[offset : offset + size] = rng.randbytes(size)
         starts = range(offset + world.rank * length, offset + size, length * world.size)
         own = b"".join(copy[start : start + length] for start in starts)
         if writes:
@@ -133,7 +133,7 @@ class Steps:
         assert found[: status.Get_count()] == own
 
     def resize(self):
-        size = dice.randrange(SPACE)
+        size = rng.randrange(SPACE)
         copy[size:] = bytes(max(0, size - len(copy)))
         self.file.Set_size(size)
 
@@ -152,7 +152,7 @@ def main():
     weights.update(read_evenly=1, resize=1, reopen=1)
     if sys.argv[4:] == ["columns"]:
         weights.update(move_columns=15)
-    for name in dice.choices(list(weights), list(weights.values()), k=int(sys.argv[2])):
+    for name in rng.choices(list(weights), list(weights.values()), k=int(sys.argv[2])):
         getattr(steps, name)()
         world.allreduce(0)
     steps.close()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tokio::sync::oneshot::{Receiver, Sender, channel};
 
 /// All the ranks of a round share one.
-pub type Reply = Arc<[u8]>;
+pub type HubReply = Arc<[u8]>;
 
 /// How the values of a round make its result.
 #[derive(Debug, Clone, Copy)]
@@ -22,11 +22,11 @@ struct Lock {
     bytes: Range<u64>,
     is_exclusive: bool,
     /// Until it is granted.
-    waiter: Option<Sender<Reply>>,
+    waiter: Option<Sender<HubReply>>,
 }
 
 #[derive(Default)]
-pub struct Group {
+pub struct HubState {
     size: usize,
     /// How far the shared pointer has moved since it was last set, and how often it has been set.
     moved: u64,
@@ -35,17 +35,17 @@ pub struct Group {
     locks: Vec<Lock>,
     /// The first nonblocking call that is undecided, and the ranks that have started it.
     next_call: u64,
-    started: Vec<Sender<Reply>>,
+    started: Vec<Sender<HubReply>>,
     /// Whether any of those wants a collective call, or has an error to report.
     needs_others: bool,
     /// The last call for which ranks were late, and how many of those have yet to start it.
     late: (u64, usize),
-    round: Vec<(u32, Vec<u8>, Sender<Reply>)>,
+    round: Vec<(u32, Vec<u8>, Sender<HubReply>)>,
     /// Whether a rank has left that took part in rounds. No further round can end.
     pub is_broken: bool,
 }
 
-impl Group {
+impl HubState {
     pub fn new(size: u32) -> Self {
         Self { size: size as usize, ..Self::default() }
     }
@@ -58,7 +58,7 @@ impl Group {
     }
 
     /// Answers once no older request conflicts, so a writer is never starved by readers.
-    pub fn lock(&mut self, rank: u32, bytes: Range<u64>, is_exclusive: bool) -> Receiver<Reply> {
+    pub fn lock(&mut self, rank: u32, bytes: Range<u64>, is_exclusive: bool) -> Receiver<HubReply> {
         let (waiter, granted) = channel();
         self.locks.push(Lock { rank, bytes, is_exclusive, waiter: Some(waiter) });
         self.grant(self.locks.len() - 1);
@@ -78,13 +78,13 @@ impl Group {
                 && other.bytes.start < lock.bytes.end
         };
         if lock.waiter.is_some() && !older.iter().any(conflicts) {
-            lock.waiter.take().map(|waiter| waiter.send(Reply::default()));
+            lock.waiter.take().map(|waiter| waiter.send(HubReply::default()));
         }
     }
 
     /// A rank has started a nonblocking call. The answer is 1 if all ranks make it together, and 0
     /// if each makes it alone. All ranks get the same answer.
-    pub fn start(&mut self, call: u64, needs_others: bool) -> Receiver<Reply> {
+    pub fn start(&mut self, call: u64, needs_others: bool) -> Receiver<HubReply> {
         let (waiter, answer) = channel();
         if call < self.next_call {
             self.late.1 = self.late.1.saturating_sub(usize::from(call == self.late.0));
@@ -116,7 +116,12 @@ impl Group {
     }
 
     /// Answers once every rank has given a value, and fails if that can no longer happen.
-    pub fn contribute(&mut self, rank: u32, value: Vec<u8>, how: Combination) -> Receiver<Reply> {
+    pub fn contribute(
+        &mut self,
+        rank: u32,
+        value: Vec<u8>,
+        how: Combination,
+    ) -> Receiver<HubReply> {
         let (waiter, result) = channel();
         self.round.extend((!self.is_broken).then_some((rank, value, waiter)));
         if self.round.len() == self.size {
@@ -136,7 +141,7 @@ impl Group {
 }
 
 impl Combination {
-    fn of<'a>(self, values: impl Iterator<Item = &'a [u8]>) -> Reply {
+    fn of<'a>(self, values: impl Iterator<Item = &'a [u8]>) -> HubReply {
         let combine = match self {
             Self::Joined => return values.flatten().copied().collect(),
             Self::Max => u64::max,
@@ -159,7 +164,7 @@ mod tests {
 
     #[test]
     fn a_lock_waits_only_for_older_ones_that_conflict() {
-        let mut group = Group::new(5);
+        let mut group = HubState::new(5);
         assert!(group.lock(0, 0..10, false).try_recv().is_ok());
         assert!(group.lock(1, 5..10, false).try_recv().is_ok());
         let mut writer = group.lock(2, 9..20, true);
@@ -175,7 +180,7 @@ mod tests {
 
     #[test]
     fn ranks_go_alone_until_a_late_one_has_caught_up() {
-        let mut group = Group::new(2);
+        let mut group = HubState::new(2);
         let mut early = group.start(0, true);
         assert_eq!(early.try_recv(), Err(Empty));
         group.stop_waiting(0);
@@ -193,7 +198,7 @@ mod tests {
 
     #[test]
     fn a_call_is_made_together_if_any_rank_needs_others_left() {
-        let mut group = Group::new(2);
+        let mut group = HubState::new(2);
         for (call, first, second) in [(0, true, false), (1, false, false), (2, false, true)] {
             let (mut early, expected) =
                 (group.start(call, first), Ok([(first || second).into()].into()));
@@ -204,7 +209,7 @@ mod tests {
 
     #[test]
     fn a_rank_that_leaves_fails_the_round_and_later_calls_go_alone() {
-        let mut group = Group::new(2);
+        let mut group = HubState::new(2);
         let mut second = group.contribute(1, vec![2], Combination::Joined);
         assert_eq!(group.contribute(0, vec![1], Combination::Joined).try_recv(), Ok([1, 2].into()));
         assert_eq!(second.try_recv(), Ok([1, 2].into()));

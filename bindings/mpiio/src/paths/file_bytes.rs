@@ -5,21 +5,21 @@ use std::ops::Range;
 
 use sheaf_core::timeouts;
 
-use super::Pause;
+use super::Backoff;
 use super::data::DataFile;
 use super::hidden::HiddenDir;
 use super::inherited::Inherited;
-use crate::exchange::Target;
+use crate::exchange::ExchangeFile;
 use crate::mpi::Comm;
 
-pub struct Bytes {
+pub struct FileBytes {
     pub data: DataFile,
     pub inherited: Option<Inherited>,
     /// Where the draft is and its number, unless this is no draft or making room has failed.
     pub draft: Option<(HiddenDir, u64)>,
 }
 
-impl Target for Bytes {
+impl ExchangeFile for FileBytes {
     type Error = io::Error;
 
     fn read(&mut self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
@@ -47,7 +47,7 @@ impl Target for Bytes {
     }
 }
 
-impl Bytes {
+impl FileBytes {
     fn prepare_write(&mut self, hull: Range<u64>, overwritten: Range<u64>) -> io::Result<()> {
         self.making_room(|Self { data, inherited, .. }| match inherited {
             Some(inherited) => inherited.prepare_write(data, hull.clone(), overwritten.clone()),
@@ -70,15 +70,15 @@ impl Bytes {
         &mut self,
         mut write: impl FnMut(&mut Self) -> io::Result<T>,
     ) -> io::Result<T> {
-        let (mut written, mut pause) = (write(self), Pause::default());
+        let (mut written, mut backoff) = (write(self), Backoff::default());
         while written.as_ref().is_err_and(is_full)
             && let Some((dir, id)) = &self.draft
         {
-            if pause.total.is_zero() {
+            if backoff.total.is_zero() {
                 dir.remove_dead_neighbours(*id, timeouts::PATH_DRAFT_SILENCE_WHEN_FULL);
             }
-            pause.wait();
-            self.draft.take_if(|_| pause.total > timeouts::PATH_SPACE_FREED);
+            backoff.wait();
+            self.draft.take_if(|_| backoff.total > timeouts::PATH_SPACE_FREED);
             written = write(self);
         }
         written

@@ -10,11 +10,11 @@ use parking_lot::Mutex;
 use sheaf::drafts::MemorySpan;
 use sheaf::{Piece, RankMemory};
 
-use super::stored::Stored;
+use super::stored::StoredBytes;
 use crate::budget;
 use crate::error::Result;
-use crate::mapped::Mapped;
-use crate::memory::Destination;
+use crate::mapped::MappedBuffer;
+use crate::memory::DestinationBytes;
 use crate::mpi::Comm;
 
 /// How many bytes are read at a time. With many files open it is less, so that each keeps a block.
@@ -22,17 +22,17 @@ pub const BLOCK: u64 = 1 << 18;
 const LEAST_BLOCK: u64 = 1 << 12;
 
 #[derive(Default)]
-pub struct Ahead {
+pub struct ReadAhead {
     /// Blocks by their offsets, the last used last. One at the end of the file is short.
-    blocks: VecDeque<(u64, Mapped)>,
+    blocks: VecDeque<(u64, MappedBuffer)>,
     block_size: u64,
 }
 
-impl Ahead {
+impl ReadAhead {
     /// Reads as much of a span as lies within the file, and says how many bytes that was.
     pub fn read(
         &mut self,
-        stored: &mut Stored,
+        stored: &mut StoredBytes,
         span: MemorySpan,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
@@ -58,7 +58,7 @@ impl Ahead {
         Ok(moved)
     }
 
-    fn block(&mut self, stored: &mut Stored, offset: u64) -> Result<&[u8]> {
+    fn block(&mut self, stored: &mut StoredBytes, offset: u64) -> Result<&[u8]> {
         let kept = self.blocks.iter().position(|(start, _)| *start == offset);
         let block = match kept.and_then(|index| self.blocks.remove(index)) {
             Some(block) => block,
@@ -72,14 +72,14 @@ impl Ahead {
         Ok(&self.blocks[self.blocks.len() - 1].1)
     }
 
-    fn reserve_another(&self, stored: &Stored) -> bool {
+    fn reserve_another(&self, stored: &StoredBytes) -> bool {
         let bytes = (self.blocks.len() as u64 + 1) * self.block_size;
         bytes <= budget::equal_part().max(self.block_size) && budget::reserve(stored.id(), bytes)
     }
 }
 
-fn fetch(stored: &mut Stored, piece: Piece) -> Result<Mapped> {
-    let block = Arc::new(Destination(Mutex::new(Mapped::default())));
+fn fetch(stored: &mut StoredBytes, piece: Piece) -> Result<MappedBuffer> {
+    let block = Arc::new(DestinationBytes(Mutex::new(MappedBuffer::default())));
     block.0.lock().resize(piece.length as usize);
     let length = stored.load(Comm::ALONE, &(piece, 0), block.clone())?;
     let mut bytes = std::mem::take(&mut *block.0.lock());

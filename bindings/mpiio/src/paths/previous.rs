@@ -4,18 +4,18 @@ use std::io;
 use std::ops::Range;
 
 use super::data::DataFile;
-use super::flat::OldCheckpoint;
-use crate::mapped::Mapped;
+use super::flat::PreviousCheckpoint;
+use crate::mapped::MappedBuffer;
 
 /// The most that is copied through memory at a time.
 const COPY_STEP: u64 = 1 << 20;
 
-pub enum Old {
+pub enum PreviousVersion {
     File(DataFile),
-    Checkpoint(Box<OldCheckpoint>),
+    Checkpoint(Box<PreviousCheckpoint>),
 }
 
-impl Old {
+impl PreviousVersion {
     /// Fills `into`. Another program may have cut a file short, and the rest is then zeros.
     pub fn read(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
         match self {
@@ -36,7 +36,7 @@ impl Old {
     /// Copies `range` to the same place in `new`, which must have only zeros there so far. Holes
     /// stay holes, and a file system that can share the blocks does.
     pub fn copy_to(&mut self, new: &mut DataFile, mut range: Range<u64>) -> io::Result<()> {
-        let mut buffer = Mapped::default();
+        let mut buffer = MappedBuffer::default();
         while let Some(mut data) = self.next_data(range.clone())? {
             range.start = data.end;
             if let Self::File(file) = self {

@@ -8,12 +8,12 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use super::file_system::Kind;
+use super::file_system::FileSystemKind;
 
 /// Makes a `change` to the name `path`.
 pub fn change<T>(path: &Path, change: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
     let dir = path.parent().and_then(|dir| File::open(dir).ok());
-    let dir = dir.filter(|dir| Kind::of(dir).is_ok_and(Kind::is_fuse));
+    let dir = dir.filter(|dir| FileSystemKind::of(dir).is_ok_and(FileSystemKind::is_fuse));
     change(path).inspect(|_| _ = dir.map(|dir| dir.sync_all()))
 }
 

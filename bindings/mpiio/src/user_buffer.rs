@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sheaf::RankMemory;
 
-use crate::datatype::{Element, Representation};
+use crate::datatype::{Representation, TypeLayout};
 use crate::error::{Class, Result};
 use crate::external::{Converted, Signature};
 use crate::ffi::Addresses;
@@ -14,22 +14,25 @@ use crate::mpi::Datatype;
 /// A buffer as the application gives it.
 #[repr(C)]
 #[derive(Clone, Copy)]
-pub struct Given {
+pub struct BufferArguments {
     address: usize,
     count: i64,
     datatype: Datatype,
 }
 
-pub struct Buffer {
+pub struct UserBuffer {
     /// Where in [`Self::memory`] the bytes for the file are.
     pub layout: Layout,
     converted: Option<Arc<Converted>>,
 }
 
-impl Buffer {
-    pub fn new(Given { address, count, datatype }: Given, to: Representation) -> Result<Self> {
+impl UserBuffer {
+    pub fn new(
+        BufferArguments { address, count, datatype }: BufferArguments,
+        to: Representation,
+    ) -> Result<Self> {
         Class::COUNT.unless(count >= 0, "a count is negative")?;
-        let element = Element::of(datatype, Representation::Native)?;
+        let element = TypeLayout::of(datatype, Representation::Native)?;
         let fits = element.layout.size().checked_mul(count as u64).is_some();
         Class::COUNT.unless(fits, "a buffer is larger than any memory")?;
         let layout = element.times(count).shift(address as i64);
