@@ -60,6 +60,9 @@ class Clients(PathRig):
         self.assertEqual(((self.dir / "file").read_text(), self.leftovers()), ("kept", []))
 
     def test_random_calls_match_an_image_in_memory(self):
+        if self.mounts:
+            # CephFS takes several milliseconds for each piece that has a gap after it.
+            self.env["MOST_PIECES"] = "100"
         for seed, mpi in enumerate(MPIS, 1):
             self.job(mpi, 4, self.compile(f"mpicc.{mpi}", "path_model.c", "-O2"), seed, 150, "model")
             self.succeeds("rm", "model")

@@ -1,5 +1,6 @@
 /* path_model SEED STEPS PATH: random calls on a file, which must match an image in memory.
- * After each close it is read as an ordinary file, at READ_BACK if that is set. */
+ * After each close it is read as an ordinary file, at READ_BACK if that is set.
+ * MOST_PIECES limits the pieces of a rank in one call. */
 #include "check.h"
 #include <stdlib.h>
 
@@ -28,7 +29,8 @@ static struct pattern draw_pattern(void) {
     static const long lengths[] = {1, 4, 8, 8, 100, 4096, 47008, MIB};
     struct pattern it = {.length = lengths[draw(8)], .gap = draw(2) ? 0 : draw(3) ? draw(20) : draw(MIB)};
     long stride = RANKS * it.length + it.gap, most = 6 * MIB / stride;
-    it.count = 1 + draw(most > 50000 ? 50000 : most);
+    long limit = atol(getenv("MOST_PIECES") ?: "50000");
+    it.count = 1 + draw(most > limit ? limit : most);
     it.start = draw(LARGEST - it.count * stride);
     if (draw(2)) it.start -= it.start % MIB;
     it.kind = draw(2);
