@@ -236,7 +236,7 @@ extern "C" fn core_capacity(file: &Handle, wanted: Option<&u64>) -> u64 {
 }
 
 /// The application's memory, in which positions are addresses. Only a
-/// [`UserBuffer`](crate::user_buffer::Buffer) makes one. It is used only until the call that was given that
+/// [`UserBuffer`](crate::user_buffer::UserBuffer) makes one. It is used only until the call that was given that
 /// buffer has ended, at the addresses that the call's arguments describe.
 pub struct Addresses;
 

@@ -59,6 +59,25 @@ class Clients(PathRig):
         self.job("mpich", 2, self.compile("mpicc.mpich", "failed_open.c", "-rdynamic"))
         self.assertEqual(((self.dir / "file").read_text(), self.leftovers()), ("kept", []))
 
+    def test_a_read_past_the_end_leaves_no_stale_pages(self):
+        """Only a file system with a client for each rank can fail this."""
+        script = """if True:
+            from mpi4py import MPI
+            world, new = MPI.COMM_WORLD, b"n" * (6 << 20)
+            for name in "abcd":
+                file = MPI.File.Open(world, name, MPI.MODE_RDWR | MPI.MODE_CREATE)
+                file.Write_at_all(world.rank * (5 << 20), b"o" * (5 << 20)), file.Close()
+                file = MPI.File.Open(world, name, MPI.MODE_RDWR)
+                file.Get_size(), world.Barrier()
+                file.Set_size(177)
+                file.Write_at(373825, b"x" * 9 * (world.rank == 0)), world.Barrier()
+                file.Read_at(3452 + (world.rank + 2) % 4 * 1500000, bytearray(1500000)), world.Barrier()
+                file.Write_at_all(world.rank % 3 * (2 << 20), new[: (2 << 20) * (world.rank != 0)])
+                file.Close()
+                if open(name, "rb").read() != new:
+                    world.Abort(1)"""
+        self.job("openmpi", 4, sys.executable, "-c", script)
+
     def test_random_calls_match_an_image_in_memory(self):
         if self.mounts:
             # CephFS takes several milliseconds for each piece that has a gap after it.

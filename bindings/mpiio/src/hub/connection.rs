@@ -63,7 +63,7 @@ pub struct RequestHeader {
     pub length: u64,
 }
 
-/// [`HubState`](super::state::Group) says what each does.
+/// [`HubState`](super::state::HubState) says what each does.
 #[derive(Clone, Copy)]
 pub enum HubRequest {
     Advance {

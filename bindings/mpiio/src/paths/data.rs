@@ -25,6 +25,8 @@ const LEAST_MAPPED_PIECES: u64 = 32;
 pub struct DataFile {
     pub file: File,
     kind: FileSystemKind,
+    /// Whether it is read and written past the page cache, which may be stale.
+    is_direct: bool,
     /// What has been written since writeback was last started, and how many bytes that has.
     dirty: (Range<u64>, u64),
 }
@@ -36,13 +38,14 @@ impl DataFile {
         if !writes {
             posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_SEQUENTIAL).ok();
         }
-        Ok(Self { file, kind, dirty: (0..0, 0) })
+        Ok(Self { file, kind, is_direct: false, dirty: (0..0, 0) })
     }
 
-    /// Opens a file that other nodes are writing.
+    /// Opens a file that other nodes are writing, or whose bytes are copied into one.
     pub fn open_shared(path: &Path, writes: bool) -> io::Result<Self> {
-        let opened = Self::open(path, writes)?;
-        if opened.kind.has_stale_pages() {
+        let mut opened = Self::open(path, writes)?;
+        opened.is_direct = opened.kind.has_stale_pages();
+        if opened.is_direct {
             fcntl(&opened.file, FcntlArg::F_SETFL(OFlag::O_DIRECT))?;
         }
         Ok(opened)
@@ -102,6 +105,21 @@ impl DataFile {
 
     /// Fills `into` as far as the file goes, and says how far that was.
     pub fn read(&mut self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
+        if !self.is_direct {
+            return self.read_until_end(offset, into);
+        }
+        // Linux may finish a short direct read through the page cache, and ceph-fuse keeps those
+        // pages when another node overwrites them. So no read passes the end of the file. If one
+        // does because the file has just shrunk, the pages are dropped.
+        let length = self.size()?.saturating_sub(offset).min(into.len() as u64) as usize;
+        let found = self.read_until_end(offset, &mut into[..length])?;
+        if found < length {
+            posix_fadvise(&self.file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED).ok();
+        }
+        Ok(found)
+    }
+
+    fn read_until_end(&self, offset: u64, into: &mut [u8]) -> io::Result<usize> {
         let mut done = 0;
         while done < into.len() {
             match self.file.read_at(&mut into[done..], offset + done as u64) {

@@ -193,7 +193,8 @@ fn open_bytes(
 ) -> io::Result<FileBytes> {
     let FileVersion { inode, draft, inherited } = version;
     let open_old = || {
-        let old = DataFile::open(&location.target, false)?;
+        let open = if draft == 0 { DataFile::open } else { DataFile::open_shared };
+        let old = open(&location.target, false)?;
         if old.file.metadata()?.ino() == inode {
             Ok(old)
         } else {
