@@ -94,3 +94,43 @@ two such copies is refused.
 
 An error's code is its class, and programs compare the two. To keep that, and still give a reason, `MPI_Error_string` is taken
 over and adds the reason for the thread's last error of that class.
+
+## Other projects' tests
+
+Tests that pass, at Debian's versions ([results/mpiio-suites.txt](results/mpiio-suites.txt)). Where there are two figures, they are with MPICH and with Open MPI.
+
+| | tests | ROMIO | `SHEAF_PATHS` | `sheaf:` on a cluster, in segments, or flat |
+| --- | --- | --- | --- | --- |
+| MPICH's C tests | 30 | 30; 16 | 30; 29 | 29; 28 |
+| MPICH's Fortran tests | 27 | 27; 24 | 27; 27 | 27; 27 |
+| ROMIO's | 25; 21 | 25; 20 | 25; 21 | 24; 20 |
+| HDF5's `testphdf5` | 55 | 55; 55 | 55; 55 | 51; 51 |
+| six more of HDF5's programs | 6 | 6 | 6 | 5 |
+| PnetCDF's C tests, less two that skip themselves | 73 | 73 | 73 | 68 |
+| mpi4py's | 42 | 38 | 42 | 42 |
+
+The one failure on an ordinary path is `fileerrret` with Open MPI, which fails with ROMIO too. Every further failure on a `sheaf:` path is
+a test that also makes POSIX calls on it; [the guide](../docs/mpiio.md#other-projects-tests) lists them. PnetCDF's tests open thousands of small files, and
+take four to five times ROMIO's time on a `sheaf:` path.
+
+## The stall on CephFS
+
+It happened again, and this time was looked at. One rank waited for a `stat`, and the kernel had one FUSE request outstanding. The metadata server had
+none, and all of ceph-fuse's threads were idle. So the request had been lost.
+
+When ceph-fuse 16.2 detaches itself it closes descriptors 0 to 2. Those then became the pipes through which libfuse splices its requests. Run in
+the foreground, it turns out to print `fuse: writing device: Directory not empty` about forty times a client in these tests. Detached, that text would go into a pipe of
+requests. We did not catch such a write in the act, so this is the likely cause and not a proven one. `scripts/cephfs` now keeps ceph-fuse in the foreground.
+
+## The shortcut for small nonblocking calls is gone
+
+Returning at once meant that a rank did not hear of another's bad argument, against promise 2. Now every request waits for one round with the hub, and
+if no rank has an error or wants a collective call, each then moves its own run. A call of four bytes and its wait take 0.3 ms, where an independent one
+takes 5 µs and ROMIO's 8 µs.
+
+## Writing over a collective write
+
+A review found that adding a late rank's segments to the draft again could undo newer writes. Putting the deferred segments *under* the late ones
+would avoid adding anything twice, but compaction mixes the layers. So all that the ranks published since is added again in order, and nothing is if another open
+has written meanwhile (`bindings/mpiio/src/draft/history.rs`). At `MPI_THREAD_MULTIPLE` every barrier publishes rank by rank, and a read after it could give the older
+write. There, collective writes are no longer deferred, which costs each three syncs.

@@ -82,3 +82,41 @@ The figures in this section are from a loaded machine, so only their proportions
 
 Not measured: more than 66 ranks, or more than 20 servers. Every rank that stores or reads by itself has a link to each server.
 With 20 servers a node of 32 ranks took 150 MB of its 256, and one of 96 ranks 372 of 512.
+
+## Second round
+
+Three causes were found and removed. All runs are in [results/mpiio-second-round.txt](results/mpiio-second-round.txt).
+
+- **Small stripes were slow because of their pages, and not their size.** With direct I/O the bare disk read 1 GiB in 0.44 to 0.52 s into small
+  pages, and in 0.20 to 0.22 s into huge ones, at every size from 128 KiB to 1 MiB. Only buffers of 1 MiB were cut from huge pages. Now all
+  from 128 KiB are, which took 4 MiB writes on a cluster from 0.96 to 0.72 s. Reads gained less, from 0.52 to 0.49.
+- **Windows that are read ahead now end where the stored ones do.** Records went from 0.54 to 0.40 s in segments, and from 0.69 to 0.62 on a cluster.
+  Blocks did not gain.
+- **Tiny pieces are exchanged through MPI**, with the code of ordinary paths, and each rank stores or fetches whole windows. The guess about the
+  aggregator's size was not tested, since a full one is hardly faster. The exchange needs 131,072 runs a rank, whose 32 bytes each pay for its
+  buffers, and no gaps, which would make the indexes large.
+
+Windows of 2 MiB gained nothing. With 16 MiB a rank in flight, a cluster read in 0.41 to 0.49 s, but promise 6 has no room for that.
+
+These are seconds for 1 GiB from 8 ranks on an idle machine, and medians of three. `bench/scripts/mpiio_paths.py` makes IOR's calls, and checks every word. Misses are in bold.
+
+| | ROMIO | `SHEAF_PATHS` | segments | cluster |
+| --- | --- | --- | --- | --- |
+| write, records, collective | 1.12 | 0.91 | 0.50 | 0.66 |
+| the same, independent | 1.25 | 0.95 | 0.53 | 0.79 |
+| write, 4 MiB, collective | 0.73 | 0.43 | 0.53 | **0.75** |
+| the same, independent | 0.73 | 0.43 | 0.53 | 0.68 |
+| read, records, collective | 0.62 | 0.37 | 0.53 | 0.55 |
+| the same, independent | 0.35 | 0.35 | **0.49** | **0.51** |
+| read, 4 MiB, collective | 1.91 | 0.30 | 0.38 | 0.47 |
+| the same, independent | 0.27 | **0.29** | **0.37** | **0.46** |
+| 8-byte pieces: write | | 0.53 | 0.62 | 0.82 |
+| read (0.45 from a flat file, which took 5.8) | | 0.31 | 0.43 | 0.60 |
+| 256 MiB of those, MB/s: view; `sheaf_write_all` | | | 1,437; 258 | 919; 239 |
+| `small_calls/hdf5.c` | 0.17 | | 0.21 | 0.28 |
+| `small_calls/netcdf.c` | 0.51 | | 0.33 | 0.44 |
+| the shorter HDF5 program of `mpiio_cases.c` | 0.081 | 0.068 | 0.159 | **0.242** |
+| its netCDF program | 0.041 | 0.033 | **0.225** | **0.177** |
+
+ROMIO's collective reads are slower here than they were with IOR itself (0.50 and 0.31 s), and against those figures segments and the cluster miss too.
+An open, a sync and a close still cost about 45 ms more than ROMIO's in segments, and 75 ms on a cluster, so the shortest programs miss.
