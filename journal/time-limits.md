@@ -39,7 +39,8 @@ the real time.
 
 ## Limits
 
-- Settings are not checked against the orderings. With a silence of less than about 4 s, for example, the lease is
+- Settings are not checked against the orderings, except that a job warns if its lease is shorter than `suspect_after`.
+  With a silence of less than about 4 s, for example, the lease is
   shorter than the silence of a link, so maintenance may give up on a run before its own ranks do. That costs the call, and
   never a wrong answer.
 - The limits of the commands (`sheaf mount`, `status`, `up`) and the thresholds of a server's write queue stay beside

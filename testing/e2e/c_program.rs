@@ -74,6 +74,31 @@ pub fn logging_leaves_no_colours_in_a_file_and_survives_a_broken_pipe() {
     assert!(status.success(), "{status}");
 }
 
+/// Runs the example on four ranks, which must succeed, and gives its warnings of a short lease.
+fn short_lease_warnings(rig: &Rig, silence: &str) -> Vec<String> {
+    let mut command = rig.sheaf("run -n 4 --nodes 2 -- ./program");
+    let output = command.env("SHEAF_SILENCE", silence).env_remove("SHEAF_LOG").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let log = String::from_utf8(output.stderr).unwrap();
+    log.lines().filter(|line| line.contains("short_lease")).map(str::to_owned).collect()
+}
+
+#[test]
+fn a_job_whose_lease_is_shorter_than_suspect_after_is_warned_once_and_runs() {
+    let rig = rig_with("examples/checkpoint.c");
+    // With a short silence instead, a busy machine could really lose the job.
+    let text = std::fs::read_to_string(&rig.site().path).unwrap();
+    let edited = rig.dir().join("edited.toml");
+    mentions(&text, &["suspect_after = 4.0"]);
+    std::fs::write(&edited, text.replace("suspect_after = 4.0", "suspect_after = 45.0")).unwrap();
+    std::fs::rename(edited, &rig.site().path).unwrap();
+
+    let warnings = short_lease_warnings(&rig, "20");
+    assert_eq!(warnings.len(), 1, "{warnings:?}");
+    mentions(&warnings[0], &["WARN", "SHEAF_SILENCE (20s)", "suspect_after (45s)", "PEER_LOST"]);
+    assert_eq!(short_lease_warnings(&rig, "30"), [""; 0]);
+}
+
 #[test]
 pub fn the_example_of_arrays_restarts_on_another_grid() {
     let rig = rig_with("examples/arrays.c");

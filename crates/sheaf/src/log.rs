@@ -2,9 +2,11 @@
 
 use std::io::{self, IsTerminal};
 
-use sheaf_core::{Outcome, Rank, SheafError, Status};
+use sheaf_core::{Cluster, Outcome, Rank, SheafError, Status, timeouts};
 use sheaf_net::os::GuestStderr;
 use tracing::level_filters::LevelFilter;
+
+use crate::Settings;
 
 /// Logs on standard error at the level in `SHEAF_LOG`, unless there is a subscriber already. A
 /// program in another language has no subscriber, and must still be told why a rank is waiting.
@@ -24,4 +26,20 @@ pub fn log_to_stderr() {
 pub(crate) fn log_error(rank: Rank, outcome: &Outcome) {
     let is_news = |error: &&SheafError| rank == Rank(0) && error.status != Status::NotCommitted;
     outcome.as_ref().err().filter(is_news).inspect(|error| tracing::error!("{error}"));
+}
+
+/// Warns once for the whole job if its lease is too short. Rank zero does, because it coordinates,
+/// and so it is its silence that sets the lease.
+pub(crate) fn warn_of_short_lease(cluster: &Cluster, settings: &Settings) {
+    let Settings { rank, silence, .. } = *settings;
+    if rank == Rank(0) && timeouts::is_lease_too_short(cluster, silence) {
+        let (lease, suspect_after) = (timeouts::lease(silence), timeouts::suspect_after(cluster));
+        tracing::warn!(
+            event = "short_lease",
+            "SHEAF_SILENCE ({silence:?}) gives each call a lease of {lease:?}, which is shorter than \
+             the cluster's suspect_after ({suspect_after:?}). If a pause or a slow network delays \
+             its renewal for that long, this job is taken for dead, and its calls fail with \
+             SHEAF_PEER_LOST. Committed checkpoints are safe. Raise SHEAF_SILENCE"
+        );
+    }
 }

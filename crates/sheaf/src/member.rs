@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::leader::Leader;
 use crate::loan::{Lender, LoanAccess, copy_overlaps};
+use crate::log::warn_of_short_lease;
 use crate::{CallArguments, RankMemory, Settings};
 
 /// The pieces of the last call. An application usually repeats them, and then they are neither
@@ -53,6 +54,7 @@ impl Member {
         scope: &[u8],
     ) -> Result<Self, SheafError> {
         settings.check()?;
+        warn_of_short_lease(&context.cluster, settings);
         let lender = Lender::new(&context.host, context.cluster.stripe as usize);
         let name = sheaf_core::codec::encode(&(scope, &settings.job, &settings.node));
         let address = Address::Local(format!("sheaf-{:032x}", xxh3_128(&name)));

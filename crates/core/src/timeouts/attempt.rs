@@ -11,6 +11,12 @@ pub fn lease(silence: Duration) -> Duration {
     silence * 3 / 2
 }
 
+/// Whether a job with this `silence` can lose its [`lease`] in a pause that a server or an
+/// aggregator is allowed. A folder has no cluster file, and there a lapse alone ends nothing.
+pub fn is_lease_too_short(cluster: &Cluster, silence: Duration) -> bool {
+    cluster.folder.is_none() && lease(silence) < suspect_after(cluster)
+}
+
 /// The time between two renewals of a [`lease`]. Several in a row can fail before it lapses.
 pub fn lease_renewal(cluster: &Cluster, silence: Duration) -> Duration {
     (lease(silence) / 6).min(suspect_after(cluster))

@@ -41,6 +41,16 @@ fn a_lease_outlasts_its_renewals() {
 }
 
 #[test]
+fn a_lease_is_too_short_only_below_a_clusters_suspect_after() {
+    for_all_settings(|cluster, silence| assert!(!is_lease_too_short(cluster, silence)));
+    let cluster = Cluster { suspect_after: 3.0, ..Cluster::default() };
+    assert!(!is_lease_too_short(&cluster, Duration::from_secs(2)));
+    assert!(is_lease_too_short(&cluster, Duration::from_millis(1999)));
+    let folder = Cluster { folder: Some(Default::default()), ..cluster };
+    assert!(!is_lease_too_short(&folder, Duration::from_millis(1999)));
+}
+
+#[test]
 fn a_cut_shorter_than_the_silence_only_delays_a_job() {
     for_all_settings(|cluster, silence| {
         let (limit, refusal) =
