@@ -3,8 +3,8 @@
 //! Fences live in the catalog, so they hold across a restart, an old disk and an empty one. This is
 //! a cache of them, under three rules.
 //!
-//! - Permission to write comes only from the catalog, and lapses one lease after it was *asked*
-//!   for.
+//! - Permission to write comes only from the catalog, and lapses one
+//!   [fence lease](timeouts::fence_lease) after it was *asked* for.
 //! - What is known only grows, so a slow answer cannot undo a fence that overtook it.
 //! - When an attempt is evicted from the cache, any answer on its way is dropped too. The catalog
 //!   then has to be asked again.
@@ -22,7 +22,7 @@ use sheaf_net::{Host, InjectedBug, Watched};
 use crate::recent::Recent;
 
 const MAX_ATTEMPTS: usize = 1024;
-/// How often in one lease a catalog that fails is asked again.
+/// How often in one fence lease a catalog that fails is asked again.
 const TRIES_PER_LEASE: u32 = 16;
 
 /// What is known of one attempt.

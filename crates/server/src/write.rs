@@ -78,7 +78,7 @@ impl Server {
         let ready = Arc::new(self.prepare(&write, cuts).await?);
         self.host.step(Step::ServerWriting).await;
         loop {
-            // While the write queued, its epoch may have been fenced, or the lease have lapsed.
+            // While the write queued, its epoch may have been fenced, or the fence lease lapsed.
             let (ready, mut admitted) = (ready.clone(), self.write_queue.admit(bytes).await);
             let outcome = self.on_disk(move |server| {
                 let room = server.reserve.admit(&*server.disk, server.geometry.stripe);

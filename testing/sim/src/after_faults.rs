@@ -21,7 +21,8 @@ use crate::world::World;
 
 /// How long the cluster has to restore its redundancy and reclaim all leftovers.
 const HEALING_TIMEOUT: Duration = Duration::from_secs(150);
-/// The lane of the jobs that are started here.
+/// The [lane](crate::lanes) of the jobs that are started here. Any number will do that the random
+/// load does not use.
 pub const LANE: usize = 9;
 
 pub async fn check_after_faults(world: &Arc<World>, host: &Host, files: &[File]) {

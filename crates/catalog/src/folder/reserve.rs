@@ -16,7 +16,8 @@ use sheaf_net::{FileKind, FileSystem, OpenMode, if_present, is_full};
 
 const PATH: &str = ".sheaf/catalog/reserve";
 const SPARE_DIR: &str = ".sheaf/catalog/spare";
-/// Four times what two generations of small entries take.
+/// The log keeps two [generations](super) of entries. This is room for four times that, if the
+/// entries are small.
 const SIZE: u64 = 1 << 20;
 /// How much is given up at a time. Whoever filled the file system may take what the log leaves.
 const STEP: u64 = 16 << 10;
@@ -24,8 +25,8 @@ const STEP: u64 = 16 << 10;
 const SPARE_FILES: usize = 96;
 /// Enough for one try at an entry that starts a generation. A try that fails keeps its directory.
 const FILES_A_STEP: usize = 4;
-/// The last quarter of the reserve is only for the runs that have begun, and for removing files.
-const LAST_PART: u64 = 4;
+/// The reserve divided by this is kept for the runs that have begun, and for removing files.
+const KEPT_DIVISOR: u64 = 4;
 
 /// Files that only take up space.
 pub struct SpaceReserve {
@@ -60,8 +61,8 @@ impl SpaceReserve {
     pub async fn check(&self) -> io::Result<()> {
         let is_low = async || {
             let (length, spare) = (self.length().await.ok()?, self.spare_files().await.ok()?);
-            let few = SPARE_FILES / LAST_PART as usize;
-            Some(length.unwrap_or(0) < SIZE / LAST_PART || spare.len() < few)
+            let few = SPARE_FILES / KEPT_DIVISOR as usize;
+            Some(length.unwrap_or(0) < SIZE / KEPT_DIVISOR || spare.len() < few)
         };
         if is_low().await != Some(true) {
             return Ok(());

@@ -8,9 +8,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sheaf_net::Host;
 
-/// The mount uses the catalog for one part in this many of the time.
-const SHARE: u32 = 4;
-/// How much of its share the mount may save up, so that a few requests in a row do not wait.
+/// A request that takes one second delays the next by this many, counted from its own start. So the
+/// mount uses the catalog for a quarter of the time at most.
+const SPACING: u32 = 4;
+/// How much unused time the mount may save up, so that a few requests in a row do not wait.
 const BURST: Duration = Duration::from_secs(2);
 /// After a request that hung, the next waits no longer than this.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -44,8 +45,8 @@ impl Pace {
         let mut account = account.lock();
         let now = self.host.now();
         let used = now - began.max(account.counted_until);
-        let owed = began.saturating_sub(BURST).max(account.next_start) + used * SHARE;
-        *account = Account { next_start: owed.min(now + LONGEST_WAIT), counted_until: now };
+        let next_start = began.saturating_sub(BURST).max(account.next_start) + used * SPACING;
+        *account = Account { next_start: next_start.min(now + LONGEST_WAIT), counted_until: now };
         answer
     }
 }

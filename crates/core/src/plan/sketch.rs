@@ -21,7 +21,8 @@ pub struct Sketch {
 }
 
 impl Sketch {
-    /// Samples sorted `ranges`, which are a `total` of cost, no more finely than every `grain`.
+    /// Samples sorted `ranges`, whose costs add up to `total`. There is at most one sample for each
+    /// `grain` of cost.
     pub fn of(ranges: impl Iterator<Item = ByteRange>, total: u64, grain: u64, seed: u64) -> Self {
         let weighed = ranges.map(|range| (range, cost(range.len(), 1)));
         Self::sample(weighed, total.div_ceil(MAX_POINTS_OF_A_RANK).max(grain.min(total)), seed)

@@ -58,6 +58,7 @@ impl Session {
         let name = xxh3_128(&encode(&(site.scope(), run, &settings.node)));
         let (host, timeout) = (context.host.clone(), timeouts::memory_holder_answer(&site.cluster));
         let permits = TransferPermits::new(host, name, timeout);
+        // The aggregators take permits too, named after the group. Those must not be the same ones.
         let settings = Settings { memory_group: Some(!name), ..settings };
         let (allowance, launch) = (Allowance::from_env(), JobLaunch::from_env());
         let cache = Arc::new(Cache::new(allowance.window));

@@ -6,7 +6,9 @@
 //! - In `segments`, every grant writes files of its own, and a manifest names only those of grants
 //!   whose results were accepted. Their writers had finished and synced by then.
 //! - In `flat`, all grants of an attempt write one new file, in which each offset has only one
-//!   possible value. Nobody writes a byte that is not in its window.
+//!   possible value. A window has every byte that belongs between its ends, inherited ones too, and
+//!   its writer stays between those ends. So a gap there is a hole, and the writer may fill a short
+//!   one with zeros.
 
 mod description;
 mod flat;
