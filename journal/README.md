@@ -91,6 +91,7 @@ Older entries use words that the code has since dropped:
 | [chaos](chaos.md) | Real processes under faults, judged only by what their clients recorded |
 | reviews [1](review-1.md), [2](review-2.md), [3](review-3.md), [4](review-4.md), [5](review-5.md) | What people who wrote none of the code found |
 | [new-user](new-user.md) | The README, followed on a machine with nothing installed |
+| [plain-tree](plain-tree.md) | The field's words, the checks apart from the product, and where a newcomer stumbled |
 | [test-time](test-time.md) | `make test` runs real processes in two rounds, and the simulator beside them at idle priority |
 
 ## Measurements
