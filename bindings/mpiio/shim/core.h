@@ -27,7 +27,7 @@ struct transfer {
 
 struct call {
     struct transfer transfer;
-    /* Null for a file pointer. */
+    /* Null if the call starts at a file pointer. */
     const int64_t *offset;
     bool is_shared;
     struct {
@@ -85,7 +85,8 @@ struct description {
 bool core_is_in_paths(const char *path);
 bool core_is_being_written(const char *path);
 
-/* Those that return an int give zero, or what mpi_class() makes an error class of. */
+/* The functions that return an int give zero for success, or else a number that mpi_class() turns
+ * into MPI's error class. */
 int core_open(struct comm comm, const char *path, struct mode mode, struct core_file **file);
 int core_close(struct core_file *file);
 int core_finalize(struct core_file *file);

@@ -18,7 +18,8 @@ int mpi_class(int outcome) {
     return classes[outcome];
 }
 
-/* An error's code is just its class, so MPI_Error_string adds the reason for the thread's last. */
+/* An error's code is just its class, and carries no message. So each thread keeps the reason for
+ * its last error, and MPI_Error_string appends that. */
 
 static _Thread_local struct {
     int class;
@@ -48,7 +49,8 @@ static int add_reason(int result, int code, char *text, int *length) {
 
 BOTH_NAMES(WITH_REASON, Error_string, )
 
-/* Where the code goes that an error handler leaves behind, while this thread is calling one. */
+/* While this thread is calling an error handler: where to store the error code if the handler
+ * changes it. */
 static _Thread_local int *handled_code;
 
 int conclude(MPI_File handle, int class) {

@@ -21,7 +21,8 @@ bool is_taken_over(const char *path) {
     return sheaf_name(path) || (path && core_is_in_paths(path));
 }
 
-/* The link to a handle's file, or else the one at the end. The caller holds the lock. */
+/* The list's pointer to the file with this handle, or else the null pointer at the list's end. The
+ * caller holds the lock. */
 static struct file **link_to(MPI_File handle) {
     struct file **link = &files;
     while (*link && (*link)->handle != handle) link = &(*link)->next;
@@ -46,7 +47,8 @@ static void set_link(MPI_File handle, struct file *const *to) {
     pthread_rwlock_unlock(&files_lock);
 }
 
-/* Has the default error handler for files. Null if it cannot be made. */
+/* Opens a stand-in (see shim.h), which has the default error handler for files. Gives MPI_FILE_NULL
+ * if it cannot be made. */
 static MPI_File open_stand_in(void) {
     const char *folder = getenv("TMPDIR");
     char path[4096];
@@ -59,7 +61,8 @@ static MPI_File open_stand_in(void) {
     }
     NATIVE(File_open)(MPI_COMM_SELF, path, MPI_MODE_RDONLY, MPI_INFO_NULL, &handle);
 #ifdef MPICH
-    /* MPICH 4.0 takes no reference to the handler that a file inherits, yet drops one at the close. */
+    /* MPICH 4.0 takes no reference to the error handler that a file inherits, yet drops one at the
+     * close. Getting the handler takes the missing reference. */
     MPI_Errhandler referenced;
     if (handle != MPI_FILE_NULL) PMPI_File_get_errhandler(handle, &referenced);
 #endif
@@ -166,7 +169,7 @@ EXPORT(File_close, (MPI_File *handle)) {
     return class;
 }
 
-/* The open file with the lowest draft. Closing is collective, and all ranks agree on this order
+/* The open file with the lowest draft id. Closing is collective, and all ranks agree on this order
  * even if their threads opened the files in different ones. */
 static struct file *next_to_finalize(void) {
     struct file *lowest = NULL;

@@ -39,7 +39,8 @@ int access(const char *path, int mode) {
     return NEXT(access)(path, mode);
 }
 
-/* Whether the prefix lies just before `path` in memory. The kernel says if that can be read. */
+/* Whether "sheaf:" lies just before `path` in memory. If that is on another page, which may be
+ * unmapped, access() tests whether it can be read: it fails with EFAULT instead of crashing. */
 static bool follows_prefix(const char *path) {
     const char *start = (const char *)((uintptr_t)path - PREFIX_LENGTH);
     bool crosses_a_page = (uintptr_t)path % 4096 < PREFIX_LENGTH;
@@ -51,7 +52,8 @@ static bool is_constant(const ElfW(Phdr) *segment) {
     return segment->p_type == PT_LOAD && (segment->p_flags & (PF_R | PF_W)) == PF_R;
 }
 
-/* Even a stripped program has the names of PnetCDF's settings. */
+/* Whether a program or library has PnetCDF linked into it. This looks for the name of one of
+ * PnetCDF's settings, which is there even if the symbols have been stripped. */
 static bool contains_pnetcdf(const struct dl_phdr_info *object) {
     static const char setting[] = "PNETCDF_SAFE_MODE";
     for (int index = 0; index < object->dlpi_phnum; index++) {
@@ -74,8 +76,9 @@ static int is_pnetcdf(struct dl_phdr_info *object, size_t size __attribute__((un
     return false;
 }
 
-/* A statically linked PnetCDF asks whether the file exists, empties it, and opens it with MPI. The
- * first two steps are the only sign of that, and the emptying is then left to the third. */
+/* A statically linked PnetCDF creates a file with access, truncate and MPI_File_open. The first two
+ * calls are the only sign of that. If this truncate is one of them, it is skipped, and the open
+ * empties the draft instead, so that the previous file survives a crash. */
 static bool defer_truncation(const char *path, void *caller) {
     bool was_asked_about = path == last_asked_about;
     last_asked_about = NULL;
@@ -94,8 +97,10 @@ static bool is_spared(const char *path, bool empties, void *caller, int *result)
         *result = 0;
         return true;
     }
-    /* A statically linked PnetCDF bypasses pnetcdf.c, and the prefix is the only sign. A linker
-     * may also store one string constant as the end of another, so the call fails and says why. */
+    /* A statically linked PnetCDF bypasses pnetcdf.c, so the prefix before the path is the only
+     * sign that Sheaf's file is meant. That sign can be wrong, since a linker may store one string
+     * constant as the end of another. So the call fails and says why, instead of pretending to
+     * succeed. */
     if (!follows_prefix(path) || !dl_iterate_phdr(is_pnetcdf, caller)) return false;
     *result = -1;
     if (access(path, F_OK) != 0) return true;

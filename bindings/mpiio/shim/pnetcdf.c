@@ -7,7 +7,8 @@
 enum { NC_NOERR = 0, NC_EFILE = -204, NC_ENOENT = -220, NC_NOCLOBBER = 4 };
 enum { NC_FORMAT_UNKNOWN = -1, NC_FORMAT_NETCDF4 = 3 };
 
-/* PnetCDF's own function. If a plug-in brought the library, only the caller's scope has it. */
+/* Finds PnetCDF's own function. If PnetCDF was loaded by a plug-in, RTLD_NEXT does not find it, so
+ * it is then looked up among the caller's libraries. */
 static void *in_pnetcdf(const char *name, void *caller) {
     void *function = dlsym(RTLD_NEXT, name), *scope;
     Dl_info place;
@@ -19,9 +20,10 @@ static void *in_pnetcdf(const char *name, void *caller) {
     return function;
 }
 
-/* Whether the file exists, and emptying it, are left to the opening of its draft. PnetCDF is always
- * told to clobber, so that a local file is no obstacle, and local_files.c protects that file.
- * Under SHEAF_PATHS the local file is the previous checkpoint. */
+/* NC_NOCLOBBER and NC_CLOBBER are carried out when Sheaf opens the file's draft, through
+ * next_creation. PnetCDF itself is always told to clobber, so that it does not fail on finding a
+ * local file, and local_files.c keeps it from destroying that file. Under SHEAF_PATHS the local
+ * file is the previous checkpoint. */
 int ncmpi_create(MPI_Comm comm, const char *path, int mode, MPI_Info info, int *id) {
     __typeof__(ncmpi_create) *create = in_pnetcdf(__func__, __builtin_return_address(0));
     if (!create) return NC_EFILE;
@@ -52,7 +54,8 @@ static int read_format(MPI_File handle, int *format) {
     return NC_NOERR;
 }
 
-/* ncmpi_open begins with this. */
+/* ncmpi_open calls this first. PnetCDF's own version reads the local file, so for a file in Sheaf,
+ * or one that this job is writing, the format is read through MPI-IO instead. */
 int ncmpi_inq_file_format(const char *path, int *format) {
     if (!sheaf_name(path) && !(path && core_is_being_written(path))) {
         __typeof__(ncmpi_inq_file_format) *inquire =

@@ -1,8 +1,9 @@
 /* The requests of nonblocking collective calls.
  *
- * The thread that makes such a call may not tell MPI that it has ended. So the functions that wait
- * for requests, or test them, are taken over, and do that first. While the program has no such
- * request, they only pass the call on. */
+ * The background thread that makes such a call may not call MPI, and so cannot complete the
+ * request. Instead the functions that wait for requests, or test them, are taken over, and first
+ * complete the requests of calls that have ended. While the program has no such request, they only
+ * pass the call on. */
 #include "shim.h"
 
 #include <pthread.h>
@@ -20,7 +21,8 @@ struct request {
     struct request *next;
 };
 
-/* Those that have not both ended and been freed. MPI is never called under the lock. */
+/* The requests whose call is still running, or that MPI has yet to free. MPI is never called under
+ * the lock. */
 static struct request *_Atomic requests;
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 
@@ -33,8 +35,9 @@ static void remove_if_over(struct request *request) {
     free(request);
 }
 
-/* MPI would give an error to the error handler of MPI_COMM_WORLD, which aborts. So it is hidden in
- * the source and tag of the status, which mean nothing for a file, until MPI has returned. */
+/* If query() returned an error, MPI would give it to the error handler of MPI_COMM_WORLD, which
+ * aborts. So the error is kept in the source and tag of the status, which mean nothing for a file,
+ * until MPI has returned and outcome() reports it. */
 enum { FAILED = -0x5eaf };
 
 static _Thread_local struct call_error {
@@ -113,8 +116,9 @@ static bool is_running(int count, const MPI_Request *handles) {
     return found;
 }
 
-/* What a function returns that MPI has answered with `code`. If it has several statuses, `count` is
- * how many it filled in. */
+/* The result of a wait or test for which MPI returned `code`, including any error that query() has
+ * kept. If the function has an array of statuses, `count` is how many it filled in, and otherwise
+ * it is null. */
 static int outcome(int code, const int *count, MPI_Status *statuses) {
     struct call_error found = call_error;
     call_error.class = MPI_SUCCESS;
@@ -129,7 +133,8 @@ static int outcome(int code, const int *count, MPI_Status *statuses) {
     return count ? MPI_ERR_IN_STATUS : class;
 }
 
-/* Short beside any call, and long enough to leave the processor to the thread that makes it. */
+/* The pause between tests while waiting. It is short compared with any I/O call, and long enough to
+ * leave the processor to the background thread. */
 enum { POLL_MICROSECONDS = 50 };
 
 #define TEST(function, parameters, arguments, filled, statuses)                                    \

@@ -19,7 +19,8 @@ struct file {
     int final_class;
     MPI_Comm comm;
     int mode;
-    /* Whether a barrier of its ranks can be trusted not to race with another call on the file. */
+    /* Whether the file's ranks may publish together at a barrier. That is so if none has
+     * MPI_THREAD_MULTIPLE, since no other call on the file can then race with the barrier. */
     bool has_collective_barriers;
     MPI_Offset displacement;
     MPI_Datatype elementary, tile;
@@ -58,11 +59,13 @@ void describe_fields(MPI_Datatype type, int combiner, int size, struct number fi
 /* Zeroed, and never null: as in MPI itself, finding no memory for so little is fatal. */
 void *allocate(size_t count, size_t size);
 void take_hints(struct file *file, MPI_Info info);
-/* A datatype that outlasts the application's, and how to be rid of it. */
+/* keep_type gives a copy of a datatype that stays valid after the application frees its own.
+ * drop_type frees that copy. */
 MPI_Datatype keep_type(MPI_Datatype datatype);
 void drop_type(MPI_Datatype datatype);
 
-/* What the next file that this thread opens must be, besides what its mode says. */
+/* Set by ncmpi_create: whether the next file that this thread opens must be emptied, or must not
+ * exist yet, besides what its mode says. */
 enum creation { AS_THE_MODE_SAYS, EMPTIED, NEW };
 extern _Thread_local enum creation next_creation;
 
@@ -72,7 +75,8 @@ const char *without_prefix(const char *path);
 extern _Thread_local const char *being_created;
 /* Whether PnetCDF is about to create this path, and so must be kept from destroying it first. */
 bool is_being_created(const char *path);
-/* Whether a statically linked PnetCDF has just been kept from emptying this path. True only once. */
+/* Whether a statically linked PnetCDF has just been kept from emptying this path. Asking clears
+ * that record. */
 bool take_deferred_truncation(const char *path);
 
 /* The function of this name that the program would have called without this library. */
@@ -86,7 +90,8 @@ bool take_deferred_truncation(const char *path);
 /* MPI's own function. */
 #define NATIVE(name) NEXT(PMPI_##name)
 
-/* Begins a function that has both its names. Open MPI's Fortran calls only the second. */
+/* Begins the definition of a function under both its names, MPI_name and PMPI_name. Open MPI's
+ * Fortran bindings call only the second. */
 #define EXPORT(name, parameters)                                                                  \
     int MPI_##name parameters __attribute__((alias("PMPI_" #name)));                              \
     int PMPI_##name parameters

@@ -8,7 +8,8 @@ const int64_t shim_distribute_none = MPI_DISTRIBUTE_NONE;
 const int64_t shim_distribute_block = MPI_DISTRIBUTE_BLOCK;
 
 uint64_t shim_reduce(int comm, uint64_t value, bool adds) {
-    /* The bias makes signed numbers compare as the unsigned ones would, on any MPI. */
+    /* Flipping the top bit makes MPI's maximum of signed numbers give that of the unsigned ones, so
+     * nothing depends on how an MPI compares unsigned numbers. */
     uint64_t bias = adds ? 0 : UINT64_C(1) << 63;
     value ^= bias;
     PMPI_Allreduce(MPI_IN_PLACE, &value, 1, MPI_INT64_T, adds ? MPI_SUM : MPI_MAX,

@@ -23,7 +23,8 @@ static int blocking(struct file *file, struct call call, MPI_Status *status) {
     return class;
 }
 
-/* An independent call's request has as its whole state the number of bytes that were moved. */
+/* An independent nonblocking call is over when it starts. So its request's state pointer just holds
+ * the number of bytes that were moved. */
 
 static int query_request(void *moved, MPI_Status *status) {
     report((uintptr_t)moved, status);

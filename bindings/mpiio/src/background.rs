@@ -1,8 +1,8 @@
 //! Nonblocking collective calls. A thread for each file makes them, one after another.
 //!
-//! That thread may not call MPI, so it agrees with those of the other ranks through the
-//! [hub](crate::hub). Any such call is also correct if each rank makes it alone. So the ranks do
-//! that whenever waiting for each other could hang: see [`lock_together`].
+//! That thread may not call MPI, so it agrees with the other ranks' threads through the
+//! [hub](crate::hub). A collective read or write is also correct if each rank makes it alone, and
+//! the ranks do so whenever waiting for each other could hang: see [`lock_together`].
 
 use std::cell::RefCell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -20,7 +20,7 @@ use crate::mpi::Comm;
 use crate::user_buffer::UserBuffer;
 use crate::view::ViewAccess;
 
-/// How often, and for how long each time, the ranks try to take the file all at once.
+/// How often, and for how long each time, the ranks try to lock the file's state all at once.
 const LOCK_TRIES: u32 = 100;
 const EACH_LOCK_TRY: Duration = Duration::from_millis(10);
 
@@ -37,7 +37,8 @@ pub struct NonblockingCall {
     pub number: u64,
     pub writes: bool,
     pub access: Result<(ViewAccess, UserBuffer)>,
-    /// Whether this rank does best to move its bytes alone, once it knows that no rank has an error.
+    /// Whether this rank does best to move its bytes alone, once it knows that no rank has an
+    /// error.
     pub prefers_alone: bool,
     /// How many bytes this rank has moved already, in atomic mode. Its access is then empty.
     pub moved: u64,
@@ -46,7 +47,7 @@ pub struct NonblockingCall {
 
 enum Message {
     Call(NonblockingCall),
-    /// It is set once all earlier calls have ended.
+    /// The thread sets this cell once all earlier calls have ended.
     Mark(Arc<OnceLock<()>>),
 }
 
@@ -121,41 +122,41 @@ fn make_call(
     let check_arguments = || comm.agree(access.as_ref().map(drop).map_err(Error::clone));
     let checked = is_together.then(|| caught(check_arguments).inspect_err(warn).ok()).flatten();
     match checked.transpose()?.and_then(|()| lock_together(comm, state)) {
-        Some(mut share) => {
-            if share.contents.is_ordinary() && !std::mem::replace(has_sought_peers, true) {
+        Some(mut locked) => {
+            if locked.contents.is_ordinary() && !std::mem::replace(has_sought_peers, true) {
                 PEERS.set(with_hub(Peers::new).inspect_err(warn).ok().flatten());
             }
-            transfer(&mut share, comm, writes, access?)
+            transfer(&mut locked, comm, writes, access?)
         }
         None => transfer(&mut state.lock(), Comm::ALONE, writes, access?),
     }
 }
 
-/// The file, if all ranks could take it.
+/// Locks the file's state on all ranks, or returns `None` if they could not all lock it at once.
 ///
-/// The application's thread may hold the file in a barrier, and wait there for a rank that is
-/// itself waiting for this call. So no rank keeps the file unless all have it.
+/// The application's thread may hold the lock in a barrier, and wait there for a rank that is
+/// itself waiting for this call. So no rank keeps the lock unless all have it.
 fn lock_together(comm: Comm, state: &LockedState) -> Option<MutexGuard<'_, FileState>> {
     for _ in 0..LOCK_TRIES {
-        let share = state.try_lock_for(EACH_LOCK_TRY);
-        if caught(|| comm.max(share.is_none().into())).inspect_err(warn).ok()? == 0 {
-            return share;
+        let locked = state.try_lock_for(EACH_LOCK_TRY);
+        if caught(|| comm.max(locked.is_none().into())).inspect_err(warn).ok()? == 0 {
+            return locked;
         }
-        share.into_iter().for_each(MutexGuard::unlock_fair);
+        locked.into_iter().for_each(MutexGuard::unlock_fair);
     }
     None
 }
 
 fn transfer(
-    share: &mut FileState,
+    locked: &mut FileState,
     comm: Comm,
     writes: bool,
     (access, buffer): (ViewAccess, UserBuffer),
 ) -> Result<u64> {
-    match caught(|| share.transfer(comm, writes, Ok(access), buffer.memory())) {
+    match caught(|| locked.transfer(comm, writes, Ok(access), buffer.memory())) {
         Ok(moved) => Ok(buffer.bytes_in_memory(moved?)),
         // The call stopped half way, so writes may be missing.
-        Err(error) => share.note_loss(Err(error).inspect_err(warn)).map(|()| 0),
+        Err(error) => locked.note_loss(Err(error).inspect_err(warn)).map(|()| 0),
     }
 }
 
@@ -166,7 +167,8 @@ fn caught<T>(work: impl FnOnce() -> T) -> Result<T> {
         .map_err(|cause| error(cause).unwrap_or(Class::INTERNAL.quietly()))
 }
 
-/// Gives up the connections, so that this thread makes all further calls alone.
+/// Prints a warning once, and drops the connections, so that this thread makes all further calls
+/// alone.
 fn warn(Error { message, .. }: &Error) {
     PEERS.take();
     if let (Some(_), Some(why)) = (CONNECTION.take(), message) {
@@ -194,7 +196,8 @@ pub fn swap(sent: (u32, &[u8]), received: (u32, &mut [u8])) {
     swapped.unwrap_or_else(|error| resume_unwind(Box::new(error)))
 }
 
-/// One round with the other ranks' threads. A [`Comm`] cannot fail, so an error unwinds the call.
+/// Sends `value` to the hub, and returns the combination of all ranks' values. The methods of a
+/// [`Comm`] cannot return this error, so it unwinds the call as far as [`caught`].
 pub fn exchange(request: HubRequest, value: &[u8]) -> Vec<u8> {
     ask(request, value).unwrap_or_else(|error| resume_unwind(Box::new(error)))
 }

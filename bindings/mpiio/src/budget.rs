@@ -11,7 +11,8 @@ use sheaf::drafts::RunId;
 
 use crate::file_state::FileState;
 
-/// Promise 6 allows a rank 4 MB, of which parcels, threads and connections take about 2.5.
+/// The size of the budget. Promise 6 of `docs/guarantees.md` (bounded memory) allows a rank 4 MB,
+/// of which parcels, threads and connections take about 2.5.
 pub const BUDGET: u64 = 1 << 20;
 
 pub type LockedState = Mutex<FileState>;
@@ -27,14 +28,14 @@ pub fn open(draft: RunId, state: Weak<LockedState>) {
     ACCOUNTS.lock().insert(draft, BudgetAccount { state, bytes: 0 });
 }
 
-/// Says whether that was the process's last draft.
+/// Removes the account of `draft`, and returns whether it was the process's last.
 pub fn close(draft: RunId) -> bool {
     let mut accounts = ACCOUNTS.lock();
     accounts.remove(&draft);
     accounts.is_empty()
 }
 
-/// What each draft would have if all had the same.
+/// The budget divided equally among the open files.
 pub fn equal_part() -> u64 {
     BUDGET / ACCOUNTS.lock().len().max(1) as u64
 }
@@ -69,7 +70,7 @@ pub fn reserve(draft: RunId, bytes: u64) -> bool {
 }
 
 fn empty(state: &LockedState) {
-    if let Some(mut share) = state.try_lock() {
-        share.empty();
+    if let Some(mut locked) = state.try_lock() {
+        locked.empty();
     }
 }

@@ -27,7 +27,8 @@ pub enum FileAddress {
 }
 
 impl FileAddress {
-    /// What all ranks must agree on. They may reach one ordinary file by different paths.
+    /// The name in the store, which all ranks must agree on. An ordinary file has none, since ranks
+    /// may reach it by different paths.
     pub fn stored(&self) -> Option<&FileName> {
         match self {
             Self::Stored(name) => Some(name),
@@ -86,8 +87,8 @@ pub trait FileContents: Send {
     /// Sets the size or, if the file `only_grows`, the least size. All ranks give the same.
     fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()>;
 
-    /// Writes the runs of `access`, and makes the file as long as that needs. Where the runs of several ranks
-    /// overlap, each byte is that of one of them.
+    /// Writes the runs of `access`, and makes the file as long as that needs. Where the runs of
+    /// several ranks overlap, each byte is that of one of them.
     fn write(&mut self, comm: Comm, access: &ViewAccess, memory: Arc<dyn RankMemory>)
     -> Result<()>;
 
@@ -162,7 +163,8 @@ fn check_no_local_namesake(name: &FileName, mode: Mode) -> Result<()> {
         "a serial program has made a local file named sheaf:{name}, which is not the file {name} \
          in Sheaf. Import it or remove it, or use SHEAF_PATHS for files that such programs write"
     ));
-    // HDF5 empties a file that it creates only after it has opened it.
+    // Only warn if the open may create the file. HDF5 empties a file that it creates only after it
+    // has opened it, so such an open may not want the old contents at all.
     if !mode.create {
         return Err(error);
     }

@@ -49,8 +49,8 @@ impl TypeLayout {
     }
 }
 
-/// A datatype as it would be on a machine whose numbers had the sizes of `external32`, and needed no
-/// alignment. MPI cannot be asked for its bounds.
+/// A datatype as it would be on a machine whose numbers had the sizes of `external32`, and needed
+/// no alignment. MPI knows only a type's native bounds, so these are computed here.
 struct External {
     element: TypeLayout,
     lower_bound: i64,
@@ -83,7 +83,9 @@ impl External {
         Ok(Self { element: TypeLayout { layout, extent }, lower_bound, is_resized })
     }
 
-    /// Those of the same constructor, given parts that have bytes from one bound to the other.
+    /// The lower bound and extent of a derived type, and whether any part was resized. They are
+    /// found by applying the constructor to stand-ins for the parts, each filled from bound to
+    /// bound.
     fn bounds(description: &Description, parts: &[Self]) -> Result<(i64, i64, bool)> {
         let is_resized = parts.iter().any(|part| part.is_resized);
         let filled =
@@ -124,14 +126,16 @@ fn construct(description: &Description, parts: &[TypeLayout]) -> Result<Layout> 
     })
 }
 
-/// Only a pair such as `MPI_SHORT_INT` can have a gap, which is before its `int`.
+/// The layout of a predefined type. Only a pair such as `MPI_SHORT_INT` can have a gap, which is
+/// before its `int`.
 fn predefined(&Description { size, true_extent, .. }: &Description) -> Layout {
     let int = size.min(size_of::<std::ffi::c_int>() as i64);
     let last = Layout::dense(int as u64).shift(true_extent - int);
     Layout::sequence([Layout::dense((size - int) as u64), last])
 }
 
-/// Part of an array of `sizes`. Given a dimension and its element, `select` gives the part of it.
+/// The layout of part of an array with dimensions of `sizes`. `select` is given a dimension and the
+/// type of one step along it, and returns the layout of the steps that belong to the part.
 fn array(
     element: &TypeLayout,
     sizes: &[i64],
@@ -155,7 +159,8 @@ fn subarray(element: &TypeLayout, numbers: &[i64]) -> Layout {
     array(element, sizes, numbers[numbers.len() - 1], select)
 }
 
-/// Every distribution is a cyclic one, with the right block. Ranks are always in C's order.
+/// The layout of `MPI_Type_create_darray`. Every distribution is treated as a cyclic one with a
+/// suitable block size. The grid of ranks is always in C's order, whatever the array's order.
 fn distributed_array(element: &TypeLayout, numbers: &[i64]) -> Layout {
     let list = |index: usize| &numbers[3 + index * numbers[2] as usize..][..numbers[2] as usize];
     let (rank, sizes, kinds, blocks, grid) = (numbers[1], list(0), list(1), list(2), list(3));

@@ -43,16 +43,18 @@ use crate::view::ViewAccess;
 
 /// A collective call in which some rank moves this much is a save or a load, by the aggregators.
 const BULK: u64 = 16 << 20;
-/// So is any call with more runs than this, unless they have this many bytes on average.
+/// Any call with more runs than this also goes through the aggregators, unless the runs have
+/// [`SHORT_RUN`] bytes or more on average.
 const MANY_RUNS: u64 = 1 << 14;
 const SHORT_RUN: u64 = 256;
-/// So is a collective read in which some rank would fetch this much more than it wants.
+/// A collective read also goes through the aggregators if the gaps between some rank's runs add up
+/// to this much, since reading directly might fetch the gaps too.
 const WASTED_BYTES: u64 = 4 << 20;
 
 pub struct DraftContents {
     name: FileName,
     mode: Mode,
-    /// On rank zero of the open.
+    /// The open's hold on the draft, with which it commits. Only rank zero has it.
     owned: Option<Draft>,
     stored: StoredBytes,
     buffer: WriteBuffer,
@@ -60,7 +62,8 @@ pub struct DraftContents {
     ahead: ReadAhead,
     /// Whether this process has made or changed the file.
     has_changed: bool,
-    /// Whether the first handle has been closed. Other handles may still exist, and calls on them fail.
+    /// Whether the first handle has been closed. Other handles may still exist, and calls on them
+    /// fail.
     has_ended: bool,
 }
 
@@ -113,7 +116,7 @@ impl DraftContents {
         Class::IO.unless(!self.has_ended, "the first handle on the file has been closed")
     }
 
-    /// Takes a write that only this rank need see for now.
+    /// Buffers or stores a write, which only this rank need see for now.
     fn write_alone(&mut self, runs: &dyn AccessRuns, memory: Arc<dyn RankMemory>) -> Result<()> {
         if is_fine_grained(runs) && !self.stored.is_late() {
             self.buffer.flush(&mut self.stored)?;
@@ -142,7 +145,8 @@ impl DraftContents {
         memory: Arc<dyn RankMemory>,
     ) -> Result<()> {
         let is_large = runs.length() >= BULK || is_fine_grained(runs);
-        // One sum gives both answers, since the costs of small parts cannot add up to this much.
+        // One sum tells both whether any rank's part is large and whether all parts fit the
+        // overlay. A large part counts as `BULK << 20`, which small parts cannot add up to.
         let total = comm.sum(if is_large { BULK << 20 } else { overlay::cost_of(runs) });
         let fits_overlay = total <= overlay::MOST_AT_ONCE;
         if total >= BULK << 20 && exchanged::is_suitable(comm, runs) {
@@ -155,7 +159,8 @@ impl DraftContents {
             return self.stored.save(comm, runs, memory);
         }
         let may_wait = !fits_overlay || self.order.has_deferred() || self.stored.has_overflowed();
-        // Ranks that publish by themselves at a barrier do so in any order, and may then read.
+        // A write is deferred only if the ranks publish together at a barrier. Otherwise they would
+        // publish in any order, and a read after the barrier could see an older write on top.
         if !(may_wait && Self::may_interleave(comm) && self.mode.has_collective_barriers) {
             self.publish_all(comm, PublishGoal::Visible)?;
             comm.agree(self.write_alone(runs, memory))?;
@@ -174,7 +179,8 @@ impl DraftContents {
     /// Publishes what all the ranks of the open have written.
     fn publish_all(&mut self, comm: Comm, goal: PublishGoal) -> Result<()> {
         let order = std::mem::take(&mut self.order);
-        // The buffer lies above the rank's own segments, and the overlay below them.
+        // Buffered writes are newer than the rank's own segments, but the overlay lies below those
+        // segments. So if the rank has any, its buffer must be appended to them instead.
         let flushed = match self.stored.has_segments() {
             true => self.buffer.flush(&mut self.stored),
             false => Ok(()),
@@ -252,14 +258,16 @@ impl DraftContents {
         }
     }
 
-    /// Ends the open. If it has changed the file, rank zero has `end` take it out of the draft.
+    /// Ends the open. If any rank has changed the file, rank zero calls `end`, which must leave the
+    /// draft, with or without committing it.
     fn end(&mut self, comm: Comm, end: impl FnOnce(&mut Draft) -> Result<()>) -> Result<()> {
         let (session, has_changed) = (self.stored.session, comm.max(self.has_changed.into()) > 0);
         self.has_ended = true;
         session.release_memory();
         let Some(mut draft) = self.owned.take() else { return comm.agree(Ok(())) };
         let ended = if has_changed { end(&mut draft) } else { Ok(()) };
-        // Leave at once. Otherwise the job's next open might find this draft still in use and outdated.
+        // Leave at once. Otherwise the job's next open might find this draft still in use and
+        // outdated.
         if self.mode.writes && !has_changed {
             session.wait(draft.leave(false));
         }

@@ -1,8 +1,9 @@
 //! Two-phase I/O among the ranks of a collective call, for pieces too small to move one by one.
 //!
-//! The range of the call is cut into one contiguous domain for each rank, in whole stripes. In each
-//! round a rank holds one window of its domain, and meets the other ranks one at a time. So it needs
-//! room for one window and two messages, whatever the pattern and however many ranks there are.
+//! The range of the call is cut into one contiguous *domain* for each rank, in whole stripes. Each
+//! rank reads or writes its own domain for all ranks, one *window* of [`WINDOW`] bytes in each
+//! round. In a round it swaps bytes with the other ranks one at a time. So it needs room for one
+//! window and two messages, whatever the pattern and however many ranks there are.
 
 pub mod direct;
 mod window;
@@ -49,8 +50,9 @@ pub struct Exchange<'a, T: ExchangeFile> {
     /// For each domain, the positions of the access that are still to be moved.
     rest: Vec<Range<u64>>,
     window: ExchangeWindow,
-    /// The lists of runs, and the bytes, of this rank and of the one that it is meeting.
+    /// The lists of runs of this rank, and of the rank that it is serving.
     lists: [Vec<Strided>; 2],
+    /// The bytes of those two lists' runs.
     packed: [MappedBuffer; 2],
     /// The first error. A rank that has failed goes on, since the others wait for it.
     outcome: Result<(), T::Error>,
@@ -79,7 +81,8 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
         }
     }
 
-    /// Moves the first window of each domain that anything is left in. Says whether there was any.
+    /// Moves the next window of each domain that still has bytes to move. Returns false if none
+    /// had.
     fn round(&mut self) -> bool {
         let Comm { rank, size, .. } = self.comm;
         let next = |rest: &Range<u64>| {
@@ -158,8 +161,8 @@ impl<'a, T: ExchangeFile> Exchange<'a, T> {
         }
     }
 
-    /// Lists the runs of `positions`, and says how many bytes they have. If the view does not ascend
-    /// they may not fit the window. This rank then moves them by itself, and lists none.
+    /// Lists the runs of `positions`, and says how many bytes they have. If the view does not
+    /// ascend they may not fit the window. This rank then moves them by itself, and lists none.
     fn list(&mut self, window: u64, positions: Range<u64>) -> u64 {
         let (list, mut fits) = (&mut self.lists[0], true);
         list.clear();

@@ -12,8 +12,9 @@ use crate::error::{Class, Result};
 use crate::layout::Layout;
 use crate::mpi::{Constructor, Datatype, Encoding, Number};
 
-/// The most bytes that a number has, and how many numbers are converted at a time.
+/// The most bytes that a number has.
 const WIDEST: usize = 16;
+/// How many numbers are converted at a time.
 const BATCH: usize = 64;
 
 /// The numbers that a datatype consists of, in order. Like a [`Layout`], it is never flattened.
@@ -121,13 +122,14 @@ impl Signature {
     }
 }
 
-/// The caller's data as the file has it. Its positions count bytes of that, from zero.
+/// The caller's data, converted to `external32`. Its positions count converted bytes, from zero.
 pub struct Converted {
     signature: Signature,
     /// Where in `memory` the data is.
     layout: Layout,
     memory: Arc<dyn RankMemory>,
-    /// Numbers of which only some bytes have been read, with a bit for each of those.
+    /// Numbers of which only some bytes have been read from the file, by their position in memory.
+    /// Each has the bytes so far, and a mask with a bit for each byte that has arrived.
     incomplete: Mutex<BTreeMap<u64, ([u8; WIDEST], u32)>>,
 }
 
@@ -144,7 +146,8 @@ impl Converted {
         }
     }
 
-    /// The addresses of `length` bytes of the data, each with its place among those.
+    /// The runs of memory that hold `length` bytes of the data from `start` on. Each is an address,
+    /// and the range that the run has among those bytes.
     fn runs(
         &self,
         start: u64,
@@ -160,7 +163,7 @@ impl Converted {
         })
     }
 
-    /// Stores whole numbers.
+    /// Converts whole numbers from `external32`, and writes them to the caller's memory.
     fn store(&self, at: &NumberPosition, external: &[u8]) {
         let (mut native, number) = ([0; BATCH * WIDEST], at.number);
         let native =
@@ -225,8 +228,9 @@ impl RankMemory for Converted {
     }
 }
 
-/// The x87 format has the same sign and exponent as IEEE's 128-bit one, above 64 bits of which the
-/// first is explicit. That is 49 fewer bits of fraction.
+/// The fraction bits of an x87 `long double`. That format has the same sign and exponent as IEEE's
+/// 128-bit one, followed by an explicit leading bit and 63 bits of fraction. IEEE's fraction has
+/// [`EXTRA_BITS`] more.
 const FRACTION: u128 = (1 << 63) - 1;
 const EXTRA_BITS: u32 = 49;
 

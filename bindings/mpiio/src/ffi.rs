@@ -29,7 +29,7 @@ type Handle = Mutex<handle::Handle>;
 #[repr(C)]
 struct TransferArguments<'a> {
     transfer: Transfer,
-    /// Without one, it starts at a file pointer.
+    /// The explicit offset. Without one, the transfer starts at a file pointer.
     offset: Option<&'a i64>,
     is_shared: bool,
     buffer: BufferArguments,
@@ -219,7 +219,8 @@ extern "C" fn core_sync(file: &Handle) -> c_int {
     guarded(|| file.lock().together().sync())
 }
 
-/// Waits for no other thread, since that may be in a collective call that waits for the barrier.
+/// Publishes pending writes before an `MPI_Barrier`. It skips a handle that another thread is
+/// using, since that thread may be in a collective call that cannot end until the barrier has.
 #[unsafe(no_mangle)]
 extern "C" fn core_before_barrier(file: &Handle, together: bool) -> c_int {
     guarded(|| {
@@ -236,8 +237,8 @@ extern "C" fn core_capacity(file: &Handle, wanted: Option<&u64>) -> u64 {
 }
 
 /// The application's memory, in which positions are addresses. Only a
-/// [`UserBuffer`](crate::user_buffer::UserBuffer) makes one. It is used only until the call that was given that
-/// buffer has ended, at the addresses that the call's arguments describe.
+/// [`UserBuffer`](crate::user_buffer::UserBuffer) makes one. It is used only until the call that
+/// was given that buffer has ended, at the addresses that the call's arguments describe.
 pub struct Addresses;
 
 impl RankMemory for Addresses {

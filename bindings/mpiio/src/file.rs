@@ -56,12 +56,14 @@ struct Common {
 
 #[derive(Default)]
 struct Handles {
-    /// How many there have been.
+    /// How many handles have been opened on the draft.
     count: u64,
-    /// The one whose close commits the draft.
+    /// The number of the *first* handle: the one whose close commits the draft.
     first: u64,
-    /// The others that are open and have the same ranks, the oldest first.
+    /// The other open handles that have as many ranks as the first, the oldest first. When the
+    /// first is closed, the oldest of these becomes the first.
     successors: Vec<u64>,
+    /// How many ranks the first handle has.
     ranks: u32,
 }
 
@@ -105,13 +107,13 @@ impl OpenFile {
         let synced =
             self.with(true, if is_first { FileState::sync_for_close } else { FileState::sync });
         self.withdraw();
-        let mut ended = self.with(true, |share, comm| {
-            share.is_unsynced = false;
+        let mut ended = self.with(true, |state, comm| {
+            state.is_unsynced = false;
             if is_first && is_kept && synced.is_ok() {
-                return share.contents.commit(comm, comm.sum(share.declared));
+                return state.contents.commit(comm, comm.sum(state.declared));
             }
             if is_first {
-                share.contents.abandon(comm);
+                state.contents.abandon(comm);
             }
             Ok(())
         });
@@ -132,8 +134,8 @@ impl OpenFile {
         self.common.handles.lock().first == self.number
     }
 
-    /// Opens the file afresh for the next handle of the same ranks, if there is one. If that fails,
-    /// calls on the handle do.
+    /// After a commit, begins a new draft for the next handle of the same ranks, if there is one.
+    /// If that fails, later calls on that handle fail.
     fn hand_over(&self) {
         let (common, comm) = (&self.common, self.comm_for(true));
         let successor = common.handles.lock().successors.first().copied();
@@ -159,14 +161,14 @@ impl OpenFile {
         let name = self.common.name.clone();
         if !self.is_first() {
             // The first handle has ended the draft already, so any later write is lost.
-            let is_lost = self.with(false, |share, _| std::mem::take(&mut share.is_unsynced));
+            let is_lost = self.with(false, |state, _| std::mem::take(&mut state.is_unsynced));
             let why = format!("writes to {name} after its first handle was closed are lost");
             return Class::IO.unless(!is_lost, &why);
         }
         if !self.mode.delete_on_close {
-            self.with(false, |share, _| {
-                let synced = Class::IO.unless(!share.is_unsynced, "some writes were not synced");
-                share.note_loss(synced).ok()
+            self.with(false, |state, _| {
+                let synced = Class::IO.unless(!state.is_unsynced, "some writes were not synced");
+                state.note_loss(synced).ok()
             });
         }
         self.close().map_err(|Error { class, message }| Error {
@@ -185,7 +187,7 @@ impl OpenFile {
         self.common.draft
     }
 
-    /// Lets no further handle share a draft that this one began.
+    /// If this is the first handle, stops later opens from sharing its draft.
     fn withdraw(&self) {
         let is_first = self.is_first();
         WRITING.lock().retain(|common| !(is_first && Arc::ptr_eq(common, &self.common)));
@@ -219,8 +221,9 @@ impl OpenFile {
         self.with(true, FileState::sync)
     }
 
-    /// Publishes pending writes. An error is kept for the next call on the file. Without the other
-    /// ranks it does not wait for another thread that is using the file, which could deadlock.
+    /// Publishes pending writes. An error is kept for the next call on the file. Unless the ranks
+    /// publish `together`, this skips a file that another thread is using, since waiting for that
+    /// thread could deadlock.
     pub fn publish_before_barrier(&mut self, together: bool) {
         if together || !self.common.state.is_locked() {
             self.with(together, FileState::publish).ok();
@@ -228,7 +231,7 @@ impl OpenFile {
     }
 
     pub fn size(&mut self) -> Result<u64> {
-        self.with(false, |share, _| share.size())
+        self.with(false, |state, _| state.size())
     }
 
     /// Sets the size or, if the file `only_grows`, the least size.
@@ -237,22 +240,22 @@ impl OpenFile {
         let is_valid = comm.all_have(size) && size <= MAX_FILE_SIZE;
         let valid = Class::ARGUMENT.unless(is_valid, "ranks must give one size, from 0 to 2^60");
         comm.agree(self.permit(true).and(valid))?;
-        self.with(true, |share, comm| share.resize(comm, size, only_grows))
+        self.with(true, |state, comm| state.resize(comm, size, only_grows))
     }
 
     /// Sets how many bytes may be pending, if `wanted`, and says how many may.
     pub fn capacity(&mut self, wanted: Option<u64>) -> u64 {
-        self.with(false, |share, _| share.contents.capacity(wanted))
+        self.with(false, |state, _| state.contents.capacity(wanted))
     }
 
-    /// Moves the bytes of an access, and says how many it did.
+    /// Reads or writes the bytes of an access, and returns how many were moved.
     pub fn transfer(
         &mut self,
         Transfer { writes, together }: Transfer,
         access: Result<ViewAccess>,
         memory: Arc<dyn RankMemory>,
     ) -> Result<u64> {
-        self.with(together, |share, comm| share.transfer(comm, writes, access, memory))
+        self.with(together, |state, comm| state.transfer(comm, writes, access, memory))
     }
 
     pub fn permit(&self, writes: bool) -> Result<()> {
@@ -271,7 +274,7 @@ impl Drop for OpenFile {
     fn drop(&mut self) {
         self.withdraw();
         self.common.handles.lock().successors.retain(|number| *number != self.number);
-        self.with(true, |share, comm| share.contents.release(comm));
+        self.with(true, |state, comm| state.contents.release(comm));
     }
 }
 

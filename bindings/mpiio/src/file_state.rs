@@ -67,7 +67,8 @@ impl FileState {
         self.note_loss(resized)
     }
 
-    /// Reads or writes, unless any rank of `comm` has no access to make, or has lost a write.
+    /// Reads or writes. Fails on all ranks of `comm` if any of them has an error as its `access`,
+    /// or has lost a write.
     pub fn transfer(
         &mut self,
         comm: Comm,

@@ -32,7 +32,7 @@ pub struct Handle {
     worker: Option<Worker>,
     /// Whether a nonblocking collective call has started since the last blocking one.
     has_started: bool,
-    /// How many have started in all.
+    /// How many nonblocking collective calls this handle has started.
     started: u64,
     pub file: OpenFile,
     pub view: FileView,
@@ -42,14 +42,16 @@ pub struct Handle {
     has_written_together: bool,
     /// The individual file pointer, as an offset of the view.
     pub position: i64,
-    /// Where the shared pointer was last set, and how often it has been. The hub counts from there.
+    /// Where the shared pointer was last set. The hub counts its movement from there.
     shared_origin: i64,
+    /// How often the shared pointer has been set. A new value resets the hub's count.
     shared_epoch: u64,
     pub is_atomic: bool,
     hub: Hub,
 }
 
-/// Whether moving its bytes alone costs a rank less than a collective call would.
+/// Whether `access` is one short run, which costs a rank less to move alone than in a collective
+/// call.
 fn is_small_run(access: &ViewAccess) -> bool {
     access.length <= 1 << 16 && access.run_at(0).1 >= access.length
 }
@@ -75,10 +77,12 @@ impl Handle {
         })
     }
 
-    /// The file, for a blocking collective call. That comes after the nonblocking ones before it.
+    /// Returns the file for a blocking collective call, once all earlier nonblocking calls have
+    /// ended.
     pub fn together(&mut self) -> &mut OpenFile {
         if std::mem::take(&mut self.has_started) {
-            // Another rank may need this one to make progress in MPI before it can start them.
+            // Wait in MPI first: another rank may need this one to make progress in MPI before it
+            // can start its own nonblocking calls.
             self.file.comm().max(0);
             self.worker.iter().for_each(Worker::finish);
         }
@@ -92,7 +96,8 @@ impl Handle {
         close(self.file)
     }
 
-    /// Gives the displacement, which only a sequential file takes from the shared pointer.
+    /// Sets the view, and returns its displacement. A sequential file takes the displacement from
+    /// the shared pointer, and any other takes it from `wanted`.
     pub fn set_view(&mut self, wanted: &ViewArguments) -> Result<i64> {
         let (comm, mode) = (self.together().comm(), self.file.mode());
         let displacement = match mode.sequential {
@@ -107,8 +112,9 @@ impl Handle {
             .and(displacement)
             .and_then(|at| Ok((FileView::new(at as i64, wanted, mode.writes)?, at as i64)));
         let (view, displacement) = comm.agree(view)?;
-        // HDF5 takes a change of view for a barrier, when it makes collective calls as independent
-        // ones. Its metadata, which it writes with no view, can stay behind.
+        // When HDF5 makes its collective calls as independent ones, it relies on a change of view
+        // to show each rank what the others wrote. So publish those writes. HDF5 writes its
+        // metadata through a view of the whole file, and that need not be published here.
         let must_show = std::mem::take(&mut self.has_written_alone) && !self.view.is_whole();
         if mode.writes && comm.size > 1 && comm.max(must_show.into()) > 0 {
             self.file.publish(true)?;
@@ -162,7 +168,7 @@ impl Handle {
         self.advance(0)
     }
 
-    /// Moves the bytes of a buffer, and says how many of them it did.
+    /// Reads or writes a buffer, and returns how many of the buffer's bytes were moved.
     pub fn transfer(
         &mut self,
         transfer: Transfer,
@@ -210,7 +216,8 @@ impl Handle {
         let may_be_stale = !writes && self.has_written_together;
         self.has_written_together |= writes;
         let (moved, access) = match access {
-            // Only this thread can take the locks. The call is still made, to share its outcome.
+            // In atomic mode the bytes are moved here, since only this thread can take the locks.
+            // The worker still makes the call, with no bytes, so that all ranks learn of an error.
             Ok((access, buffer)) if self.needs_locks() => {
                 let alone = Transfer { writes, together: false };
                 let moved = self.transfer_atomically(alone, Ok(access), &buffer);
@@ -309,7 +316,8 @@ impl Handle {
         position.ok_or_else(|| Class::ARGUMENT.because("a seek leaves the view"))
     }
 
-    /// All ranks must do this in one collective call, after all have entered it.
+    /// Sets the shared pointer. All ranks must do this in the same collective call, after all have
+    /// entered that call.
     fn set_shared(&mut self, position: i64) {
         (self.shared_origin, self.shared_epoch) = (position, self.shared_epoch + 1);
     }

@@ -42,7 +42,7 @@ pub struct Outline {
     /// The lowest byte, and the one after the highest.
     pub low: i64,
     pub high: i64,
-    /// Where the run that starts highest does.
+    /// The highest start of any run.
     last: i64,
     pub order: RunOrder,
 }
@@ -117,7 +117,7 @@ impl Layout {
         self.size
     }
 
-    /// None if it has no bytes.
+    /// The layout's bounds and the order of its runs, or `None` if it has no bytes.
     pub fn outline(&self) -> Option<Outline> {
         let outline = match &self.shape {
             LayoutShape::Dense if self.size == 0 => return None,

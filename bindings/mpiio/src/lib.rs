@@ -1,14 +1,18 @@
-//! MPI-IO on Sheaf. An open file is a draft, and closing it commits the draft.
+//! MPI-IO on Sheaf. An open file is a *draft*: the file's next version, which other jobs cannot
+//! see. Closing the file commits the draft.
 //!
 //! This crate is the same for every MPI. The C files in `shim/` are compiled once for each: they
 //! export the `MPI_File_` functions and call [`ffi`], and give this crate the functions in [`mpi`].
 //!
-//! The path of a write: [`datatype`] turns its types into [`layout`]s, and the [`view`] pairs them
-//! into spans. Those go through the process's [`file_state`] to the file's [`contents`], such as a
-//! [`draft`]. [`file`](mod@file) ties those together. All files share one [`budget`] for buffers.
+//! The path of a write: [`datatype`] turns its MPI datatypes into [`layout`]s, which say where the
+//! bytes lie. The [`view`] pairs the layout in the file with the layout in memory, to give *spans*:
+//! runs of bytes that are contiguous in both. The spans go through the process's [`file_state`] to
+//! the file's [`contents`], such as a [`draft`]. [`file`](mod@file) opens and closes the state and
+//! the contents. All files share one [`budget`] for buffers.
 //!
-//! Above the file, a [`handle`] has the view, the file pointers and atomic mode. It leaves nonblocking
-//! collective calls to the [`background`], and agrees with other ranks through the [`hub`].
+//! Above the file, a [`handle`] has the view, the file pointers and atomic mode. It leaves
+//! nonblocking collective calls to the [`background`], and agrees with other ranks through the
+//! [`hub`].
 //!
 //! Files under `SHEAF_PATHS` are ordinary files, and need no buffer: see [`paths`].
 //! Both kinds of file use an [`exchange`] between the ranks for collective calls of tiny pieces.
@@ -40,12 +44,13 @@ use sheaf::drafts::Session;
 
 static SESSION: OnceLock<Result<Session, sheaf::SheafError>> = OnceLock::new();
 
-/// The process's connection, made when it first meets a path of Sheaf's.
+/// The process's connection to the store. It is made when a `sheaf:` path is first used.
 fn session() -> error::Result<&'static Session> {
     SESSION.get_or_init(Session::from_env).as_ref().map_err(|error| error.clone().into())
 }
 
-/// Waits for what closes have left to be done behind the caller, since the process is about to end.
+/// Waits for the cleanup that closed files have left running in the background, since the process
+/// is about to end.
 fn finish() {
     if let Some(Ok(session)) = SESSION.get() {
         session.wait_for_closes(0);

@@ -16,7 +16,7 @@ impl RankMemory for SourceBytes<'_> {
     }
 }
 
-/// A place for bytes that are being fetched.
+/// A buffer that receives bytes that are being fetched.
 pub struct DestinationBytes<T>(pub Mutex<T>);
 
 impl<T: std::ops::DerefMut<Target = [u8]> + Send> RankMemory for DestinationBytes<T> {

@@ -70,7 +70,7 @@ impl Comm {
         self.reduce(value, true)
     }
 
-    /// Whether all ranks have the same `value`.
+    /// Whether all ranks have the same `value`. `!max(!value)` is the minimum.
     pub fn all_have(self, value: u64) -> bool {
         self.max(value) == !self.max(!value)
     }
@@ -110,7 +110,8 @@ impl Comm {
         values
     }
 
-    /// Every rank's bytes, in the order of the ranks. Unless they go `to_all`, only rank zero gets any.
+    /// Every rank's bytes, in the order of the ranks. Unless they go `to_all`, only rank zero gets
+    /// any.
     pub fn gather_bytes(self, mine: &[u8], to_all: bool) -> Vec<Vec<u8>> {
         if self.size == 1 {
             return vec![mine.to_vec()];
@@ -147,7 +148,8 @@ impl Comm {
         Ok(bytes)
     }
 
-    /// Fails on all ranks if it has on any, as it did on the lowest of those.
+    /// Makes all ranks fail if `result` is an error on any. All get the error class of the lowest
+    /// rank that failed, and only that rank keeps the message, so that it is printed once.
     pub fn agree<T>(self, result: Result<T>) -> Result<T> {
         let claim = |class: Class| u64::from(self.size - self.rank) << 8 | u64::from(class.0);
         let mine = result.as_ref().err().map_or(0, |error| claim(error.class));
@@ -234,7 +236,8 @@ pub struct Description {
     number_count: usize,
     parts: *const Datatype,
     part_count: usize,
-    /// Those of a predefined type. The second is empty, unless the type is complex or a pair.
+    /// The numbers that a predefined type consists of. The second is empty, unless the type is
+    /// complex or a pair.
     pub fields: [Number; 2],
 }
 

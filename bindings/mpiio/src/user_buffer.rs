@@ -54,7 +54,8 @@ impl UserBuffer {
         self.converted.clone().map_or_else(|| Arc::new(Addresses) as _, |converted| converted as _)
     }
 
-    /// How many of its own bytes it takes to move the first `in_file`.
+    /// How many bytes of the application's memory correspond to the first `in_file` bytes in the
+    /// file. The two counts differ only in `external32`.
     pub fn bytes_in_memory(&self, in_file: u64) -> u64 {
         self.converted.as_ref().map_or(in_file, |converted| converted.bytes_in_memory(in_file))
     }

@@ -37,7 +37,7 @@ pub struct FileView {
 pub struct ViewAccess {
     file: Layout,
     start: u64,
-    /// Its displacements are addresses.
+    /// Where the bytes are in memory. The displacements of this layout are addresses.
     memory: Layout,
     pub length: u64,
 }
@@ -49,7 +49,8 @@ impl FileView {
         Self { tiles, unit: 1, lone_tile: None, representation: Representation::Native }
     }
 
-    /// Only a view that is not `writable` may have a byte of the file twice.
+    /// Checks and builds a view. It may contain a byte of the file twice only if it is not
+    /// `writable`.
     pub fn new(displacement: i64, wanted: &ViewArguments, writable: bool) -> Result<Self> {
         let representation = wanted.representation;
         let elementary = TypeLayout::of(wanted.elementary, representation)?;
@@ -73,7 +74,7 @@ impl FileView {
         Ok(Self { tiles, unit: unit.max(1), lone_tile: overlaps.then_some(size), representation })
     }
 
-    /// Whether it has every byte of the file.
+    /// Whether the view contains every byte of the file.
     pub fn is_whole(&self) -> bool {
         self.tiles.size() > 0 && matches!(self.tiles.run_at(0), (0, MAX_FILE_SIZE..))
     }
@@ -107,7 +108,8 @@ impl FileView {
         low
     }
 
-    /// As many bytes from `offset` on as `memory` has. A view with no bytes moves none.
+    /// An access to the view from `offset` on, with as many bytes as `memory` has. If the view has
+    /// no bytes, the access is empty.
     pub fn access(&self, offset: i64, memory: Layout) -> Result<ViewAccess> {
         let start = self.position(offset)?;
         let length = if self.tiles.size() == 0 { 0 } else { memory.size() };
@@ -133,7 +135,8 @@ impl FileView {
     }
 }
 
-/// MPI names no class for these mistakes. This is ROMIO's.
+/// Checks the order of a datatype's displacements. MPI names no error class for these mistakes, so
+/// this uses the class that ROMIO does.
 fn check(outline: &Outline, loosest: RunOrder) -> Result<()> {
     let is_ordered = outline.low >= 0 && outline.order < RunOrder::Descending;
     Class::IO
@@ -143,7 +146,8 @@ fn check(outline: &Outline, loosest: RunOrder) -> Result<()> {
 }
 
 impl ViewAccess {
-    /// The bytes of a writable file from its first to its last, gaps included.
+    /// The range of the file from the first byte of the access to the last, gaps included. That
+    /// covers the whole access if the view ascends, as the view of a writable file does.
     pub fn range(&self) -> Range<u64> {
         let byte = |position| self.file.run_at(self.start + position).0 as u64;
         self.length.checked_sub(1).map_or(0..0, |last| byte(0)..byte(last) + 1)

@@ -12,9 +12,11 @@ use crate::error::Result;
 pub struct WriteBuffer {
     id: RunId,
     pending: PendingWrites,
-    /// How many bytes may be pending. If that is more than the budget, it is outside the budget.
+    /// How many bytes may be pending. A buffer whose capacity exceeds [`BUDGET`] is not counted
+    /// against the budget.
     pub capacity: u64,
-    /// What the budget has granted. A stream of writes keeps that, with its pages.
+    /// The bytes reserved from the budget. When a full buffer is emptied to take more writes, it
+    /// keeps this reservation and its pages.
     reserved: u64,
 }
 

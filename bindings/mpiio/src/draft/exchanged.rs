@@ -14,7 +14,8 @@ use crate::memory::{DestinationBytes, SourceBytes};
 use crate::mpi::Comm;
 use crate::view::ViewAccess;
 
-/// Promise 6 allows a rank 32 bytes a piece. For this many pieces that covers an exchange's buffers.
+/// The fewest pieces that each rank must have for an exchange. Promise 6 (bounded memory) allows a
+/// rank 32 bytes a piece, and for this many pieces that covers the exchange's buffers.
 const LEAST_RUNS: usize = 1 << 17;
 
 /// Collective. Whether every rank has many pieces, and all of those together leave no gap.

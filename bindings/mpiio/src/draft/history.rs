@@ -1,8 +1,8 @@
 //! The order in which the ranks' segments go into the draft, when all ranks publish together.
 //!
 //! A rank that has overwritten a [deferred](super::order) write may publish by itself before the
-//! deferring rank does. The older bytes then land on top. To put that right, its segments are added
-//! once more. That must not undo anything newer, so:
+//! deferring rank does. The older bytes then land on top of the newer ones. To put that right, the
+//! overwriting rank's segments are added once more. That must not undo anything newer, so:
 //!
 //! - All that the ranks have published since then is added again too, in its original order.
 //! - Nothing is added again if the draft has had a change that cannot be repeated, such as another
@@ -18,7 +18,8 @@ use sheaf::drafts::Segment;
 /// What one rank has done since all ranks last published together.
 #[derive(Serialize, Deserialize)]
 pub struct RankHistory<S = Arc<Segment>> {
-    /// The revision by which the rank's deferred writes were in the draft. The most, if they are not.
+    /// The number of the revision by which the rank's deferred writes were in the draft, or
+    /// `u64::MAX` if they are not there yet.
     pub deferred_until: u64,
     /// Whether the rank has written over another rank's deferred write.
     pub has_overwritten: bool,

@@ -1,13 +1,14 @@
 //! Which of two ranks wrote a byte last, when collective writes are *deferred*: left unpublished.
 //!
-//! Every rank learns the hull of every other's part in a deferred call. Two cases then matter:
+//! In a deferred call every rank learns the *hull* of every other's part: the range from its first
+//! byte to its last. Two cases then matter:
 //!
-//! - A collective write meets what another rank has yet to publish. All ranks publish first.
-//! - An independent write meets another rank's deferred one. The writer is then *late*, and the next
-//!   publishing by all ranks puts what it writes from now on above the segments of the others.
+//! - A collective write overlaps what another rank has yet to publish. All ranks publish first.
+//! - An independent write overlaps another rank's deferred one. The writer is then *late*: when all
+//!   ranks next publish, what it has written since then goes above the segments of the others.
 //!
-//! A rank is also late once it has published by itself, since it may then have seen what a late rank
-//! wrote. [`super::history`] keeps the writes of late ranks in order.
+//! A rank is also late once it has published by itself, since it may then have seen what a late
+//! rank wrote. [`super::history`] keeps the writes of late ranks in order.
 
 use sheaf::drafts::ByteRange;
 
@@ -59,7 +60,8 @@ pub struct WriteOrder {
     has_deferred: bool,
     has_overwritten: bool,
     least_size: u64,
-    /// The revision by which this rank had published its deferred writes. The most, if it has not.
+    /// The number of the revision by which this rank had published its deferred writes, or
+    /// `u64::MAX` if it has yet to publish them.
     deferred_until: u64,
 }
 
@@ -87,7 +89,7 @@ impl WriteOrder {
         }
     }
 
-    /// Whether the `claims` of the ranks other than `rank` meet what this one has written.
+    /// Whether the `claims` of the ranks other than `rank` overlap this rank's unpublished writes.
     pub fn is_overwritten(&self, rank: u32, claims: &[Claim]) -> bool {
         let mut others = (0..).zip(claims).filter(|(other, _)| *other != rank);
         others.any(|(_, &[start, end])| self.own.meets(ByteRange::new(start, end)))
@@ -102,7 +104,8 @@ impl WriteOrder {
         }
     }
 
-    /// Says whether this is the rank's first write over another rank's deferred one.
+    /// Notes an independent write. Returns whether it is this rank's first that may overlap another
+    /// rank's deferred write.
     pub fn note_independent(&mut self, hull: ByteRange) -> bool {
         self.own.add(hull);
         self.others.meets(hull) && !std::mem::replace(&mut self.has_overwritten, true)

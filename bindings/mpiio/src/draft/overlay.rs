@@ -1,8 +1,10 @@
-//! Small writes of which every rank of an open has a copy, so that publishing them stores nothing.
+//! The *overlay*: small writes of which every rank of an open has a copy in memory. Adding writes
+//! to it publishes them with a few messages, and without storing anything.
 //!
-//! It changes only in calls of all the ranks, and each change begins a new generation. Any rank may
-//! add it to the draft. The draft's record says which generation it has, and a rank that reads that
-//! drops its copy. So the overlay is added once, and never hides what was written after it.
+//! Only calls of all the ranks add to the overlay, and each such change begins a new *generation*.
+//! Any rank may add the overlay to the draft. A revision records which generation it contains, and
+//! a rank that reads such a revision drops its copy. So the overlay is added once, and never hides
+//! what was written after it.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -16,12 +18,14 @@ use crate::mpi::Comm;
 
 /// The most that all ranks together add in one call.
 pub const MOST_AT_ONCE: u64 = 256 << 10;
-/// A process whose overlays have more than this has the one that has just grown stored.
+/// The limit on all the overlays of a process together. Beyond it, the overlay that has just grown
+/// is added to the draft.
 const MOST_IN_ALL: u64 = 512 << 10;
 
 static IN_ALL: AtomicU64 = AtomicU64::new(0);
 
-/// What `runs` would take of an overlay.
+/// The memory that `runs` would take in an overlay. The runs are not counted if their bytes alone
+/// exceed [`MOST_AT_ONCE`].
 pub fn cost_of(runs: &dyn AccessRuns) -> u64 {
     let count = if runs.length() <= MOST_AT_ONCE { runs.spans().count() as u64 } else { 0 };
     runs.length() + RUN_BYTES * count
@@ -30,7 +34,7 @@ pub fn cost_of(runs: &dyn AccessRuns) -> u64 {
 #[derive(Default)]
 pub struct Overlay {
     pub pending: PendingWrites,
-    /// The size that the file has at least. Making it longer is a change like any other.
+    /// The least size of the file. Raising it begins a new generation, as a write does.
     pub least_size: u64,
     pub generation: u64,
     /// Whether the draft may lack this generation.
@@ -65,7 +69,7 @@ impl Overlay {
         (self.generation, self.is_unstored) = (self.generation + 1, true);
     }
 
-    /// Empties it if `revision` has all of it.
+    /// Empties the overlay if `revision` contains its current generation.
     pub fn drop_if_in(&mut self, revision: &Revision) {
         if self.is_unstored && revision.overlay >= self.generation {
             IN_ALL.fetch_sub(std::mem::take(&mut self.pending).footprint(), Relaxed);

@@ -1,4 +1,5 @@
-//! Small writes that a process has taken, and has yet to save. The last write of a byte wins.
+//! Small writes that a process holds in memory, and has yet to store. The last write of a byte
+//! wins.
 
 use std::collections::BTreeMap;
 
@@ -10,14 +11,16 @@ use crate::mapped::MappedBuffer;
 
 /// The most runs that are kept, which bounds the map as the capacity bounds the bytes.
 const MOST_RUNS: usize = 1 << 15;
-/// What a run takes, beyond the 32 bytes that promise 6 allows for each piece.
+/// The memory that is counted for each run, beyond the 32 bytes that promise 6 (bounded memory)
+/// allows for each piece.
 pub const RUN_BYTES: u64 = 16;
 
 #[derive(Default)]
 pub struct PendingWrites {
     /// Everything that was written, in the order in which it was.
     bytes: MappedBuffer,
-    /// What still counts of that, by offset in the file. Disjoint.
+    /// The runs of `bytes` that have not been overwritten, by offset in the file. They are
+    /// disjoint.
     runs: BTreeMap<u64, PendingRun>,
 }
 
@@ -32,12 +35,12 @@ impl PendingWrites {
         self.bytes.len() as u64 + length <= capacity && self.runs.len() < MOST_RUNS
     }
 
-    /// The memory that it takes.
+    /// The memory that these writes take, including bytes that have been overwritten.
     pub fn footprint(&self) -> u64 {
         self.bytes.len() as u64 + RUN_BYTES * self.runs.len() as u64
     }
 
-    /// The memory that a copy of it would take.
+    /// The memory that a copy would take, which leaves out the overwritten bytes.
     pub fn cost(&self) -> u64 {
         self.length() + RUN_BYTES * self.runs.len() as u64
     }
@@ -48,7 +51,7 @@ impl PendingWrites {
         self.runs.clear();
     }
 
-    /// Takes a write of a piece that is not empty, and gives the place for its bytes.
+    /// Records a write of a piece that is not empty, and returns the slice to fill with its bytes.
     pub fn add(&mut self, Piece { offset, length }: Piece) -> &mut [u8] {
         let (end, position) = (offset + length, self.bytes.len() as u64);
         if let Some((start, run)) = self.runs.range(..=offset).next_back()
@@ -74,7 +77,7 @@ impl PendingWrites {
         &mut self.bytes[position as usize..]
     }
 
-    /// Makes two of the run that straddles `offset`, if one does.
+    /// Splits the run that straddles `offset` in two, if there is one.
     fn cut_at(&mut self, offset: u64) {
         if let Some((start, run)) = self.runs.range_mut(..offset).next_back()
             && run.end > offset
@@ -85,7 +88,7 @@ impl PendingWrites {
         }
     }
 
-    /// The least size of a file that holds it all.
+    /// The offset just after the highest byte that has been written, or zero.
     pub fn end(&self) -> u64 {
         self.runs.last_key_value().map_or(0, |(_, run)| run.end)
     }
@@ -95,7 +98,7 @@ impl PendingWrites {
         self.runs.iter().map(move |(offset, run)| (piece(*offset, run), run.position))
     }
 
-    /// Copies what it has of `piece` to where that lies in `memory`.
+    /// Copies the pending bytes that lie within a span to their addresses in `memory`.
     fn paint(&self, (Piece { offset, length }, address): MemorySpan, memory: &dyn RankMemory) {
         let before_end = self.runs.range(..offset + length).rev();
         for (&start, run) in before_end.take_while(|(_, run)| run.end > offset) {
@@ -106,8 +109,9 @@ impl PendingWrites {
     }
 }
 
-/// Completes a read of which the first `stored` bytes are in `memory`, from a file of `size` bytes
-/// with `layers` of writes on top, the lowest first. Says how many bytes have been read in all.
+/// Completes a read of `runs`, whose first `stored` bytes are already in `memory`. It fills the
+/// rest with zeros up to the file's `size`, and then copies the `layers` of writes on top, the
+/// lowest first. Returns how many bytes have been read in all.
 pub fn read_over(
     layers: [&PendingWrites; 2],
     size: u64,

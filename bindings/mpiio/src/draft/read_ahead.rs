@@ -1,7 +1,8 @@
-//! Reading ahead, for the many small reads with which a library finds its way round a file.
+//! Reading ahead, for the many small reads that a library such as HDF5 makes for a file's metadata.
 //!
-//! It is for an image that is too large for a rank to read directly, so that each fetch is a load.
-//! And it is only for a draft that nobody writes, so what is kept can never be stale.
+//! This cache is used when a file's manifest or indexes are too large for a rank to read the file
+//! by itself. Every read must then go through the aggregators, which is slow, so whole blocks are
+//! fetched and kept. Only read-only opens use it, and a sync empties it, so it is never stale.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,7 +24,8 @@ const LEAST_BLOCK: u64 = 1 << 12;
 
 #[derive(Default)]
 pub struct ReadAhead {
-    /// Blocks by their offsets, the last used last. One at the end of the file is short.
+    /// The cached blocks with their offsets, the most recently used last. A block at the end of the
+    /// file may be short.
     blocks: VecDeque<(u64, MappedBuffer)>,
     block_size: u64,
 }

@@ -1,4 +1,5 @@
-//! What lies below a rank's buffer: its own segments, the overlay, and a revision of the draft.
+//! What a rank sees of a file apart from its write buffer: its own unpublished segments, the
+//! [overlay](super::overlay), and a revision of the draft.
 
 use std::sync::Arc;
 
@@ -24,15 +25,15 @@ const MAX_SEGMENTS: usize = 32;
 /// How far publishing must go.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum PublishGoal {
-    /// The ranks of the open see it.
+    /// The ranks of the open see the writes, in the overlay or in the draft.
     Visible,
-    /// The draft has it.
+    /// The draft has the writes, including those of the overlay.
     Stored,
-    /// The job's other opens see it, and this one sees what they have synced.
+    /// The job's other opens see the writes too, and this open sees what they have synced.
     Synced,
 }
 
-/// What holds for any of the ranks that publish together.
+/// What the ranks that publish together have to publish. A flag is set if it is true of any rank.
 #[derive(Clone, Copy)]
 pub struct PublishStatus {
     pub has_buffered: bool,
@@ -49,14 +50,17 @@ pub struct StoredBytes {
     revision: Revision,
     /// Whether this rank must ask for the newest revision before it reads.
     is_stale: bool,
-    /// Once it has been needed: the revision's reader, if it can have one.
+    /// The revision's reader, which is opened when it is first needed. `Some(None)` means that the
+    /// revision's manifest or indexes are too large for a rank to read it by itself.
     reader: Option<Option<DirectReader>>,
     overlay: Overlay,
     has_overflowed: bool,
     appender: Appender,
-    /// If the rank is [late](super::order), how many of the appender's segments are from before that.
+    /// Set if the rank is [late](super::order): how many of the appender's segments were written
+    /// before it became late.
     early_count: Option<usize>,
-    /// It is kept from the first deferred write until all ranks next publish together.
+    /// This rank's [`history`], from the first deferred write until all ranks next publish
+    /// together.
     history: Option<RankHistory>,
     /// One for each communicator that has saved or loaded.
     teams: Vec<Team>,
@@ -103,7 +107,7 @@ impl StoredBytes {
         &self.overlay.pending
     }
 
-    /// Whether the overlay has ever had to be stored for its size.
+    /// Whether the overlay has ever grown so large that it had to be added to the draft.
     pub fn has_overflowed(&self) -> bool {
         self.has_overflowed
     }
@@ -154,7 +158,8 @@ impl StoredBytes {
         self.revision.checkpoint.size.max(self.overlay.least_size).max(appended)
     }
 
-    /// The ranks of `comm` have just published.
+    /// Sets the size or, if the file `only_grows`, the least size. The ranks of `comm` must have
+    /// just published.
     pub fn resize(&mut self, comm: Comm, size: u64, only_grows: bool) -> Result<()> {
         if self.is_whole(comm) && (only_grows || size >= self.known_size()) {
             self.overlay.grow(size);
@@ -230,7 +235,8 @@ impl StoredBytes {
         Ok(())
     }
 
-    /// Brings all the ranks of the open to one revision, unless one has `failed` to write.
+    /// Brings all the ranks of the open to one revision, and finds what they have to publish. Fails
+    /// on all ranks if `failed` is an error on any.
     pub fn status(
         &mut self,
         comm: Comm,
@@ -304,7 +310,8 @@ impl StoredBytes {
         Ok(change)
     }
 
-    /// Makes revisions until they have all of `change`. A save of no bytes compacts the layers that have piled up.
+    /// Makes revisions until the draft has all of `change`, and compacts its layers whenever too
+    /// many have piled up.
     fn apply(&mut self, mut change: DraftChange) -> Result<Revision> {
         let mut revision = self.revision.clone();
         loop {
@@ -379,8 +386,9 @@ impl StoredBytes {
         }
     }
 
-    /// A revision that has been replaced or repaired may be reclaimed, so an error counts only if
-    /// the revision is still the newest.
+    /// Runs `work` with the revision's reader. After an error it moves on to the newest revision
+    /// and tries again, since a revision that has been replaced or repaired may have been
+    /// reclaimed. The error is returned only if the revision was still the newest.
     fn with_reader<T>(&mut self, work: impl Fn(Option<&DirectReader>) -> Result<T>) -> Result<T> {
         loop {
             let error = match self.open_reader().and_then(&work) {

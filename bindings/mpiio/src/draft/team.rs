@@ -1,6 +1,7 @@
-//! The ranks that save or load together, through the aggregators: a file's communicator, or one process alone.
+//! A *team*: the ranks that save or load together, through the aggregators. It is a file's
+//! communicator, or one process alone.
 //!
-//! Every method is collective, and has the same result on all of them.
+//! Every method is collective, and has the same outcome on all the team's ranks.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -15,7 +16,9 @@ use crate::error::{Class, Error, Result};
 use crate::mpi::Comm;
 use crate::session;
 
-/// The most bytes that a rank moves without a [`TransferPermit`]. The rank's own 4 MB cover that many.
+/// The most bytes that a rank saves or loads without a [`TransferPermit`]. Permits limit how many
+/// large transfers use a node's memory at once. A transfer this small fits in the 4 MB that promise
+/// 6 of `docs/guarantees.md` allows the rank itself.
 const MOST_WITHOUT_PERMIT: u64 = 1 << 18;
 
 /// Jobs of this process alone that no call is using. Each has a leader and its connections, so all
@@ -26,9 +29,10 @@ pub struct Team {
     pub comm: Comm,
     access: DraftAccess,
     draft: RunId,
-    /// Its job, once it has had something to move.
+    /// This rank's membership of the team's job. The job is joined at the first save or load.
     member: Option<Member>,
-    /// Whether this is the team's lowest rank on its node, once that has mattered.
+    /// Whether this is the team's lowest rank on its node, which takes the node's permit. It is
+    /// found when a permit is first needed.
     is_first_on_node: Option<bool>,
     /// The numbers of the revisions that its saves have made, until the caller takes them.
     pub revisions: Vec<u64>,
@@ -44,7 +48,8 @@ impl Team {
         IDLE.lock().extend(self.member.take());
     }
 
-    /// Saves nothing, which compacts the layers of the draft wherever that is due.
+    /// Makes a save of no bytes. Like any save, that compacts the draft's layers where there are
+    /// too many.
     pub fn compact(&mut self) -> Result<()> {
         self.save(&SpanBatch::default(), &(Arc::new(PendingWrites::default()) as _), 0)
     }
@@ -99,7 +104,8 @@ impl Team {
         (self.comm.max(batch.count as u64) > 0).then_some(batch)
     }
 
-    /// Waits for room on all the team's nodes, if the batch is large. One rank on each node holds the permit.
+    /// If any rank's batch is large, waits until the team has a permit on each of its nodes. The
+    /// lowest rank on each node holds the permit, and the other ranks get `None`.
     ///
     /// A team waits for one node at a time, and meanwhile holds permits only on nodes with higher
     /// numbers. So no two teams wait for each other.
@@ -128,7 +134,8 @@ impl Team {
         }
     }
 
-    /// The usual overlap is that many ranks write the very same bytes, and one is enough.
+    /// Whether a lower rank writes exactly the same pieces as this one. That is the usual kind of
+    /// overlap, and then only the lowest of those ranks needs to write.
     fn repeats_a_lower_rank(&self, batch: &SpanBatch) -> bool {
         let mut digest = Xxh3::new();
         batch.spans().for_each(|(piece, _)| digest.update(bytemuck::bytes_of(&piece)));
@@ -136,7 +143,9 @@ impl Team {
         self.comm.gather(mine)[..self.comm.rank as usize].contains(&mine)
     }
 
-    /// Saves for every `stride`th rank from the `first`. If they overlap, every other goes first.
+    /// Saves the batches of every `stride`th rank from the `first`. A save refuses pieces that
+    /// overlap, so in that case those ranks are split into two alternating halves, which save in
+    /// turn.
     fn write_in_turns(
         &mut self,
         batch: &SpanBatch,
@@ -162,7 +171,8 @@ impl Team {
         }
     }
 
-    /// Makes the next revision. A conflict means that another team has made it, so some team always progresses.
+    /// Saves a batch as the draft's next revision, and retries after a conflict. A conflict means
+    /// that another team has made that revision, so some team always makes progress.
     fn save(
         &mut self,
         batch: &SpanBatch,
@@ -198,7 +208,8 @@ impl Team {
         Ok(self.member.insert(member))
     }
 
-    /// All ranks have the same error, so only the first keeps its message.
+    /// Converts the outcome of a save or a load. All ranks have the same error, so only rank zero
+    /// keeps the message, which is then printed once.
     fn report_once<T>(&mut self, outcome: Result<T, SheafError>) -> Result<T> {
         // A lost job fails every call, so it must not be passed on to another file.
         let is_lost = outcome.as_ref().is_err_and(|error| error.status == Status::PeerLost);

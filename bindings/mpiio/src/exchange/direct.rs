@@ -8,16 +8,18 @@ use super::ExchangeFile;
 use crate::mapped::MappedBuffer;
 use crate::view::ViewAccess;
 
-/// The most of the file that is taken at a time, unless its bytes lie in a row in memory too.
+/// The longest range of the file that goes through the scratch buffer at a time. A run that is
+/// contiguous in memory too needs no buffer, and may be longer.
 const STEP: u64 = 1 << 20;
 /// A run of this length is worth a system call of its own.
 const LONG_RUN: u64 = 16 << 10;
 /// The most runs that are taken at a time.
 const MOST_RUNS: usize = 1 << 14;
-/// A read passes over a gap of up to this length.
+/// The longest gap between two runs of one batch. A read fetches such gaps too, to save requests.
 const LONGEST_GAP: u64 = 32 << 10;
 
-/// A buffer that the allocator provides if it is small, since a mapping costs more than a small call.
+/// A scratch buffer. A small one comes from the allocator, since mapping memory would cost more
+/// than the small read or write itself. A large one is mapped.
 #[derive(Default)]
 struct Scratch(Vec<u8>, MappedBuffer);
 
@@ -63,7 +65,8 @@ impl CloseRuns {
     }
 }
 
-/// The offset, address and length of the first `positions`, if those can be moved where they lie.
+/// The file offset, address and length of the first run of `positions` that is contiguous in both
+/// file and memory, if the run is long or is all that remains. It is then moved without a copy.
 fn in_a_row(access: &ViewAccess, positions: &Range<u64>) -> Option<(u64, u64, u64)> {
     let ((offset, in_file), (address, in_memory)) =
         (access.run_at(positions.start), access.address_at(positions.start));

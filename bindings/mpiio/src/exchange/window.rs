@@ -22,7 +22,8 @@ pub struct Strided {
 }
 
 impl Strided {
-    /// Adds `runs` to a list for the window at offset `window`. Says whether they ascend within it.
+    /// Adds `runs` to a list for the window at offset `window`. Returns false, and adds nothing, if
+    /// they descend or do not lie within the window.
     pub fn append(list: &mut Vec<Self>, window: u64, runs: Strides) -> bool {
         let Strides { length, count, .. } = runs;
         let (start, stride) = (runs.start - window as i64, if count > 1 { runs.stride } else { 0 });
@@ -43,7 +44,7 @@ impl Strided {
         true
     }
 
-    /// Calls `copy` with the place of each run in the window, and in the bytes that are sent.
+    /// Calls `copy` with the range of each run in the window, and its range in the packed message.
     fn each(list: &[Self], mut copy: impl FnMut(Range<usize>, Range<usize>)) {
         let mut packed = 0;
         for runs in list {
@@ -66,7 +67,7 @@ impl Strided {
 
 pub struct ExchangeWindow {
     bytes: MappedBuffer,
-    /// A bit for each byte that has been given.
+    /// A bit for each byte of the window, which is set once some rank has sent that byte.
     given: Vec<u64>,
 }
 
@@ -95,7 +96,7 @@ impl ExchangeWindow {
         Strided::each(list, |place, part| packed[part].copy_from_slice(&bytes[place]));
     }
 
-    /// Reads the bytes from `within` on of the window at `offset`.
+    /// Loads the window that starts at `offset` of the file, skipping its first `within` bytes.
     pub fn load<T: ExchangeFile>(
         &mut self,
         file: &mut T,
@@ -130,7 +131,8 @@ impl ExchangeWindow {
         })
     }
 
-    /// The first bit from `from` on that differs from those of `skipped`.
+    /// The index of the first bit of `given`, from `from` on, that is set if `skipped` is zero, or
+    /// clear if `skipped` is all ones.
     fn find(&self, from: usize, skipped: u64) -> Option<usize> {
         let words = self.given.get(from / 64..)?.iter().map(|word| word ^ skipped).enumerate();
         let mut words =

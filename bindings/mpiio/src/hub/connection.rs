@@ -9,7 +9,7 @@ use sheaf_core::timeouts;
 
 use crate::error::{Class, Result};
 
-/// The most bytes that a rank may bring to a round.
+/// The most bytes that a rank may send with one request.
 pub const MAX_VALUE: u64 = 1 << 26;
 
 pub type HubSecret = [u8; 16];
@@ -63,7 +63,7 @@ pub struct RequestHeader {
     pub length: u64,
 }
 
-/// [`HubState`](super::state::HubState) says what each does.
+/// A request to the hub. [`HubState`](super::state::HubState) says what each does.
 #[derive(Clone, Copy)]
 pub enum HubRequest {
     Advance {
@@ -86,7 +86,7 @@ pub enum HubRequest {
     Max,
     Sum,
     Join,
-    /// Fails if rounds can no longer end.
+    /// Fails if a rank has left, so that no `Max`, `Sum` or `Join` of all ranks can complete.
     Check,
 }
 
@@ -121,7 +121,8 @@ impl HubRequest {
     }
 }
 
-/// It is made at the first request. No request is repeated, since it may have taken effect.
+/// A connection to the hub, which is opened by the first request. A request that fails is never
+/// sent again, since it may have taken effect.
 pub struct HubConnection {
     invitation: Invitation,
     rank: u32,

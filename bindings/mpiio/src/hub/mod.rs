@@ -30,7 +30,7 @@ pub struct Hub {
     invitation: Invitation,
     rank: u32,
     connection: HubConnection,
-    /// On rank zero.
+    /// The hub's state, which only rank zero has.
     own: Option<Arc<Mutex<HubState>>>,
 }
 
@@ -83,7 +83,7 @@ impl Hub {
     }
 }
 
-/// The same in all the processes that share a loopback interface.
+/// A number that is the same in all the processes that share a loopback interface.
 static NETWORK_STACK: LazyLock<u64> = LazyLock::new(|| {
     let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok();
     let namespace = std::fs::read_link("/proc/self/ns/net").ok();
@@ -102,7 +102,8 @@ fn invite(group: &Arc<Mutex<HubState>>, size: u32, is_one_machine: bool) -> io::
     let mut secret = HubSecret::default();
     std::fs::File::open("/dev/urandom")?.read_exact(&mut secret)?;
     let endpoint = service::offer(ip, secret, group)?.into();
-    // Rank zero may need four descriptors for each rank. As many are left to the program, and to the calls themselves.
+    // Rank zero may need four descriptors for each rank. Require twice that, to leave as many for
+    // the program and for the calls themselves.
     let has_room_for_all = (u64::from(size) <= descriptor_limit() / 8).into();
     Ok(Invitation { endpoint, has_room_for_all, secret })
 }

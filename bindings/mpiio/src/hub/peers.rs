@@ -1,7 +1,7 @@
 //! Connections between the ranks' background threads, for a two-phase exchange without MPI.
 //!
-//! Each carries bytes one way, and is made when it is first needed. A rank that fails closes all of
-//! its own, so the failure reaches every rank that waits for it.
+//! Each connection carries bytes one way, and is made when it is first needed. A rank that fails
+//! closes all its connections, so the failure reaches every rank that waits for it.
 
 use std::collections::HashMap;
 use std::io;
@@ -43,7 +43,8 @@ struct IncomingStreams {
 }
 
 impl Peers {
-    /// Collective. All ranks get none unless each can reach the next, as a firewall may prevent.
+    /// Collective. Returns `None` on all ranks unless every rank can connect to the next one, which
+    /// a firewall may prevent.
     pub fn new(hub: &mut HubConnection) -> Result<Option<Self>> {
         let listening = Self::listen(hub).ok();
         let own = listening.as_ref().map(|(_, address)| Endpoint::from(*address));
@@ -100,7 +101,7 @@ impl OutgoingStreams {
             let address = SocketAddr::from(self.endpoints[to as usize]);
             let connect =
                 async || timeout(timeouts::HUB_CONNECT, TcpStream::connect(address)).await?;
-            // Explaining a shortage of descriptors also raises the limit.
+            // If descriptors have run out, `explain_shortage` raises their limit, so try again.
             let mut stream = match connect().await.map_err(explain_shortage) {
                 Ok(stream) => stream,
                 Err(_) => connect().await?,

@@ -17,12 +17,13 @@ use tokio::time::{sleep, timeout};
 use super::connection::{Hello, HubRequest, HubSecret, MAX_VALUE, RequestHeader};
 use super::state::{Combination, HubReply, HubState};
 
-/// So much of a reply is copied, to go in one packet with its length.
+/// Up to this many bytes of a reply are copied behind its length, so that both go in one packet.
 const SENT_WITH_LENGTH: usize = 1024;
 
 static GROUPS: Mutex<BTreeMap<HubSecret, Weak<Mutex<HubState>>>> = Mutex::new(BTreeMap::new());
 
-/// Lets in those who show `secret`, for as long as the group exists. Says where they must connect.
+/// Serves `group`, the state of one open file, to connections that show `secret`, for as long as
+/// that state exists. Returns the address to which they must connect.
 pub fn offer(
     ip: IpAddr,
     secret: HubSecret,

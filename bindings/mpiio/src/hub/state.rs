@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot::{Receiver, Sender, channel};
 
-/// All the ranks of a round share one.
+/// The bytes of a reply. A *round* is a collective operation through the hub: every rank
+/// contributes a value, and all share one reply, which combines the values.
 pub type HubReply = Arc<[u8]>;
 
 /// How the values of a round make its result.
@@ -21,24 +22,27 @@ struct Lock {
     rank: u32,
     bytes: Range<u64>,
     is_exclusive: bool,
-    /// Until it is granted.
+    /// The rank's reply channel while it waits for the lock. `None` once the lock is granted.
     waiter: Option<Sender<HubReply>>,
 }
 
 #[derive(Default)]
 pub struct HubState {
     size: usize,
-    /// How far the shared pointer has moved since it was last set, and how often it has been set.
+    /// How far the shared file pointer has moved since a seek or a new view last set it.
     moved: u64,
+    /// How often the shared file pointer has been set.
     epoch: u64,
-    /// Those that are held and those that are awaited, the oldest first.
+    /// The locks that are held or awaited, the oldest first.
     locks: Vec<Lock>,
-    /// The first nonblocking call that is undecided, and the ranks that have started it.
+    /// The first nonblocking call for which the hub has yet to decide whether the ranks make it
+    /// together or alone. `started` has a reply channel for each rank that has started it.
     next_call: u64,
     started: Vec<Sender<HubReply>>,
-    /// Whether any of those wants a collective call, or has an error to report.
+    /// Whether any rank that has started that call wants it made together, or has an error to
+    /// report.
     needs_others: bool,
-    /// The last call for which ranks were late, and how many of those have yet to start it.
+    /// The last call for which the hub stopped waiting, and how many ranks have yet to start it.
     late: (u64, usize),
     round: Vec<(u32, Vec<u8>, Sender<HubReply>)>,
     /// Whether a rank has left that took part in rounds. No further round can end.
@@ -132,7 +136,8 @@ impl HubState {
         result
     }
 
-    /// A rank that has started nonblocking calls is gone.
+    /// Fails the current round and all later ones, because a rank that has started nonblocking
+    /// calls has disconnected. Each rank makes its later calls alone.
     pub fn break_rounds(&mut self) {
         self.is_broken = true;
         self.round.clear();

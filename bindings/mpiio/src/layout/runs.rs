@@ -18,7 +18,8 @@ impl Strides {
 }
 
 impl Layout {
-    /// Visits the runs from position `from` up to `to`, in order. The caller keeps both within the size.
+    /// Visits the runs from position `from` up to `to`, in order. The caller keeps both within the
+    /// size.
     pub fn walk(&self, from: u64, to: u64, visit: &mut impl FnMut(Strides)) {
         self.walk_at(0, from, to, visit);
     }

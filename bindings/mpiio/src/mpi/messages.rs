@@ -24,7 +24,7 @@ impl Comm {
         self.size > 1 && (!self.is_without_mpi || background::has_peers())
     }
 
-    /// Replaces each of the `values` with the least that any rank has in its place.
+    /// Replaces each of the `values` with the least that any rank has at the same index.
     pub fn least(self, values: &mut [i64]) {
         if self.is_without_mpi {
             return self.least_by_swaps(values);
@@ -33,7 +33,8 @@ impl Comm {
         unsafe { shim_least(self.handle, values.as_mut_ptr(), values.len()) }
     }
 
-    /// Gives each rank its value of `mine`. Returns what each rank had for this one.
+    /// Sends `mine[r]` to each rank `r`, as `MPI_Alltoall` does. Returns what each rank sent to
+    /// this one.
     pub fn transpose(self, mine: &[u64]) -> Vec<u64> {
         assert_eq!(mine.len(), self.size as usize);
         if self.is_without_mpi {
@@ -61,7 +62,8 @@ impl Comm {
         (0..u32::BITS).map(|power| 1 << power).take_while(move |distance| *distance < self.size)
     }
 
-    /// Sends to the rank that is `distance` higher, and gives what came from the one as much lower.
+    /// Sends to the rank that is `distance` higher, and returns what the rank that is `distance`
+    /// lower sent. Ranks wrap around.
     fn pass_on<T: bytemuck::Pod>(self, distance: u32, sent: &[T]) -> Vec<T> {
         let (Self { rank, size, .. }, mut received) = (self, sent.to_vec());
         let (to, from) = ((rank + distance) % size, (rank + size - distance) % size);

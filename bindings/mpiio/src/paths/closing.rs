@@ -18,7 +18,8 @@ use crate::mpi::Comm;
 const SLOW_COPY: Duration = Duration::from_secs(10);
 
 impl OpenedPath {
-    /// Leaves the draft, which this rank `has_changed`. If no other open has it, commits it.
+    /// Leaves the draft, and commits it if no other open is in it. `has_changed` says whether this
+    /// rank has changed the draft.
     pub fn close(
         &mut self,
         comm: Comm,
@@ -95,7 +96,8 @@ impl DraftWriter {
         }
     }
 
-    /// Makes the finished `draft` the file. Gives the other drafts, which can then never be committed.
+    /// Makes the finished `draft` the file. Gives the other drafts, which can then never be
+    /// committed.
     fn commit(
         &self,
         location: &FileLocation,
@@ -143,8 +145,10 @@ impl DraftWriter {
         is_wanted
     }
 
-    /// An open that is not the last may find that no other is left either. Then another open is about
-    /// to commit the draft and raises its flag, or the draft is being removed and is revoked.
+    /// Checks, for an open that was not the last to leave, that its writes have not been dropped.
+    /// They have not if another open is still in the draft. If none is, this waits until either the
+    /// last open raises [`Flag::Ending`] in order to commit, or the draft is revoked, which is an
+    /// error unless the job has deleted the file.
     fn check_left_to_others(&mut self) -> io::Result<()> {
         let mut backoff = Backoff::default();
         while self.state.has(Flag::Changed)? {

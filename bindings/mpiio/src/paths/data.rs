@@ -1,4 +1,4 @@
-//! One ordinary file, moved to and from in the way that suits its file system.
+//! Reading and writing one ordinary file, in the way that suits its file system.
 //!
 //! No byte is ever written that the caller did not give, since another rank may be writing it.
 
@@ -16,9 +16,10 @@ use nix::unistd::{Whence, lseek};
 use super::file_system::FileSystemKind;
 use super::sys;
 
-/// After this many bytes have gone into the page cache, they start for the disk.
+/// Writeback to the disk is started each time that this many bytes have gone into the page cache.
 const WRITEBACK_AFTER: u64 = 4 << 20;
-/// Pieces that are this close on average cost less through a mapping than with a call each.
+/// Pieces that start at most this far apart on average are faster to write through a memory mapping
+/// than with a system call each.
 const MAPPED_SPACING: u64 = 1 << 10;
 const LEAST_MAPPED_PIECES: u64 = 32;
 
@@ -27,7 +28,7 @@ pub struct DataFile {
     kind: FileSystemKind,
     /// Whether it is read and written past the page cache, which may be stale.
     is_direct: bool,
-    /// What has been written since writeback was last started, and how many bytes that has.
+    /// The range that covers all writes since writeback was last started, and their total length.
     dirty: (Range<u64>, u64),
 }
 
@@ -147,8 +148,9 @@ impl DataFile {
         (start < end).then_some(start..end)
     }
 
-    /// Copies `range` of `source` to the same place here, and gives what the kernel would not copy.
-    /// A real error shows when that is tried in another way.
+    /// Copies `range` of `source` to the same offsets in this file, and returns the part that the
+    /// kernel did not copy. Errors are ignored: the caller copies that part by reading and writing,
+    /// which reports any real error.
     pub fn copy_in_kernel(&mut self, source: &Self, mut range: Range<u64>) -> Range<u64> {
         while self.kind.copies_well() && !range.is_empty() {
             let (mut from, mut to) = (range.start as i64, range.start as i64);

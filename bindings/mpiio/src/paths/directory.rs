@@ -2,7 +2,8 @@
 //!
 //! CephFS may keep a directory locked until a change to it is in the server's journal, which can
 //! take 5 s. Syncing the directory ends that wait, but opening it would wait for the same lock. So
-//! on FUSE it is opened before each change, and synced after it. No promise rests on that sync.
+//! on FUSE the directory is opened before each change, and synced after it. That sync is only for
+//! speed, and its errors are ignored.
 
 use std::fs::{self, File};
 use std::io;

@@ -1,8 +1,8 @@
 //! A job's draft of a file: finding or making it, leaving it, and making it the file.
 //!
-//! All the opens of one file in a job share one draft, and the last to be closed commits it. One
-//! rank of each open does what is here. Every race is decided by a change to a directory, which the
-//! file system's server makes, and none by a lock or a clock.
+//! All the opens of one file in a job share one draft, and the last to be closed commits it. Only
+//! rank zero of each open joins, leaves or commits. Every race is decided by a change to a
+//! directory, which the file system's server makes atomically, and none by a lock or a clock.
 
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
@@ -24,7 +24,8 @@ use super::state::StateFile;
 use super::{Backoff, if_present, is_absence, sys};
 use crate::error::Class;
 
-/// The version of the file that an open began with. Holding it keeps its number from being used again.
+/// The version of the file that an open began with. An ordinary file is kept open, so that no other
+/// file can be given its inode number.
 pub enum Base {
     /// The file that was at the path, if there was one.
     File(Option<File>),
@@ -32,8 +33,8 @@ pub enum Base {
 }
 
 impl Base {
-    /// Holds what is at `location` now. Also gives the number for it, as [`FileLocation::inode`] does,
-    /// and its size.
+    /// Holds what is at `location` now. Also gives the number for it, as [`FileLocation::inode`]
+    /// does, and its size.
     pub fn hold(location: &FileLocation) -> io::Result<(Self, u64, u64)> {
         if let Some(attempt) = location.flat.as_ref().map(Flat::begin).transpose()? {
             let (number, size) =
@@ -43,18 +44,18 @@ impl Base {
         let Some(old) = if_present(File::open(&location.target))? else {
             return Ok((Self::File(None), 0, 0));
         };
-        // Replacing a file needs no permission on it, and so has to ask.
+        // Renaming over a file needs no permission to write it, so check that permission here.
         if_present(eaccess(&location.target, AccessFlags::W_OK).map_err(Into::into))?;
         let found = old.metadata()?;
         Ok((Self::File(Some(old)), found.ino(), found.len()))
     }
 }
 
-/// What the link to a draft says of it.
+/// What the symbolic link that names a draft says about the draft, in its target text.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct DraftLabel {
     pub id: u64,
-    /// When it was made.
+    /// When the draft was made, as [`job::now`] counts.
     made: u64,
     /// How many bytes of the old file it began with.
     pub inherited: u64,
@@ -76,11 +77,11 @@ impl DraftLabel {
     }
 }
 
-/// The place for this job's draft of one version of a file.
+/// The name of the symbolic link by which this job's opens find its draft of one version of a file.
 pub struct DraftSlot {
     pub dir: HiddenDir,
     link: PathBuf,
-    /// The draft that is in it.
+    /// The draft that the link names, or `None` if the slot is free.
     pub label: Option<DraftLabel>,
 }
 
@@ -99,7 +100,8 @@ impl DraftSlot {
             if label.is_none_or(is_live) {
                 return Ok(Self { dir, link, label });
             }
-            // A draft that has just ended takes its link with it, and that slot is free again.
+            // Try the next number only if the link is unchanged. A draft that has just ended
+            // removes its link, and that slot is then free again.
             number += u32::from(DraftLabel::read(&link)? == label);
         }
     }
@@ -118,7 +120,8 @@ impl DraftSlot {
         let built = self.build(&fs::metadata(parent)?, old, label);
         match built.and_then(|()| directory::change(&self.link, |link| symlink(label.text(), link)))
         {
-            // A request that was sent twice reports failure although it has succeeded.
+            // A network file system may send the request twice, and then reports failure although
+            // the link was made. So an error counts only if the link is not this one.
             Err(error) if DraftLabel::read(&self.link).ok() != Some(Some(label)) => {
                 self.dir.clear(&[label.id]);
                 Err(error)
@@ -181,14 +184,15 @@ impl Membership {
         self.dir.handles(self.label.id).join(format!("{:016x}", self.open))
     }
 
-    /// Makes this one of the opens that the commit waits for. Fails with `NotFound` if the draft is
-    /// being committed. It must be the last step of an open that can fail, since an open that had
-    /// entered might be left with the duty to commit what the others wrote.
+    /// Adds this open to those that must leave before the draft is committed. Fails with `NotFound`
+    /// if the draft is being committed. No step of the open may fail after this one: the failed
+    /// open might then be the last to leave, and have to commit what the others wrote.
     pub fn enter(&self) -> io::Result<()> {
         directory::create_file(&self.handle())
     }
 
-    /// Ends the draft unless some open has entered it. This one must not have.
+    /// Gives up an open that has not [entered](Self::enter). Ends the draft if no other open is in
+    /// it.
     pub fn withdraw(&self) {
         if directory::remove_dir(&self.dir.handles(self.label.id)).is_ok() {
             self.end(Vec::new());
@@ -205,8 +209,8 @@ impl Membership {
         if stamp(old)? == self.label.stamp { Ok(()) } else { Err(ErrorKind::AlreadyExists.into()) }
     }
 
-    /// Says whether this was the last open. If so, no other can join, and the caller must [end](Self::end)
-    /// the draft.
+    /// Leaves the draft, and returns whether this was the last open. If so, no other can enter, and
+    /// the caller must [end](Self::end) the draft.
     pub fn leave(&self) -> io::Result<bool> {
         if_present(directory::remove_file(&self.handle()))?;
         match directory::remove_dir(&self.dir.handles(self.label.id)) {
@@ -225,7 +229,8 @@ impl Membership {
         is_missing(&self.dir.data(self.label.id))
     }
 
-    /// Removes what is left of the draft, and the `losers` with it.
+    /// Removes what is left of this draft, and also the `losers`: other drafts of the same file,
+    /// which can no longer be committed.
     pub fn end(&self, mut losers: Vec<u64>) {
         if DraftLabel::read(&self.link).ok() == Some(Some(self.label)) {
             directory::remove_file(&self.link).ok();
@@ -260,8 +265,10 @@ impl Membership {
         Ok(losers)
     }
 
-    /// A directory can be renamed onto another only if that is empty. So one draft at a time is in
-    /// `closing`, and it stays there until it is the file or has been revoked.
+    /// Moves the draft into `closing`, waiting while another draft is there. A directory can be
+    /// renamed onto another only if that is empty. So one draft at a time is in `closing`, and it
+    /// stays there until it is the file or has been revoked. The wait ends if `may_win` fails, and
+    /// a draft that stays too long is revoked.
     fn take_turn_to_replace(&self, may_win: impl Fn() -> io::Result<()>) -> io::Result<()> {
         let (dir, id, mut backoff) = (&self.dir, self.label.id, Backoff::default());
         loop {
@@ -283,7 +290,7 @@ impl Membership {
     }
 }
 
-/// Gives nothing if this user may write the directory, but not read it.
+/// Opens `dir` so that it can be synced. Returns `None` if this user may not read it.
 fn open_to_sync(dir: &Path) -> io::Result<Option<File>> {
     match File::open(dir) {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(None),
@@ -291,7 +298,8 @@ fn open_to_sync(dir: &Path) -> io::Result<Option<File>> {
     }
 }
 
-/// The file has been replaced, so the close can no longer fail. It waits until the name is durable.
+/// Syncs the directory `parent`, so that the rename is durable. The file has already been replaced,
+/// so the close must not fail now, and this retries after an error.
 fn sync_new_name(location: &FileLocation, parent: &File) {
     let mut backoff = Backoff::default();
     while let Err(error) = parent.sync_all() {
@@ -315,8 +323,8 @@ pub fn inode_at(path: &Path) -> io::Result<u64> {
     Ok(if_present(found)?.map_or(0, |found| found.ino()))
 }
 
-/// A file that has only been removed or renamed is no obstacle. Since `old` is open, no other file
-/// has its inode.
+/// Fails with `AlreadyExists` if a file other than `old` is at `target`. Finding no file there is
+/// not an error. Comparing inodes is enough: since `old` is open, no other file has its inode.
 fn check_unreplaced(target: &Path, old: Option<&File>) -> io::Result<()> {
     let old = old.map(File::metadata).transpose()?.map_or(0, |old| old.ino());
     match inode_at(target)? {
@@ -325,7 +333,8 @@ fn check_unreplaced(target: &Path, old: Option<&File>) -> io::Result<()> {
     }
 }
 
-/// Only root can keep another user's ownership, and only a member of its group the group.
+/// Gives `new` the permissions, attributes, owner and group of `old`, as far as this user may. Only
+/// root can give a file to another user, and only a member of a group to that group.
 fn copy_permissions(old: &File, new: &File) -> io::Result<()> {
     let (wanted, has) = (old.metadata()?, new.metadata()?);
     let mut mode = wanted.mode() & 0o777;
@@ -333,7 +342,7 @@ fn copy_permissions(old: &File, new: &File) -> io::Result<()> {
         && fchown(new, Some(wanted.uid()), Some(wanted.gid())).is_err()
         && fchown(new, None, Some(wanted.gid())).is_err()
     {
-        // Another group gets no more than everybody had.
+        // The new file has a different group. Give it no right that other users lacked.
         mode &= !0o070 | mode << 3;
     }
     sys::copy_attributes(old, new);

@@ -1,4 +1,5 @@
-//! The bytes of an open file: those of one ordinary file, with what that still inherits.
+//! The bytes of an open file: those of one ordinary file and, if that is a draft, those that it
+//! still inherits from the previous version.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -15,7 +16,8 @@ use crate::mpi::Comm;
 pub struct FileBytes {
     pub data: DataFile,
     pub inherited: Option<Inherited>,
-    /// Where the draft is and its number, unless this is no draft or making room has failed.
+    /// The draft's directory and id, which [`Self::making_room`] needs. `None` if this is not a
+    /// draft, or if making room has timed out once and is not to be tried again.
     pub draft: Option<(HiddenDir, u64)>,
 }
 
@@ -64,8 +66,9 @@ impl FileBytes {
         })
     }
 
-    /// If `write` finds the file system full, removes dead jobs' drafts and tries again. Another
-    /// rank may be removing one, whose space comes free later, so it goes on trying for a while.
+    /// If `write` finds the file system full, removes dead jobs' drafts and tries again. It keeps
+    /// trying for a while, because another rank may be removing a draft whose space is not free
+    /// yet.
     fn making_room<T>(
         &mut self,
         mut write: impl FnMut(&mut Self) -> io::Result<T>,

@@ -26,8 +26,8 @@ impl FileSystemKind {
             || [statfs::BTRFS_SUPER_MAGIC, statfs::OVERLAYFS_SUPER_MAGIC, ZFS].contains(&self.0)
     }
 
-    /// Whether writing through a mapping is safe. On other file systems a mapping may not be coherent
-    /// between nodes, or a full disk may kill the process with a signal.
+    /// Whether writing through a mapping is safe. On other file systems a mapping may not be
+    /// coherent between nodes, or a full disk may kill the process with a signal.
     pub fn may_be_mapped(self) -> bool {
         [statfs::EXT4_SUPER_MAGIC, statfs::XFS_SUPER_MAGIC, statfs::TMPFS_MAGIC].contains(&self.0)
     }
@@ -36,20 +36,21 @@ impl FileSystemKind {
         self.0 == statfs::FUSE_SUPER_MAGIC
     }
 
-    /// Whether `copy_file_range` is fast. Other file systems lock the whole file for it, or copy a few
-    /// pages at a time.
+    /// Whether `copy_file_range` is fast. Other file systems lock the whole file for it, or copy a
+    /// few pages at a time.
     pub fn copies_well(self) -> bool {
         self.is_local() || self.0 == statfs::NFS_SUPER_MAGIC
     }
 
-    /// Whether the page cache may go on showing what other nodes have overwritten. These need no
-    /// alignment for direct I/O.
+    /// Whether the page cache may go on showing bytes that other nodes have overwritten. The caller
+    /// then uses direct I/O, which needs no alignment on these file systems.
     pub fn has_stale_pages(self) -> bool {
         [statfs::NFS_SUPER_MAGIC, statfs::FUSE_SUPER_MAGIC].contains(&self.0)
     }
 }
 
-/// Whether every node is known to see at once the sizes and names that another has changed in `dir`.
+/// Whether every node is known to see at once the sizes and names that another has changed in
+/// `dir`.
 pub fn is_coherent(dir: &Path) -> bool {
     let Ok(dir) = File::open(dir) else { return false };
     FileSystemKind::of(&dir).is_ok_and(|kind| match kind.0 {

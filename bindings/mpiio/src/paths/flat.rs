@@ -1,8 +1,9 @@
 //! Writing `sheaf:NAME` where that is a flat file in a store.
 //!
-//! Its draft is hidden in the store's own directory, and is written as any other is. Three things
-//! differ: the catalog says which version is the newest, what is inherited is read against its
-//! checksums, and the close takes new checksums and commits through the catalog.
+//! The file's draft is hidden in the store's own directory, and is written like the draft of an
+//! ordinary path. Three things differ: the catalog says which version is the newest, inherited
+//! bytes are verified against their checksums, and the close computes new checksums and commits
+//! through the catalog.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -28,10 +29,12 @@ use crate::file::Mode;
 use crate::mapped::MappedBuffer;
 use crate::mpi::Comm;
 
-/// Bytes in an entry of the index, and entries in a segment.
+/// The most bytes of the file that one entry of the index covers.
 const WINDOW: u64 = 1 << 20;
+/// The most entries in one segment.
 const WINDOWS_A_SEGMENT: usize = 1024;
-/// No rank takes checksums of less than this, so a small file has one segment.
+/// The file is divided among the ranks for checksums in multiples of this, so that a small file has
+/// only one segment.
 const LEAST_SHARE: u64 = 8 << 20;
 
 /// A flat file in the process's store.
@@ -51,7 +54,8 @@ fn wrapped(error: SheafError) -> io::Error {
     io::Error::other(error)
 }
 
-/// What stands for the inode of a checkpoint, or of none.
+/// A number that identifies a checkpoint, as an inode does an ordinary file. Zero for no
+/// checkpoint.
 pub fn version_of(checkpoint: Option<&KeptCheckpoint>) -> u64 {
     checkpoint.map_or(0, |kept| xxh3_64(&encode(&kept.attempt)).max(1))
 }
@@ -80,7 +84,8 @@ impl Flat {
         Ok(version_of(newest.flatten().as_ref()))
     }
 
-    /// A change within the file fails its checksums. Other changes would go unnoticed.
+    /// Warns if another program has replaced the visible file or changed its length. Checksums
+    /// catch a change to the bytes within the file, but would not catch these.
     fn warn_if_changed(&self, newest: &KeptCheckpoint) {
         let (shown, image) =
             (store().join(self.0.as_str()), FlatAttempt::image_path(newest.attempt));
@@ -102,7 +107,8 @@ impl Flat {
         }
     }
 
-    /// Begins an attempt, which holds the newest checkpoint.
+    /// Begins an attempt to write the file. The attempt holds the newest checkpoint, from which the
+    /// draft inherits.
     pub fn begin(&self) -> io::Result<HeldAttempt> {
         let attempt = session().wait(session().store().begin_flat(&self.0)).map_err(wrapped)?;
         let held = HeldAttempt(Some(attempt.into()));
@@ -145,7 +151,8 @@ impl HeldAttempt {
     ) -> io::Result<()> {
         draft.file.sync_all()?;
         let image = store().join(FlatAttempt::image_path(self.id()));
-        // A request that was sent twice reports failure although it has succeeded.
+        // A network file system may send the request twice, and then reports that the link exists
+        // although this call made it.
         fs::hard_link(path, image).or_else(|error| match error.kind() {
             ErrorKind::AlreadyExists => Ok(()),
             _ => Err(error),

@@ -3,14 +3,15 @@
 //! | name in `.sheaf-open.HASH/` | contents |
 //! | --- | --- |
 //! | `ID/new/ID` | a draft: what will be the file |
-//! | `ID/state` | what its handles tell each other. Its modification time shows that the job is alive |
+//! | `ID/state` | what its handles tell each other. It is touched to show that the job is alive |
 //! | `ID/base` | for a flat file in a store, where the checkpoint that it inherits from is |
 //! | `ID/handles/` | a file for each open that is writing it |
 //! | `JOB.INODE.N` | a symbolic link that names a job's draft of the file with that inode |
 //! | `closing/ID` | the one draft that may replace the file now |
 //!
-//! A draft becomes the file only by a rename from a name that contains its `ID`, and that is never
-//! made again. So removing that name revokes the draft, however long its job has been paused.
+//! A draft becomes the file only by a rename from a name that contains its `ID`, and such a name is
+//! never created a second time. So removing that name *revokes* the draft: it can never be
+//! committed, however long its job has been paused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, Permissions};
@@ -34,7 +35,8 @@ use super::location::FileLocation;
 
 const PREFIX: &str = ".sheaf-open.";
 
-/// The state files that this process touches regularly, by the number of the open that asked for it.
+/// The state files that this process touches regularly, by the number of the open that asked for
+/// it.
 static KEPT_ALIVE: Mutex<BTreeMap<u64, PathBuf>> = Mutex::new(BTreeMap::new());
 
 #[derive(Debug, Clone)]
@@ -82,7 +84,8 @@ impl HiddenDir {
         self.closing().join(format!("{id:016x}"))
     }
 
-    /// Makes the directory, unless it exists. In a sticky directory it must not belong to another user.
+    /// Makes the directory, unless it exists. In a sticky directory it must not belong to another
+    /// user.
     pub fn make(&self, parent: &fs::Metadata) -> io::Result<()> {
         match make_dir_like(&self.0, parent) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
@@ -99,14 +102,15 @@ impl HiddenDir {
         }
     }
 
-    /// The drafts that are in it. Recent changes may not show.
+    /// The ids of the drafts in this directory. Recent changes by other nodes may not show.
     pub fn drafts(&self) -> Vec<u64> {
         ids_in(&self.0)
     }
 
     /// Makes sure that a draft never becomes the file, unless it has already.
     pub fn revoke(&self, id: u64) {
-        // In the order in which the draft has these names.
+        // A commit renames the draft from the first name to the second. Removing them in that order
+        // cannot miss a draft that is being renamed.
         directory::remove_file(&self.data(id)).ok();
         directory::remove_file(&self.closing_data(id)).ok();
     }
@@ -130,8 +134,9 @@ impl HiddenDir {
         directory::remove_dir(&self.0).ok();
     }
 
-    /// Removes the drafts of all files in the same directory that have been silent for so long.
-    /// The time is that of the live draft `id`, so that only the file system's clock counts.
+    /// Removes dead jobs' drafts of all the files in the same directory. A draft is dead if its
+    /// state file has not been touched for `silence`. The current time is found by touching the
+    /// state file of the live draft `id`, so that only the file system's clock counts.
     pub fn remove_dead_neighbours(&self, id: u64, silence: Duration) {
         let date = |path: &Path| fs::symlink_metadata(path).and_then(|it| it.modified()).ok();
         touch(&self.state(id));
@@ -151,7 +156,8 @@ impl HiddenDir {
         }
     }
 
-    /// Whether this process has yet to look for dead jobs' drafts in the same directory.
+    /// Whether this process has yet to look for dead jobs' drafts in the file's directory. It is
+    /// true only on the first call for each directory.
     pub fn is_first_visit(&self) -> bool {
         static VISITED: Mutex<BTreeSet<u128>> = Mutex::new(BTreeSet::new());
         VISITED.lock().insert(xxh3_128(self.0.parent().unwrap_or(&self.0).as_os_str().as_bytes()))
@@ -166,7 +172,8 @@ pub fn is_missing(path: &Path) -> bool {
     fs::symlink_metadata(path).is_err_and(|error| super::is_absence(&error))
 }
 
-/// Makes a directory that whoever may replace files in `parent` may also clear.
+/// Makes `dir` with permissions such that anyone who may replace files in `parent` may also remove
+/// what is in `dir`, such as a dead job's draft.
 pub fn make_dir_like(dir: &Path, parent: &fs::Metadata) -> io::Result<()> {
     directory::create_dir(dir)?;
     if parent.mode() & 0o022 != 0 && !is_sticky(parent) {
@@ -195,7 +202,8 @@ fn touch(path: &Path) {
     utimensat(AT_FDCWD, path, now, now, UtimensatFlags::NoFollowSymlink).ok();
 }
 
-/// Touches a state file regularly from another thread, until it is dropped.
+/// Until it is dropped, has a thread touch a draft's state file regularly, so that other jobs do
+/// not take the draft for dead.
 pub struct DraftKeepAlive(u64);
 
 impl DraftKeepAlive {

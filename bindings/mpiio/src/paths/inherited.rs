@@ -1,11 +1,12 @@
-//! The bytes that a draft has from the old file, and has not copied yet.
+//! The bytes that a draft *inherits*: those of the old file that it keeps, and has not copied yet.
 //!
 //! A draft starts as one hole. Each chunk of the old file is copied into it just before the first
 //! write to a part of that chunk, or else at the close. A chunk that one write covers is never
 //! copied. Until then, reads of the chunk go to the old file.
 //!
-//! A chunk is copied under the lock of its group, which is a file that exists while it is held.
-//! Nobody takes a lock away: its holder is in the same job, and holds it only for one copy.
+//! Chunks are locked in groups of [`GROUP`], and a write copies a chunk only under its group's
+//! lock. The lock is a file that exists while it is held. A lock never expires, since its holder is
+//! in the same job and holds it only for one copy.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -38,12 +39,14 @@ pub struct Inherited {
 /// Which chunks of one group are inherited.
 struct ChunkGroup {
     start: u64,
-    /// As in the state file, and as far as that goes.
+    /// The state file's byte for each chunk, which is zero if the chunk is inherited. There are
+    /// fewer than [`GROUP`] if the state file ends first.
     bytes: Vec<u8>,
 }
 
 impl ChunkGroup {
-    /// The range of each chunk that is inherited and meets `range`, with its place in the group.
+    /// The index in the group, and the range of the file, of each inherited chunk that overlaps
+    /// `range`.
     fn meeting(&self, range: Range<u64>) -> impl Iterator<Item = (usize, Range<u64>)> {
         let chunk =
             |index| self.start + index as u64 * CHUNK..self.start + (index as u64 + 1) * CHUNK;
@@ -58,7 +61,7 @@ fn overlap(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
 }
 
 impl Inherited {
-    /// The first `length` bytes of `old`.
+    /// Inherits the first `length` bytes of `old`.
     pub fn new(old: PreviousVersion, length: u64, state: StateFile, dir: PathBuf) -> Self {
         Self { old, state, dir, end: length, copied: BTreeSet::new() }
     }
@@ -88,8 +91,9 @@ impl Inherited {
         Ok(ChunkGroup { start, bytes })
     }
 
-    /// Copies the chunks that meet `hull`, except for the part `overwritten`, which the caller then
-    /// writes. If that write fails, the draft must not be committed.
+    /// Copies the inherited chunks that overlap `hull` into the draft `new`, except for the part
+    /// `overwritten`, which the caller then writes. If that write fails, the draft has a hole there
+    /// and must not be committed.
     pub fn prepare_write(
         &mut self,
         new: &mut DataFile,
@@ -151,7 +155,8 @@ impl Inherited {
         Ok(())
     }
 
-    /// Fills `into` from the draft as far as that goes, and says how far that was.
+    /// Reads the draft `new`, taking inherited chunks from the old file. Returns the number of
+    /// bytes read, which is short only at the end of the file.
     pub fn read(&mut self, new: &mut DataFile, offset: u64, into: &mut [u8]) -> io::Result<usize> {
         let (wanted, mut done) = (offset..offset + into.len() as u64, 0);
         for number in self.groups_in(&wanted) {
@@ -166,10 +171,10 @@ impl Inherited {
         Ok(done + new.read(offset + done as u64, &mut into[done..])?)
     }
 
-    /// Copies this rank's share of all that is still inherited, and says how many bytes that was.
-    /// No other handle is writing any more.
+    /// Copies this rank's share of all that is still inherited, and returns how many bytes that
+    /// was. It takes no lock, so no handle may be writing any more.
     pub fn copy_rest(&mut self, new: &mut DataFile, comm: Comm, length: u64) -> io::Result<u64> {
-        // Another rank may have emptied the draft.
+        // Reading a group updates `self.end`, in case another rank has emptied the draft.
         self.group(0)?;
         let groups = share_of(length.div_ceil(GROUP_BYTES), comm);
         let (mut rest, mut copied) = (groups.start * GROUP_BYTES..groups.end * GROUP_BYTES, 0);

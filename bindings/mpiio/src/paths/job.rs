@@ -21,13 +21,14 @@ pub fn now() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
-/// A number above zero.
+/// A random number above zero.
 pub fn random() -> u64 {
     RandomState::new().hash_one(std::process::id()).max(1)
 }
 
 fn age() -> Option<Duration> {
-    /// Of the fields that follow the program's name in `/proc/self/stat`. It counts hundredths.
+    /// The index of the process's start time among the fields that follow the program's name in
+    /// `/proc/self/stat`. That time is in hundredths of a second since boot.
     const START_TIME: usize = 19;
     let status = std::fs::read_to_string("/proc/self/stat").ok()?;
     let start: u64 = status.rsplit_once(')')?.1.split_whitespace().nth(START_TIME)?.parse().ok()?;
@@ -40,7 +41,8 @@ pub fn looks_for_dead_drafts() -> bool {
     sheaf::launch_rank().is_none_or(|rank| rank.0.is_multiple_of(64))
 }
 
-/// What to add to a report that another job has replaced a file, which may have been this job.
+/// Advice to append to the error that another job has replaced a file. If the launch has no name,
+/// each rank counts as a job, so the other job may have been a rank of this one.
 pub fn advice() -> &'static str {
     match sheaf::launch_name() {
         Some(_) => "",

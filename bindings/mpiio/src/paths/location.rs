@@ -12,10 +12,11 @@ use super::flat::Flat;
 /// What ROMIO lets a program put before a path, to name the file system.
 const DRIVERS: [&str; 8] =
     ["ufs:", "nfs:", "lustre:", "gpfs:", "xfs:", "panfs:", "pvfs2:", "beegfs:"];
-/// As many as Linux follows.
+/// The most symbolic links that are followed for one path. Linux has the same limit.
 const MOST_LINKS: usize = 40;
 
-/// Made absolute when they are first needed, since the program may change its directory.
+/// The folders of `SHEAF_PATHS`. They are made absolute once, when they are first needed, since the
+/// program may change its working directory later.
 static FOLDERS: LazyLock<Vec<PathBuf>> = LazyLock::new(|| {
     let listed = env::var_os("SHEAF_PATHS").unwrap_or_default();
     env::split_paths(&listed).filter_map(|folder| std::path::absolute(folder).ok()).collect()
@@ -28,7 +29,8 @@ pub struct FileLocation {
     pub given: PathBuf,
     /// The path of the file itself, without links.
     pub target: PathBuf,
-    /// If this is set, `given` is a name in the store, and `target` only says where drafts are hidden.
+    /// Set for a flat file in a store. Then `given` is the file's name in the store, and `target`
+    /// only determines where the hidden directory for its drafts is.
     pub flat: Option<Flat>,
 }
 
@@ -57,7 +59,8 @@ impl FileLocation {
         (folders.iter().any(covers) && is_regular()).then_some(Self { given, target, flat: None })
     }
 
-    /// A number for the version of the file that is there now, or zero if there is none.
+    /// Identifies the current version of the file: its inode, or for a flat file a hash that stands
+    /// for its newest checkpoint. Zero if there is no file.
     pub fn inode(&self) -> io::Result<u64> {
         self.flat.as_ref().map_or_else(|| inode_at(&self.target), Flat::newest_version)
     }
@@ -67,7 +70,8 @@ impl FileLocation {
     }
 }
 
-/// If the directory cannot be found it is left as it is, and opening the file will say why.
+/// Resolves the symbolic links in the directory part of `path`. If the directory cannot be found,
+/// the path is left as it is, and opening the file will say why.
 fn with_real_parent(path: &Path) -> Option<PathBuf> {
     let (parent, name) = path.parent().zip(path.file_name())?;
     Some(fs::canonicalize(parent).unwrap_or_else(|_| parent.to_owned()).join(name))

@@ -53,11 +53,12 @@ pub struct PathFile {
     location: FileLocation,
     mode: Mode,
     opened: OpenedPath,
-    /// The same on all ranks of this open, and no other's.
+    /// A random number that identifies this open. It is the same on all the open's ranks.
     id: u64,
     stripe: u64,
-    /// Whether this rank has changed the draft, and whether it has since it last synced.
+    /// Whether this rank has changed the draft.
     has_changed: bool,
+    /// Whether this rank has changed the draft since it last synced.
     needs_flush: bool,
 }
 
@@ -81,8 +82,9 @@ impl PathFile {
         comm.can_exchange() && has_many_short_runs(access, self.opened.bytes.data.is_local())
     }
 
-    /// Agrees, with one reduction, on how a call goes on after its direct part. It fails if any rank has
-    /// failed, gives `result` back if some rank needs an exchange, and gives nothing if the call is over.
+    /// Decides, with one reduction, how a call continues once the ranks that need no exchange have
+    /// moved their bytes directly. Fails if any rank has failed. Otherwise returns `Some(result)`
+    /// if any rank needs an exchange, and `None` if the call is complete.
     fn after_direct(
         &self,
         comm: Comm,
@@ -182,8 +184,9 @@ impl FileContents for PathFile {
         Ok(())
     }
 
-    /// Lets all nodes see what was written. A crash would drop it, so it need not be durable.
-    /// A handle that only reads moves on to what the job, or anyone else, has written since.
+    /// Lets all nodes see what was written. The bytes need not be durable, since a crash discards
+    /// the draft anyway. A read-only handle moves on to the job's draft, or else to the newest
+    /// file.
     fn sync(&mut self, comm: Comm) -> Result<()> {
         if self.mode.writes {
             return self.flush(comm);
@@ -312,7 +315,7 @@ fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// The numbers below `count` that this rank deals with, when they are divided evenly.
+/// This rank's part of `0..count`, when that range is divided evenly among the ranks.
 fn share_of(count: u64, comm: Comm) -> Range<u64> {
     let each = count.div_ceil(comm.size.into());
     count.min(each * u64::from(comm.rank))..count.min(each * u64::from(comm.rank + 1))

@@ -1,4 +1,4 @@
-//! Opening a file on all the ranks of a communicator, so that all have the very same one.
+//! Opening a file on all the ranks of a communicator, so that all get the same version of it.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -23,16 +23,17 @@ use crate::exchange::WINDOW;
 use crate::file::Mode;
 use crate::mpi::Comm;
 
-/// Some file systems report far more, which would leave a file to too few writers.
+/// The limit on the stripe size. Some file systems report a far larger block size, with which a
+/// file would be divided among too few writers.
 const LARGEST_STRIPE: u64 = 16 << 20;
 
-/// What rank zero has found, and tells the others.
+/// The version of the file that rank zero has found. The other ranks open the same one.
 #[repr(C)]
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Pod, Zeroable)]
 pub struct FileVersion {
-    /// Of the file at the path, or zero.
+    /// The [`FileLocation::inode`] of the file, or zero if there is no file.
     pub inode: u64,
-    /// The job's draft of it, or zero.
+    /// The id of the job's draft of the file, or zero if there is none.
     pub draft: u64,
     /// How many bytes of the file that draft began with.
     pub inherited: u64,
@@ -42,7 +43,7 @@ pub struct FileVersion {
 pub struct OpenedPath {
     pub version: FileVersion,
     pub bytes: FileBytes,
-    /// On rank zero of an open for writing.
+    /// Set only on rank zero of an open for writing.
     pub writer: Option<DraftWriter>,
 }
 
@@ -50,7 +51,7 @@ pub struct DraftWriter {
     pub membership: Membership,
     pub state: StateFile,
     pub base: Base,
-    /// The number of the base, as [`FileLocation::inode`] gives it.
+    /// The number that identifies `base`, as [`FileLocation::inode`] gives it.
     pub inode: u64,
 }
 
@@ -111,7 +112,8 @@ impl OpenedPath {
     }
 }
 
-/// Has rank zero, which has the `writer`, enter the draft. Says whether the draft was still open.
+/// Collective. Rank zero, which has the `writer`, calls [`Membership::enter`]. Returns false if
+/// that came too late, because the draft is being committed or has been removed.
 fn enter(comm: Comm, location: &FileLocation, writer: Option<&DraftWriter>) -> Result<bool> {
     let enter = || if_present(writer.map_or(Ok(()), |writer| writer.membership.enter()));
     let entered = comm.lead(|| Ok(u8::from(enter().map_err(location.cannot("open"))?.is_some())));
@@ -124,16 +126,17 @@ pub fn find(location: &FileLocation) -> io::Result<FileVersion> {
         let inode = location.inode()?;
         match DraftSlot::find(location, inode)?.label {
             Some(it) => return Ok(FileVersion { inode, draft: it.id, inherited: it.inherited }),
-            // A draft has become the file between the two looks.
+            // A draft was committed between reading the inode and looking for the draft. Try again.
             None if location.inode()? != inode => {}
-            // A checkpoint in a store is not read through here.
+            // With no draft, a flat file counts as not found: `crate::draft` reads its checkpoint.
             None if inode == 0 || location.flat.is_some() => return Err(ErrorKind::NotFound.into()),
             None => return Ok(FileVersion { inode, ..FileVersion::default() }),
         }
     }
 }
 
-/// Joins the job's draft, or makes it. If that is being committed, this waits for the new file.
+/// Finds the job's draft, or makes one. If the draft is being committed, this waits for the new
+/// file and begins from that.
 fn begin(comm: Comm, location: &FileLocation, mode: Mode) -> Result<(FileVersion, DraftWriter)> {
     let mut backoff = Backoff::default();
     let (version, writer) = loop {
@@ -142,7 +145,8 @@ fn begin(comm: Comm, location: &FileLocation, mode: Mode) -> Result<(FileVersion
             None => backoff.wait(),
         }
     };
-    // Where each rank has a file of its own, a few of them are enough to look.
+    // Remove dead jobs' drafts from this directory, once in each process. If each rank opens a file
+    // of its own, only a few ranks do so, since all would scan the same directory.
     let dir = &writer.membership.dir;
     if (comm.size > 1 || job::looks_for_dead_drafts()) && dir.is_first_visit() {
         dir.remove_dead_neighbours(version.draft, timeouts::PATH_DRAFT_SILENCE);

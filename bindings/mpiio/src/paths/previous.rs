@@ -1,4 +1,4 @@
-//! What a draft inherits from.
+//! The previous version of a file, from which a draft takes the bytes that it does not overwrite.
 
 use std::io;
 use std::ops::Range;
@@ -33,8 +33,8 @@ impl PreviousVersion {
         }
     }
 
-    /// Copies `range` to the same place in `new`, which must have only zeros there so far. Holes
-    /// stay holes, and a file system that can share the blocks does.
+    /// Copies `range` to the same offsets in `new`, which must have only zeros there so far. Holes
+    /// stay holes, and blocks are shared instead of copied if the file system can do that.
     pub fn copy_to(&mut self, new: &mut DataFile, mut range: Range<u64>) -> io::Result<()> {
         let mut buffer = MappedBuffer::default();
         while let Some(mut data) = self.next_data(range.clone())? {

@@ -1,8 +1,9 @@
-//! The small file in which the handles on a draft tell each other about it.
+//! A draft's state file, through which all the handles on the draft share its flags and which
+//! chunks it [inherits](super::inherited).
 //!
-//! It starts with a byte for each [`Flag`]. From [`CHUNKS_AT`] on it has a byte for each chunk of the
-//! old file, which is zero while the draft still inherits that chunk. Chunks past its end are not
-//! inherited. Only whole bytes are written, so two writers never undo each other.
+//! It starts with a byte for each [`Flag`]. From [`CHUNKS_AT`] on it has a byte for each chunk of
+//! the old file, which is zero while the draft still inherits that chunk. Chunks past its end are
+//! not inherited. Only whole bytes are written, so two writers never undo each other.
 
 use std::fs::File;
 use std::io;
@@ -19,7 +20,7 @@ pub enum Flag {
     Changed,
     /// The job has deleted the file, so nobody wants the draft.
     Deleted,
-    /// The last open has left. It reports what becomes of the draft.
+    /// The last open has left, and that open will report whether the commit succeeds.
     Ending,
     /// A handle could not remove a lock that it held, so nobody may wait for a lock any more.
     LockStuck,
@@ -45,7 +46,8 @@ impl StateFile {
         self.0.read(flag as u64, &mut byte).map(|_| byte != [0])
     }
 
-    /// Reads the bytes of the chunks from `first` on. Says how many of those are before the end.
+    /// Reads the state byte of each chunk from `first` on. Returns how many it read, which is fewer
+    /// than were asked for if the state file ends first.
     pub fn chunks(&mut self, first: u64, into: &mut [u8]) -> io::Result<usize> {
         self.0.read(CHUNKS_AT + first, into)
     }
@@ -59,7 +61,7 @@ impl StateFile {
         Ok(self.0.size()? > CHUNKS_AT)
     }
 
-    /// Inherits no chunk from `first` on.
+    /// Stops the draft from inheriting chunk `first` and all later chunks.
     pub fn drop_chunks(&self, first: u64) -> io::Result<()> {
         match self.0.size()? > CHUNKS_AT + first {
             true => self.0.file.set_len(CHUNKS_AT + first),

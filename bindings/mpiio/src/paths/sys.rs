@@ -21,8 +21,8 @@ pub fn start_writeback(file: &File, range: Range<u64>) {
     unsafe { libc::sync_file_range(file.as_raw_fd(), start, length, libc::SYNC_FILE_RANGE_WRITE) };
 }
 
-/// Stores `pieces` through a mapping of `hull`, which lies within the file. No other byte is
-/// touched. If the pages cannot all be given space first, nothing is stored.
+/// Writes `pieces` through a memory mapping of `hull`, a range of the file that contains them all.
+/// No other byte is touched. If the pages cannot all be given space first, nothing is written.
 pub fn store_mapped<'a>(
     file: &File,
     hull: Range<u64>,
@@ -42,7 +42,8 @@ pub fn store_mapped<'a>(
     Ok(())
 }
 
-/// Gives `to` the access control list and the user's attributes of `from`, as far as it may.
+/// Copies the access control list and the user attributes of `from` to `to`. Those that cannot be
+/// read or set are skipped.
 pub fn copy_attributes(from: &File, to: &File) {
     let (from, to) = (from.as_raw_fd(), to.as_raw_fd());
     let (mut names, mut value) = (vec![0u8; LARGEST_ATTRIBUTE], vec![0u8; LARGEST_ATTRIBUTE]);

@@ -1,4 +1,5 @@
-//! Parts of an access, by their *positions*: the count of its bytes that come before them.
+//! Addressing parts of an access. The *position* of a byte is the number of bytes of the access
+//! that come before it, not counting gaps.
 
 use std::ops::Range;
 
@@ -8,20 +9,21 @@ use super::ViewAccess;
 use crate::layout::Strides;
 
 impl ViewAccess {
-    /// The offset in the file of the byte at `position`, and how many bytes follow it there.
+    /// The file offset of the byte at `position`, and the length of the contiguous run from there.
     pub fn run_at(&self, position: u64) -> (u64, u64) {
         let (offset, length) = self.file.run_at(self.start + position);
         (offset as u64, length.min(self.length - position))
     }
 
-    /// The address of the byte at `position`, and how many bytes follow it there.
+    /// The address of the byte at `position`, and the length of the contiguous run from there.
     pub fn address_at(&self, position: u64) -> (u64, u64) {
         let (address, length) = self.memory.run_at(position);
         (address as u64, length)
     }
 
-    /// The first of the `positions` that is at `offset` of the file or beyond, or else their end.
-    /// If the view does not ascend, it is any position in that range.
+    /// The first of the `positions` whose file offset is at least `offset`, or else
+    /// `positions.end`. This is a binary search, so if the view's offsets do not ascend, the result
+    /// is an arbitrary position in that range.
     pub fn position_of(&self, offset: u64, positions: Range<u64>) -> u64 {
         let Range { start: mut low, end: mut high } = positions;
         while low < high {
@@ -41,7 +43,7 @@ impl ViewAccess {
         self.walk_memory(position, packed.len(), |at, part| memory.read(at, &mut packed[part]));
     }
 
-    /// Gives `packed` to the application, as the bytes from `position` on.
+    /// Copies `packed` into the application's memory, as the bytes from `position` on.
     pub fn unpack(&self, position: u64, memory: &dyn RankMemory, packed: &[u8]) {
         self.walk_memory(position, packed.len(), |at, part| memory.write(at, &packed[part]));
     }
