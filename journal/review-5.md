@@ -29,10 +29,10 @@ Not tried: memory, power loss, network cuts, `sheaf mount`, Fortran, `external32
 
 | | severity | what | after the fixes |
 | --- | --- | --- | --- |
-| 1 | high | On a cluster or in segments, with no fault, a write was undone by an older one, and the close succeeded (`overwritten_after_barrier`). After a barrier at `MPI_THREAD_MULTIPLE`, all ranks read older bytes (`hidden_after_barrier`) | fixed. After a barrier of only some ranks, reads are still old, which the guide now allows |
+| 1 | high | On a cluster or in segments, with no fault, a write was undone by an older one, and the close succeeded (`overwritten_after_barrier`). After a barrier at `MPI_THREAD_MULTIPLE`, all ranks read older bytes (`hidden_after_barrier`) | fixed. After a barrier of only some ranks, reads are still old, which the guide now allows, [and so does MPI](#the-check-repeated-on-main) |
 | 2 | medium | `cp` onto an open ordinary file gave a mixture of both, since the inode stays (`copied_over`) | fixed |
 | 3 | low | In a folder, a draft's save that has lost a race tries eight epochs, for 4 s, before it learns that | not checked again |
-| 4 | low | `sheaf export` of the newest checkpoint fails if a job closes twice meanwhile. Promise 3 allows that | fixed, says its author |
+| 4 | low | `sheaf export` of the newest checkpoint fails if a job closes twice meanwhile. Promise 3 allows that | fixed: no export was overtaken in the repeated check |
 | 5 | high | If one open failed while another closed, every close succeeded and the writes were dropped (`failed_open`) | fixed |
 | 6 | medium | A dead job's draft that filled the disk was freed only for a lone writer of large blocks | fixed |
 | 7 | low | Later closes fail only once the open that lost a write has been closed (`lost_write`) | the guides now say so |
@@ -40,6 +40,9 @@ Not tried: memory, power loss, network cuts, `sheaf mount`, Fortran, `external32
 | 9 | low | By the code: without a quorum, `follow_draft` and `start_draft` can show a commit that is not durable. 212c450 covers only `Ledger::open` | fixed, says its author |
 | 10 | low | By the code: `write_queue.rs` times a write's wait behind reads too, so another job's restart cuts its depth to four | fixed, says its author |
 | 15 | high | On ceph-fuse, a short read of a draft that has shrunk leaves zeros in one client's page cache. Later opens read them, and the next update copies them into the committed file (`stale_pages`). A direct read there is right | fixed |
+| 16 | low | Since 8b13bc8, a job that another has beaten to the close can get `MPI_ERR_IO` in place of `MPI_ERR_FILE_IN_USE`, with "another rank could not release a lock" (`storm path 2 60 mpich`, once). By the code: the winner has removed the draft with its lock, and that counts as a stuck lock | open |
+| 17 | medium | On CephFS a *collective* write of tiny pieces with gaps makes a request for each run too, though `docs/paths.md` offers it as the remedy. 20,000 pieces a rank, 640 KB in all, took 119 s, and 2,000 took 6 to 9 s (`many_pieces`). One such call passed the checker's limit of 150 s (`storm path 1 60`) | open |
+| 18 | low | If a rank can neither remove its lock nor write the state file, the others wait for ever, also once the file system works again (`stuck_lock twice`). One fault can cause both. Only [the journal](test-time.md) says so | open |
 
 After most of the fixes 38 runs were made, and after the last 17 of those again. Only `stale_pages`, before its fix, and
 `hidden_after_barrier segments halves` found anything. Numbers 11 to 14 were about tests and guides, and are in the next table.
@@ -70,6 +73,35 @@ After most of the fixes 38 runs were made, and after the last 17 of those again.
 | the rest of MPI-IO's tests | Follow new features, and are as strict |
 | `write_queue.rs` | It cannot hang or starve: both queues keep their order, a place is given back on every path, and the fence is checked after the wait. But see finding 10 |
 | the size of arrays' metadata | Sound. The unit test follows the new encoding, and both limits measure the same bytes. No unit test has the new refusal |
+
+## The check repeated on main
+
+Of commit b77a680, by a second reviewer who wrote none of the code, with a debug build at a load average of 130 to 240. There were 95 runs,
+with 1.13 million calls, 299 kills and 378 pauses, on all four kinds of store, and a few on CephFS or with MPICH. `results/` now has these.
+**No byte was wrong that MPI or the guides promise, and no commit was lost.** The probes of findings 1, 2, 5, 6 and 15 pass, and all doctored
+records are caught. Findings 3 and 8 to 10 have no probe, and were not checked. Besides `without_layer`, twelve summaries show problems:
+
+| runs | why |
+| --- | --- |
+| `storm path 2 60 mpich` | finding 16 |
+| `storm path 1 60` and `many_pieces path 20000`, on CephFS | finding 17. The second writes independently, and was ended after 150 s. That the first was slow and not stuck is inferred from the same pattern in `many_pieces` |
+| `stuck_lock twice` | finding 18 |
+| `lost_write`, four times | finding 7, unchanged. The probe still asks for the older promise. The file has nothing of the lost write |
+| `hidden_after_barrier ... halves` and `overwrites_that_mpi_orders ... unordered`, twice each | what remains of finding 1. Even the writer reads the older bytes. The committed file is right |
+
+| change | verdict |
+| --- | --- |
+| what remains of finding 1 | **Narrower than the guide was, and within MPI and the promises.** Outside atomic mode, MPI orders two ranks' overlapping writes only across a sync, a barrier and a sync. The promises do not order them. The neighbours that MPI does order all hold (`overwrites_that_mpi_orders`). That the older write can stay for good was seen only in the code |
+| `path_model.c` | **The load was cut to fit a failure**, on CephFS only, and the journal says so. The failure is slowness, and the comparisons are as strict. But the cut covers collective calls too, and so hides finding 17, while the guide admits the limit only for independent ones. No call there now reaches the batch of 16,384 runs |
+| `overlapped.c` | Stricter: the line of finding 12 is as it was, and atomic mode is new |
+| `trap.c`, `shuffle.py`, `age()` | As strict. The old actions, the old seeds' draws and the default of an hour are unchanged, and only new tests use what was added |
+| `scripts/cephfs` | Sound: it changes only how a client is started |
+| the other changes since 3cf2274 | New tests and new names |
+| 65b8e35 | Stricter: a paused client excuses no error. Read, and not run |
+| 8b13bc8 | It changes no test, and adds none that forces the order. It ends the hang after one failure (`stuck_lock`), but leaves finding 18 and brings finding 16 |
+
+`shared_pointer path` failed at first through a mistake in the probe: two ranks had drawn the same 100 bytes, and it took one's record for the other's.
+It now takes the one that began first, and passes with the same seed, beyond that round.
 
 ## The reviewer's own mistakes
 

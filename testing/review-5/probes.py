@@ -1,10 +1,10 @@
 """Scenarios that are aimed at one promise each. They check as they go."""
-import contextlib, os, random, shutil, zlib
+import contextlib, itertools, os, random, shutil, zlib
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import judge
-from jobs import CLIENTS, Job, sleep
+from jobs import CLIENTS, Job, sh, sleep
 from judge import POOL
 from load import harm_jobs, harm_servers
 
@@ -58,6 +58,34 @@ def hidden_after_barrier(site, kind, how="threads"):
     site.expect("bytes", site.contents("a")[:99] == POOL[7:][:99], "the file has rank 1's write")
 
 
+def overwrites_that_mpi_orders(site, kind, *hows):
+    """The guide lets an overwrite of a collective write be lost in one case. These are its neighbours, in which MPI promises the order: rank 1
+    writes over its own part, or over another's after a sync, or in atomic mode. Halves then publish, and a second handle may write elsewhere.
+    The argument `unordered` gives the case itself, which fails on a cluster and in segments."""
+    site.prepare(kind)
+    job, cases = Job(site), itertools.product(hows or ["own", "synced", "atomic"], [(MB, MB), (4, 560_000), (4, 4000)], [0, 1])
+    for index, case in enumerate(cases):
+        (how, (block, length), has_rival), image, view = case, bytearray(), lambda rank: (rank * block, block, 4 * block)
+        results = job.each(["open", 0, site.name(file := f"f{index}"), 1]) | job.each(["atomic", 0, "-", int(how == "atomic")])
+        results |= job.each(lambda rank: ["view", 0, "-", *view(rank)]) | job.each(lambda rank: ["write", 0, "all", 0, length, rank])
+        [judge.write(image, view(rank), 0, length, rank) for rank in range(4)]
+        if how != "own":
+            results |= job.each(["view", 0, "-", *view(0)])
+        if how == "synced":
+            results |= job.each(["sync"]) | job.each(["barrier"]) | job.each(["sync"])
+        results |= job.each(["write", 0, "at", 0, length, 77], [1])
+        judge.write(image, view(int(how == "own")), 0, length, 77)
+        for half in ([1, 3], [0, 2], [1, 3]):
+            results |= job.each(["barrier", 0, "-", 1], half) | job.each(["read", 0, "at", 0, length], [1])
+            site.expect("bytes", job.last[1][2] == zlib.crc32(POOL[77:][:length]), f"{case}: rank 1 reads what it wrote")
+        if has_rival:
+            results |= job.each(["open", 1, site.name(file), 1, 1], [2]) | job.each(["write", 1, "at", 5 * MB, 9, 3], [2]) | job.each(["close", 1], [2])
+            judge.write(image, judge.WHOLE, 5 * MB, 9, 3)
+        site.expect("progress", results | job.each(["close"]) == OK, f"{case}: the calls gave {results}")
+        site.expect("bytes", site.contents(file) == image, f"{case}: the file has rank 1's write")
+    job.finish()
+
+
 def stale_pages(site, kind):
     """On CephFS. Rank 2 reads past the end of a draft that has shrunk, and rank 3 then overwrites it. A later job updates the file."""
     site.prepare(kind)
@@ -74,6 +102,19 @@ def stale_pages(site, kind):
         job.each(["write", 0, "at", 0, 1, 5], [2]), job.each(["close"])
         wrong = [client for client in range(4) if Path(CLIENTS, f"n{client}", site.top.name, file).read_bytes() != image]
         site.expect("inherited", not wrong, f"after an update of one byte, {file} is wrong on clients {wrong}")
+    job.finish()
+
+
+def many_pieces(site, kind, count=20_000, how="at"):
+    """Tiny pieces with gaps, over an old file. `how` is `at`, `all` or `start`. On CephFS the layer's own test has only 100 a call."""
+    site.prepare(kind)
+    save(job := Job(site), "a", 2 * MB)
+    image, view = bytearray(POOL[:2 * MB]), lambda rank: (MB - 9999 + 8 * rank, 8, 41)
+    results = job.each(["open", 0, site.name("a"), 1]) | job.each(lambda rank: ["view", 0, "-", *view(rank)])
+    results |= job.each(lambda rank: ["write", 0, how, 0, 8 * count, rank])
+    results |= (job.each(["wait"]) if how == "start" else OK) | job.each(["close"])
+    [judge.write(image, view(rank), 0, 8 * count, rank) for rank in range(4)]
+    site.expect("progress", results == OK, f"the calls gave {results}"), site.expect("bytes", site.contents("a") == image, "the file is right")
     job.finish()
 
 
@@ -162,6 +203,21 @@ def copied_over(site):
     job.finish()
 
 
+def stuck_lock(site, how="alone"):
+    """Rank 0 cannot remove the lock under which it copied a chunk, and rank 1 needs it. With `twice`, rank 0 cannot write the state file either."""
+    site.prepare("path", 100, "ext4")
+    save(job := Job(site, 2), "a", 4 * MB)
+    job.each(["open", 0, site.name("a"), 1]), job.each(["write", 0, "at", 3 * MB, 9], [0])
+    (state,) = site.data.glob(".sheaf*/**/state")
+    sh("chattr", "+a", state.parent), how == "twice" and sh("chattr", "+i", state)
+    site.expect("probe", job.each(["write", 0, "at", 0, 9, 1], [0]) != OK and any(state.parent.glob("lock.*")), "the lock is stuck")
+    sh("chattr", "-a", state.parent), sh("chattr", "-i", state)
+    (waiter := site.spawn(job.each, ["write", 0, "at", 2 * MB, 9, 1], [1])).join(40)
+    site.expect("progress", not waiter.is_alive(), "rank 1 still waits after 40 s, although the file system works again")
+    waiter.is_alive() or site.expect("half", "OK" not in job.each(["close"]), "the close fails")
+    job.end(), waiter.join(), site.expect("mixed", site.contents("a") == POOL[:4 * MB], "the file is the old one")
+
+
 def dead_draft_fills_disk(site, kind, how):
     """A dead job's draft takes the room that the next job needs. That must free it once it is a minute old."""
     site.prepare(kind, 100)
@@ -247,7 +303,9 @@ def shared_pointer(site, kind, seed=1, seconds=40):
         site.expect("progress", results == OK, f"the calls gave {results}")
         queues = [[(POOL[call[5]:call[5] + call[4]], call[2], it) for call, it in zip(sent[rank], got[rank]) if call[0] == "write"] for rank in got]
         found, at, latest, ordered = site.contents("a"), 0, 0, []
-        while (rank := next((rank for rank, queue in enumerate(queues) if queue and found.startswith(queue[0][0], at)), None)) is not None:
+        while fitting := [rank for rank, queue in enumerate(queues) if queue and found.startswith(queue[0][0], at)]:
+            # Two ranks may have drawn the same bytes.
+            rank = min(fitting, key=lambda rank: queues[rank][0][2][3])
             data, how, (*_, began, ended) = queues[rank].pop(0)
             ended < latest and site.expect("shared", False, "a record lies after one that was begun later")
             at, latest, ordered = at + len(data), max(latest, began), ordered + [rank] * (how == "ordered")
