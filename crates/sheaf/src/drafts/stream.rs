@@ -179,7 +179,8 @@ mod tests {
     async fn consecutive_reads_are_fetched_in_windows_that_double_and_stop_at_the_files_end() {
         let (_, fetched) = read_all(10_000, 10_000).await;
         let kib: Vec<_> = fetched.iter().map(|span| span.len() >> 10).collect();
-        assert_eq!(kib, [128, 256, 512, 1024, 1024, 1024, 128]);
+        // Each window ends at a multiple of its size, so the second is only half of one.
+        assert_eq!(kib, [128, 128, 256, 512, 1024, 1024, 1024]);
     }
 
     #[tokio::test]
