@@ -12,18 +12,21 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
 
 use super::data::DataFile;
 use super::directory;
 use super::previous::PreviousVersion;
 use super::state::{Flag, StateFile};
-use super::{Backoff, share_of};
+use super::{Backoff, if_present, is_absence, share_of};
 use crate::mpi::Comm;
 
 pub const CHUNK: u64 = 1 << 20;
 /// Chunks in a group.
 const GROUP: usize = 16;
 const GROUP_BYTES: u64 = GROUP as u64 * CHUNK;
+const UNLOCK_RETRY: Duration = Duration::from_secs(1);
 
 pub struct Inherited {
     old: PreviousVersion,
@@ -114,16 +117,29 @@ impl Inherited {
                     locked => {
                         locked?;
                         let copied = self.copy_chunks(new, number, &hull, &overwritten);
-                        let unlocked = directory::remove_file(&lock);
-                        unlocked
-                            .inspect_err(|_| _ = self.state.raise(Flag::LockStuck))
-                            .and(copied)?;
+                        self.unlock(lock).and(copied)?;
                         break;
                     }
                 }
             }
         }
         Ok(())
+    }
+
+    /// Removes `lock`. If that fails, the ranks that wait for it must not wait for ever.
+    fn unlock(&self, lock: PathBuf) -> io::Result<()> {
+        let unlocked = directory::remove_file(&lock);
+        // A lock that is absent was removed with the draft, and the others will find that too.
+        let is_stuck = unlocked.as_ref().is_err_and(|error| !is_absence(error));
+        if is_stuck && self.state.raise(Flag::LockStuck).is_err() {
+            let remove_when_possible = move || {
+                while if_present(directory::remove_file(&lock)).is_err() {
+                    thread::sleep(UNLOCK_RETRY);
+                }
+            };
+            thread::Builder::new().spawn(remove_when_possible)?;
+        }
+        unlocked
     }
 
     fn copy_chunks(
