@@ -132,7 +132,9 @@ class Crashes(PathRig):
                 self.assertTrue(self.other_job(trial))
             finally:
                 os.kill(int(trial.calls()[-1][2]), signal.SIGCONT)
-            (outcome,) = set(self.finish(trial.job).split())
+            # MPICH's mpiexec fails if its input ends just as the job does, so that is kept open.
+            with open(os.dup(trial.job.stdin.fileno()), "w"):
+                (outcome,) = set(self.finish(trial.job).split())
             expected = {"success": UPDATED, "in-use": OLD}[outcome]
             self.assert_holds(trial, b"bb" + expected[2:])
             self.assertEqual(os.listdir(trial.dir), ["file"], trial.dir)
