@@ -40,9 +40,9 @@ Not tried: memory, power loss, network cuts, `sheaf mount`, Fortran, `external32
 | 9 | low | By the code: without a quorum, `follow_draft` and `start_draft` can show a commit that is not durable. 212c450 covers only `Ledger::open` | fixed, says its author |
 | 10 | low | By the code: `write_queue.rs` times a write's wait behind reads too, so another job's restart cuts its depth to four | fixed, says its author |
 | 15 | high | On ceph-fuse, a short read of a draft that has shrunk leaves zeros in one client's page cache. Later opens read them, and the next update copies them into the committed file (`stale_pages`). A direct read there is right | fixed |
-| 16 | low | Since 8b13bc8, a job that another has beaten to the close can get `MPI_ERR_IO` in place of `MPI_ERR_FILE_IN_USE`, with "another rank could not release a lock" (`storm path 2 60 mpich`, once). By the code: the winner has removed the draft with its lock, and that counts as a stuck lock | open |
-| 17 | medium | On CephFS a *collective* write of tiny pieces with gaps makes a request for each run too, though `docs/paths.md` offers it as the remedy. 20,000 pieces a rank, 640 KB in all, took 119 s, and 2,000 took 6 to 9 s (`many_pieces`). One such call passed the checker's limit of 150 s (`storm path 1 60`) | open |
-| 18 | low | If a rank can neither remove its lock nor write the state file, the others wait for ever, also once the file system works again (`stuck_lock twice`). One fault can cause both. Only [the journal](test-time.md) says so | open |
+| 16 | low | Since 8b13bc8, a job that another has beaten to the close can get `MPI_ERR_IO` in place of `MPI_ERR_FILE_IN_USE`, with "another rank could not release a lock" (`storm path 2 60 mpich`, once). By the code: the winner has removed the draft with its lock, and that counts as a stuck lock | fixed since, and not reproduced |
+| 17 | medium | On CephFS a *collective* write of tiny pieces with gaps makes a request for each run too, though `docs/paths.md` offers it as the remedy. 20,000 pieces a rank, 640 KB in all, took 119 s, and 2,000 took 6 to 9 s (`many_pieces`). One such call passed the checker's limit of 150 s (`storm path 1 60`) | open. The guide now says so |
+| 18 | low | If a rank can neither remove its lock nor write the state file, the others wait for ever, also once the file system works again (`stuck_lock twice`). One fault can cause both. Only [the journal](test-time.md) says so | fixed since. Its author ran the probe |
 
 After most of the fixes 38 runs were made, and after the last 17 of those again. Only `stale_pages`, before its fix, and
 `hidden_after_barrier segments halves` found anything. Numbers 11 to 14 were about tests and guides, and are in the next table.

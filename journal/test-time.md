@@ -37,8 +37,11 @@ On a machine that others keep busy, the simulator gets almost no time until they
 build ended after 285 s, the first round after 644 s and the second after 1,166 s, and the simulator had hardly begun. Of the
 second round, 300 s were the timeout of a test that hung on [a real bug](#a-hang-that-the-load-showed).
 
+With a load of over 200, a second run had two failures that were not Sheaf's. etcd took over 5 s for a swap of 4 MB beside the MPI-IO tests, so the crates' tests now have a round
+to themselves, as they had before. And MPICH's `mpiexec` failed after its job had given the right answer, because the test closed its input just as the job ended. That input now stays open.
+
 ## A hang that the load showed
 
 In an ordinary path, a rank copies inherited bytes under a lock, which is a file. If removing that file failed, a rank that was waiting
 for the lock waited for ever. The test that fails each call in turn showed it only when the failing rank took the lock first.
-The holder now says so in the draft's state file, and those who wait fail too. If that write fails as well, they still wait.
+The holder now says so in the draft's state file, and those who wait fail too. If that write fails as well, a thread goes on trying to remove the lock.
