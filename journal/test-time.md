@@ -37,7 +37,7 @@ On a machine that others keep busy, the simulator gets almost no time until they
 build ended after 285 s, the first round after 644 s and the second after 1,166 s, and the simulator had hardly begun. Of the
 second round, 300 s were the timeout of a test that hung on [a real bug](#a-hang-that-the-load-showed).
 
-With a load of over 200, a second run had two failures that were not Sheaf's. etcd took over 5 s for a swap of 4 MB beside the MPI-IO tests, so the crates' tests now have a round
+With a load of over 200, a second run had two failures besides a stale unit test. A swap of 4 MB in etcd passed Sheaf's limit of 5 s. The MPI-IO tests were running too, and may or may not have been the cause, so the crates' tests now have a round
 to themselves, as they had before. And MPICH's `mpiexec` failed after its job had given the right answer, because the test closed its input just as the job ended. That input now stays open.
 
 ## A hang that the load showed

@@ -19,7 +19,7 @@ use super::data::DataFile;
 use super::directory;
 use super::previous::PreviousVersion;
 use super::state::{Flag, StateFile};
-use super::{Backoff, if_present, is_absence, share_of};
+use super::{Backoff, if_present, share_of};
 use crate::mpi::Comm;
 
 pub const CHUNK: u64 = 1 << 20;
@@ -130,14 +130,17 @@ impl Inherited {
     fn unlock(&self, lock: PathBuf) -> io::Result<()> {
         let unlocked = directory::remove_file(&lock);
         // A lock that is absent was removed with the draft, and the others will find that too.
-        let is_stuck = unlocked.as_ref().is_err_and(|error| !is_absence(error));
+        let is_stuck = unlocked.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound);
         if is_stuck && self.state.raise(Flag::LockStuck).is_err() {
             let remove_when_possible = move || {
                 while if_present(directory::remove_file(&lock)).is_err() {
                     thread::sleep(UNLOCK_RETRY);
                 }
             };
-            thread::Builder::new().spawn(remove_when_possible)?;
+            thread::Builder::new().spawn(remove_when_possible).ok();
+            // If the removal took effect after all, that thread may remove another rank's lock. So
+            // the draft must not be committed, and this error is of a kind that nobody retries.
+            return unlocked.map_err(io::Error::other);
         }
         unlocked
     }
