@@ -22,8 +22,8 @@ takes the path of any other error. The danger is then that a retry hides it. So 
 
 - **Behaviour.** The simulator's traces were compared before and after each step. They were identical for reclaiming, and for making durable but for 6 of 1,800.
   For the leader 66 of 400 differed. The seven that were read differed in the order of waking within one instant. Each entry lists what was changed on purpose.
-- **A second reader**, who wrote none of it, compared the old and the new code and the tests. All 608 tests were still there, none weaker. One
-  difference was real: the root looked for missing ranks in every call, and not only while joining. That was put back. Hedging was not compared.
+- **A second reader**, who wrote none of it, compared the old and the new code and the tests. All 608 tests were still there, none weaker. Two
+  differences were real. The root looked for missing ranks in every call, and not only while joining, which was put back. And a malformed answer to a rebuild now fails the save, which is safer. Hedging was not compared.
 - **Speed** is [the same](results/redesign-speed.txt): 50.0 s for a series of workloads, against 50.2.
 
 ## Where a newcomer stumbled

@@ -23,7 +23,7 @@ Everything ran in one line. These times are from one run, which other work on th
 | everything at once | No. Tests of real processes have real timeouts, and would share one disk and 600 threads of the simulator |
 | cargo-nextest | No. It would have to be compiled first, and it knows nothing of the Python suites |
 | pytest-xdist for the Python suites | No. Splitting by class is enough, and keeps the runner that they were written for |
-| two rounds of real processes, with the simulator beside them at idle priority | Chosen, in `scripts/test-all` |
+| rounds of real processes, with the simulator beside them at idle priority | Chosen, in `scripts/test-all` |
 
 - The simulator has virtual time, so being starved cannot change its result, and at idle priority it delays nobody.
 - Lint and the Python package have target folders of their own, and are built beside the main build. The package must not share
@@ -32,6 +32,8 @@ Everything ran in one line. These times are from one run, which other work on th
 - The list of test programs comes from `cargo metadata`, and that of MPI-IO's classes from `unittest`, so a new one cannot be left out.
 
 ## What it costs
+
+From a clean checkout of `337f8d0`, on an idle machine that had the system's packages, `make test` took 13 minutes. `make test-ceph` took 9 more.
 
 On a machine that others keep busy, the simulator gets almost no time until they stop. With a load of 120 to 190 on 32 cores, the
 build ended after 285 s, the first round after 644 s and the second after 1,166 s, and the simulator had hardly begun. Of the
