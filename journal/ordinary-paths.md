@@ -63,3 +63,9 @@ Each now has a test in `test_paths.py` or `test_path_crashes.py`.
 - **A short direct read left stale pages on ceph-fuse**, which a later job copied into the file. Reads now stop at the file's size, and
   what is inherited bypasses the cache too.
 - Only one kind of write freed a dead job's draft on a full disk, and a close without descriptors waited for ever.
+
+## A start time that was rounded the wrong way
+
+A job passes over drafts that are older than its own process, since a dead job may have had its name. The kernel gives a process's start only to 10 ms, rounded
+down. So a job that began within 10 ms of a dead one's draft joined that draft, and its close succeeded and committed nothing. The test of this case failed once, on an
+idle machine, and then in 25 of 80 tries by itself. The start is now rounded up, and 200 tries pass. Clocks that differ between nodes can still cause it if `SHEAF_JOB` is reused, and the guide says so.

@@ -13,8 +13,14 @@ pub static JOB: LazyLock<u64> =
 
 /// When this process started, as [`now`] counts. No rank leaves `MPI_Init` before all have started,
 /// so a draft that is older belongs to an earlier launch.
-pub static STARTED: LazyLock<u64> =
-    LazyLock::new(|| now().saturating_sub(age().map_or(u64::MAX, |age| age.as_millis() as u64)));
+///
+/// It is rounded up. With too early a time, this job could join a dead job's draft, which no close
+/// would then commit. With too late a time, a close at worst fails.
+pub static STARTED: LazyLock<u64> = LazyLock::new(|| {
+    /// The kernel rounds the start down by up to 10 ms, and the arithmetic here by up to 2 more.
+    const ROUNDING: u64 = 12;
+    age().map_or(0, |age| now().saturating_sub(age.as_millis() as u64) + ROUNDING)
+});
 
 /// Milliseconds since 1970.
 pub fn now() -> u64 {
